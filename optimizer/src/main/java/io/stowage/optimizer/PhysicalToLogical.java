@@ -1,6 +1,7 @@
 package io.stowage.optimizer;
 
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
@@ -38,6 +39,8 @@ final class PhysicalToLogical {
           case PhysicalJoin joining -> Optional.of(joining.join());
           case HashAggregate hash -> Optional.of(over(inputs.getFirst(), hash.aggregate()));
           case StreamAggregate stream -> Optional.of(over(inputs.getFirst(), stream.aggregate()));
+          case DeletionVectorWrite _ ->
+              throw new IllegalArgumentException("deletion vectors are not planned");
           case TableWrite table -> Optional.of(table.write());
           case LogicalOperator both -> Optional.of(both);
           case Exchange _, Sort _, PartialAggregate _, TopNPerGroup _, TopN _, PartialLimit _ ->

@@ -87,7 +87,7 @@ record StubTaskReportBuilder(Stage stage, Task task) {
 
   private long given(TaskInput source, PhysicalPlan node, int number) {
     return switch (source) {
-      case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion) ->
+      case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion, _) ->
           files.stream().mapToLong(DataFile::rows).sum() / portion.count();
       case TaskInput.TaskOutputs(List<TaskOutput> pieces) -> rowsOf(pieces);
       case TaskInput.Portion portion -> Math.ceilDiv(node.estimate().rows(), portion.count());

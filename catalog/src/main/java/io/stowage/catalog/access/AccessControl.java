@@ -78,7 +78,22 @@ public final class AccessControl {
   }
 
   public boolean mayChange(UserIdentity user, String table, TableChange change) {
-    return allows(user, RequiredPrivilege.of(table, change));
+    List<Privilege> named =
+        change instanceof TableChange.ChangeRows rows ? rows.privileges() : List.of();
+    return allows(user, RequiredPrivilege.of(table, change))
+        && named.stream()
+            .allMatch(privilege -> allows(user, RequiredPrivilege.of(table, privilege)));
+  }
+
+  /**
+   * Whether a job may pin a table. An UPDATE or DELETE that names no column pins its target without
+   * needing SELECT.
+   */
+  public boolean mayPin(UserIdentity user, String table, Optional<String> target) {
+    return mayRead(user, table)
+        || (target.equals(Optional.of(table))
+            && Stream.of(Privilege.UPDATE, Privilege.DELETE)
+                .anyMatch(privilege -> allows(user, RequiredPrivilege.of(table, privilege))));
   }
 
   /**
@@ -166,6 +181,9 @@ public final class AccessControl {
           case NONE -> true;
           case SELECT -> has(user, Privilege.SELECT, required.table());
           case INSERT -> has(user, Privilege.INSERT, required.table());
+          case UPDATE -> has(user, Privilege.UPDATE, required.table());
+          case DELETE -> has(user, Privilege.DELETE, required.table());
+          case TRUNCATE -> has(user, Privilege.TRUNCATE, required.table());
           case OWNERSHIP -> owns(user, required.table());
         }
         || !exists(required.table());

@@ -1,6 +1,7 @@
 package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.model.access.Privilege;
 
 /**
  * A privilege that a statement requires on a table. It is not required if the table does not exist.
@@ -12,13 +13,24 @@ public record RequiredPrivilege(String table, Right right) {
     NONE,
     SELECT,
     INSERT,
-    OWNERSHIP
+    OWNERSHIP,
+    UPDATE,
+    DELETE,
+    TRUNCATE
+  }
+
+  /** A privilege that can be granted on a stored table. */
+  public static RequiredPrivilege of(String table, Privilege privilege) {
+    return new RequiredPrivilege(table, Right.valueOf(privilege.name()));
   }
 
   static RequiredPrivilege of(String table, TableChange change) {
     return new RequiredPrivilege(
         table,
         switch (change) {
+          case TableChange.Truncate _ -> Right.TRUNCATE;
+          // It names its privileges itself, since a MERGE may need several.
+          case TableChange.ChangeRows _ -> Right.NONE;
           case TableChange.Create _ -> Right.NONE;
           case TableChange.Append _ -> Right.INSERT;
           case TableChange.Replace _,

@@ -33,15 +33,25 @@ public record JobMetrics(
 
   /** For tasks that neither exchange nor sort rows. */
   public static JobMetrics ofLocalWork(TaskCounters counters, long rows, int retries, int workers) {
+    return ofUnplannedWork(counters, rows, retries, workers);
+  }
+
+  /** For stages that every planner runs alike, so that the naive plan shuffles what they do. */
+  public static JobMetrics ofNaiveExchange(TaskCounters counters, long rows) {
+    return ofUnplannedWork(counters, rows, 0, 0);
+  }
+
+  private static JobMetrics ofUnplannedWork(
+      TaskCounters counters, long rows, int retries, int workers) {
     return new JobMetrics(
         0,
         0,
         0,
         counters,
+        counters.shuffledBytes(),
         0,
         0,
-        0,
-        0,
+        counters.shuffledBytes() > 0 ? 1 : 0,
         0,
         rows,
         0,

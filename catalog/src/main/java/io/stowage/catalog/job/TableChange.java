@@ -1,5 +1,6 @@
 package io.stowage.catalog.job;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
@@ -11,6 +12,8 @@ import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The change that a commit makes to the attempt's target table. The catalog assigns the new
@@ -42,7 +45,8 @@ public sealed interface TableChange {
               old.automatic(),
               old.contents().withFiles(files));
       case ExtendLayout old -> new ExtendLayout(old.name(), (Append) old.rows().withFiles(files));
-      case Drop _, DropLayout _, AlterFields _ -> this;
+      case ChangeRows old -> old.replacingFiles(files);
+      case Drop _, DropLayout _, AlterFields _, Truncate _ -> this;
     };
   }
 
@@ -53,7 +57,14 @@ public sealed interface TableChange {
       case Replace(TableContents contents) -> Optional.of(contents.layout());
       case Append append -> Optional.of(append.layout());
       case Rewrite rewrite -> Optional.of(rewrite.layout());
-      case Drop _, Compact _, BuildLayout _, ExtendLayout _, DropLayout _, AlterFields _ ->
+      case ChangeRows change -> Optional.of(change.added().layout());
+      case Drop _,
+          Truncate _,
+          Compact _,
+          BuildLayout _,
+          ExtendLayout _,
+          DropLayout _,
+          AlterFields _ ->
           Optional.empty();
     };
   }
@@ -130,6 +141,59 @@ public sealed interface TableChange {
    * @param fields all of the target's fields from now on, each with its identity
    */
   record AlterFields(long layoutVersion, List<Field> fields) implements TableChange {
+    @Override
+    public List<DataFile> files() {
+      return List.of();
+    }
+  }
+
+  /**
+   * Deletes some rows and adds others, as DELETE, UPDATE and MERGE do. The attempt must have pinned
+   * the target, and its rows must not have changed since.
+   *
+   * @param added the new rows, perhaps none. Its unique keys are ignored.
+   * @param deletions for the files that lose some of their rows
+   * @param dropped the files that lose all their rows
+   * @param uniqueKeys of the table after the change
+   * @param privileges what the job's user needs on the target
+   */
+  record ChangeRows(
+      Append added,
+      List<Deletion> deletions,
+      List<FileId> dropped,
+      List<List<Integer>> uniqueKeys,
+      List<Privilege> privileges)
+      implements TableChange {
+    /** A data file, and the deletion vector that takes the place of any that it has. */
+    public record Deletion(FileId file, DataFile vector) {}
+
+    /** The deletion vectors, and then the files of the new rows. */
+    @Override
+    public List<DataFile> files() {
+      return Stream.concat(deletions.stream().map(Deletion::vector), added.files().stream())
+          .toList();
+    }
+
+    /** The table's files that lose rows. */
+    public List<FileId> touched() {
+      return Stream.concat(deletions.stream().map(Deletion::file), dropped.stream()).toList();
+    }
+
+    private ChangeRows replacingFiles(List<DataFile> files) {
+      return new ChangeRows(
+          (Append) added.withFiles(files.subList(deletions.size(), files.size())),
+          IntStream.range(0, deletions.size())
+              .mapToObj(i -> new Deletion(deletions.get(i).file(), files.get(i)))
+              .toList(),
+          dropped,
+          uniqueKeys,
+          privileges);
+    }
+  }
+
+  /** Deletes all rows that the target has when the change is published. */
+  record Truncate() implements TableChange {
+
     @Override
     public List<DataFile> files() {
       return List.of();

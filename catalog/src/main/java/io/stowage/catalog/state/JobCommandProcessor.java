@@ -206,7 +206,10 @@ final class JobCommandProcessor {
             .filter(
                 assumption ->
                     tables.table(assumption.table()).filter(assumption::holdsFor).isEmpty()
-                        || !accessControl.mayRead(job.submission().principal(), assumption.table()))
+                        || !accessControl.mayPin(
+                            job.submission().principal(),
+                            assumption.table(),
+                            readWriteSet.target()))
             .map(TableVersionAssumption::table)
             .distinct()
             .toList();

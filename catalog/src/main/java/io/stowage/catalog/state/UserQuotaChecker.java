@@ -59,8 +59,11 @@ record UserQuotaChecker(
           case TableChange.Replace _ -> written - tables.bytes(table);
           case TableChange.BuildLayout build ->
               build.automatic() || build.replaces().isPresent() ? 0 : written;
+          case TableChange.ChangeRows rows ->
+              rows.added().files().stream().mapToLong(DataFile::size).sum();
           case TableChange.Rewrite _,
               TableChange.AlterFields _,
+              TableChange.Truncate _,
               TableChange.Drop _,
               TableChange.Compact _,
               TableChange.ExtendLayout _,

@@ -16,11 +16,12 @@ final class AppendStatisticsMerger {
   static FieldStatistics statistics(FieldStatistics old, FieldStatistics added) {
     long nulls = old.nulls() + added.nulls();
     long bytes = old.bytes() + added.bytes();
+    boolean estimated = old.estimated() || added.estimated();
     // Only NULLs take no bytes, so a side without bytes has no values to merge.
     if (old.bytes() == 0 || added.bytes() == 0) {
       FieldStatistics only = old.bytes() == 0 ? added : old;
       return new FieldStatistics(
-          nulls, bytes, only.distinct(), only.min(), only.max(), heavy(old, added));
+          nulls, bytes, only.distinct(), only.min(), only.max(), heavy(old, added), estimated);
     }
     boolean known =
         Stream.of(old.min(), old.max(), added.min(), added.max()).noneMatch(Value.NULL::equals);
@@ -35,7 +36,8 @@ final class AppendStatisticsMerger {
         apart ? old.distinct() + added.distinct() : Math.max(old.distinct(), added.distinct()),
         known ? Collections.min(List.of(old.min(), added.min()), Value::compare) : Value.NULL,
         known ? Collections.max(List.of(old.max(), added.max()), Value::compare) : Value.NULL,
-        heavy(old, added));
+        heavy(old, added),
+        estimated);
   }
 
   private static List<FieldStatistics.HeavyValue> heavy(

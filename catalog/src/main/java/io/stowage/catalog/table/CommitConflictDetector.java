@@ -2,12 +2,17 @@ package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether a change can still be applied, after whatever other jobs have done to its target
@@ -55,7 +60,12 @@ public final class CommitConflictDetector {
               && table.dataVersion() == rewrite.dataVersion()
               && (!attempt.readsTarget() || stillHas(TablePart.WHOLE));
       case TableChange.AlterFields alter -> table.layoutVersion() == alter.layoutVersion();
-      case TableChange.Drop _ -> true;
+      case TableChange.ChangeRows rows ->
+          pinnedTable().dataVersion() == table.dataVersion()
+              && hasSameLayout(table)
+              && areUnchanged(rows.touched(), TablePart.WHOLE);
+      case TableChange.Drop _, TableChange.Truncate _ -> true;
+
       case TableChange.Compact compact -> hasSameLayout(table) && canCompact(table, compact);
       case TableChange.BuildLayout build ->
           hasSameLayout(table)
@@ -73,18 +83,36 @@ public final class CommitConflictDetector {
       return false;
     }
     TableManifest current = current();
-    return SecondLayoutChanges.ids(current.part(compact.part()).files())
-            .containsAll(compact.replaced())
+    return areUnchanged(compact.replaced(), compact.part())
         && current.layouts().values().stream()
             .noneMatch(layout -> SecondLayoutChanges.mixes(compact.replaced(), layout.remainder()));
   }
 
-  /** Whether every file that the attempt read of this part is still in it. */
+  /** Whether every file that the attempt read of this part is still in it, and has lost no row. */
   private boolean stillHas(TablePart part) {
-    return SecondLayoutChanges.ids(current().part(part).files())
-        .containsAll(
-            SecondLayoutChanges.ids(
-                tables.pinnedManifest(name, attempt.number()).part(part).files()));
+    return liveRows(current().part(part))
+        .entrySet()
+        .containsAll(liveRows(pinned().part(part)).entrySet());
+  }
+
+  /** Whether these files are still in a part, and have lost no row since the attempt began. */
+  private boolean areUnchanged(List<FileId> files, TablePart part) {
+    Map<FileId, Long> now = liveRows(current().part(part));
+    Map<FileId, Long> read = liveRows(pinned());
+    return files.stream()
+        .allMatch(
+            file ->
+                now.containsKey(file)
+                    && now.get(file).equals(read.getOrDefault(file, now.get(file))));
+  }
+
+  /** A deleted row never comes back, so a file that has as many rows as before has the same. */
+  private static Map<FileId, Long> liveRows(TableManifest manifest) {
+    return manifest.files().stream().collect(Collectors.toMap(DataFile::id, DataFile::rows));
+  }
+
+  private TableManifest pinned() {
+    return tables.pinnedManifest(name, attempt.number());
   }
 
   private boolean hasSameLayout(Table table) {

@@ -43,7 +43,13 @@ public final class CompactionFileSelector {
    * What one job wrote into one partition. Its files are merged all together or not at all, because
    * their sequence may be all that records the order of a table made with ORDER BY.
    */
-  private record Run(List<DataFile> files, long bytes) {}
+  private record Run(List<DataFile> files, long bytes) {
+    boolean isWorthPurging(CompactionPolicy policy) {
+      return policy.purges(
+          files.stream().mapToLong(DataFile::deletedRows).sum(),
+          files.stream().mapToLong(DataFile::storedRows).sum());
+    }
+  }
 
   private final CompactionPolicy policy;
   private final ClusterTopology topology;
@@ -113,12 +119,14 @@ public final class CompactionFileSelector {
   /**
    * All runs of a hash or range partition normally have the same holders, and make one merge. Those
    * of an unpartitioned table stay where they were written, so each worker merges the runs that it
-   * holds, starting with the worker that holds most.
+   * holds, starting with the worker that holds most. A run that is not merged is rewritten alone if
+   * it has lost many rows.
    */
   private List<FileMerge> selectInPartition(int partition, List<DataFile> files, int room) {
     List<FileMerge> merges = new ArrayList<>();
     Set<FileId> taken = new HashSet<>();
-    for (Map.Entry<WorkerId, List<Run>> holder : runsByHolder(files)) {
+    List<Map.Entry<WorkerId, List<Run>>> holders = runsByHolder(files);
+    for (Map.Entry<WorkerId, List<Run>> holder : holders) {
       List<Run> runs =
           holder.getValue().stream()
               .filter(run -> !taken.contains(run.files().getFirst().id()))
@@ -137,6 +145,16 @@ public final class CompactionFileSelector {
                 partition,
                 holder.getKey(),
                 files.stream().filter(file -> chosen.contains(file.id())).toList()));
+      }
+    }
+    for (Map.Entry<WorkerId, List<Run>> holder : holders) {
+      for (Run run : holder.getValue()) {
+        if (taken.size() < room
+            && run.isWorthPurging(policy)
+            && !taken.contains(run.files().getFirst().id())) {
+          run.files().forEach(file -> taken.add(file.id()));
+          merges.add(new FileMerge(partition, holder.getKey(), run.files()));
+        }
       }
     }
     return merges;
@@ -158,7 +176,7 @@ public final class CompactionFileSelector {
   }
 
   private List<WorkerId> liveHolders(DataFile file) {
-    return file.holders().stream().filter(topology::serves).toList();
+    return file.readers().stream().filter(topology::serves).toList();
   }
 
   static int fileCount(List<FileMerge> merges) {

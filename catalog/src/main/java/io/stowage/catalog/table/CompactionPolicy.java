@@ -25,6 +25,9 @@ public enum CompactionPolicy {
   /** One task performs a merge, so this bounds how long it occupies a core and a link. */
   private static final long MAX_MERGE_BYTES = 1L << 30;
 
+  /** A minor compaction rewrites a run in which one row in this many is deleted. */
+  private static final int PURGE_AT_ONE_IN = 10;
+
   private final int minRuns;
 
   CompactionPolicy(int minRuns) {
@@ -34,6 +37,11 @@ public enum CompactionPolicy {
   /** The fewest runs that this policy merges. */
   int minRuns() {
     return minRuns;
+  }
+
+  /** Whether a run is rewritten just to get rid of its deleted rows. */
+  boolean purges(long deletedRows, long storedRows) {
+    return deletedRows > 0 && (this == MAJOR || deletedRows * PURGE_AT_ONE_IN >= storedRows);
   }
 
   /** Returns how many of the smallest runs to merge, which may be none. */

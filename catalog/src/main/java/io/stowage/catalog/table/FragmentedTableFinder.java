@@ -42,9 +42,10 @@ public final class FragmentedTableFinder {
 
   /** Most tables were written by one job, and are passed over without listing their files. */
   private static boolean hasSeveralWrites(TableVersionSet table) {
-    return table.current().stream()
-        .flatMap(TableVersion::allFiles)
-        .anyMatch(files -> files.positions().size() > 1);
+    return table.current().filter(version -> !version.deletionVectors().isEmpty()).isPresent()
+        || table.current().stream()
+            .flatMap(TableVersion::allFiles)
+            .anyMatch(files -> files.positions().size() > 1);
   }
 
   private List<FragmentedTable> examine(TableVersionSet versions) {

@@ -152,11 +152,37 @@ public final class ReplicaRepairFinder {
                 (group, index) ->
                     newer.stream().anyMatch(other -> other.has(group.attempt, index))
                         ? Optional.empty()
-                        : repair(kept, group, index))
+                        : repair(
+                            kept, group, index, home(kept.layout().partitioning(), group, index)))
             .forEach(repair -> repair.ifPresent(repairs::add));
       }
+      repairs.addAll(repairsOfDeletionVectors(versionSet, version, newer));
       newer.add(version);
     }
+    return repairs;
+  }
+
+  /** A data file can be read only where its deletion vector is, so the vector follows the file. */
+  private List<ReplicaRepairList.FileRepair> repairsOfDeletionVectors(
+      TableVersionSet versionSet, TableVersion version, List<TableVersion> newer) {
+    FilesToKeep kept =
+        new FilesToKeep(
+            version.table().name(),
+            version.deletionVectors().files(),
+            version.table().layout(),
+            false);
+    List<ReplicaRepairList.FileRepair> repairs = new ArrayList<>();
+    version
+        .deletionVectors()
+        .byDataFile()
+        .forEach(
+            (file, vector) -> {
+              AttemptFileGroup group = versionSet.group(vector.attempt());
+              int index = group.indexOf(vector);
+              if (newer.stream().noneMatch(other -> other.has(group.attempt, index))) {
+                repair(kept, group, index, versionSet.holders(file)).ifPresent(repairs::add);
+              }
+            });
     return repairs;
   }
 
@@ -172,9 +198,9 @@ public final class ReplicaRepairFinder {
   }
 
   private Optional<ReplicaRepairList.FileRepair> repair(
-      FilesToKeep kept, AttemptFileGroup group, int index) {
+      FilesToKeep kept, AttemptFileGroup group, int index, Optional<List<WorkerId>> home) {
     List<WorkerId> holders = group.holders(index);
-    Optional<List<WorkerId>> home = home(kept.layout().partitioning(), group, index);
+
     RepairNeed need =
         needs.computeIfAbsent(
             List.of(holders, home, kept.derived()),

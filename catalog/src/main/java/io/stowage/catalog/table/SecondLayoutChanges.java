@@ -88,6 +88,21 @@ final class SecondLayoutChanges {
     return next;
   }
 
+  /**
+   * Gives a table the layouts of its previous version, after some files have lost rows and others
+   * may have been added. A layout that covers a file which lost rows is emptied.
+   */
+  static TableManifest afterRowChange(
+      TableManifest before, TableManifest after, Collection<FileId> touched, long version) {
+    TableManifest next = afterAppend(before, after);
+    for (SecondLayout layout : before.table().secondLayouts()) {
+      if (!remainder(before, layout).containsAll(touched)) {
+        next = emptied(next, layout, version);
+      }
+    }
+    return next;
+  }
+
   /** Whether some of these files are in a layout's remainder, and some are not. */
   static boolean mixes(Collection<FileId> files, Set<FileId> remainder) {
     return files.stream().map(remainder::contains).distinct().count() > 1;

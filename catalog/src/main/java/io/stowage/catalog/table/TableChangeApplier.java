@@ -32,6 +32,9 @@ public final class TableChangeApplier {
           case TableChange.Append append ->
               SecondLayoutChanges.afterAppend(
                   current.get(), TableManifestBuilder.appended(current.get(), append, version));
+          case TableChange.ChangeRows rows ->
+              RowChangeApplier.changed(current.get(), rows, version);
+          case TableChange.Truncate _ -> RowChangeApplier.truncated(current.get(), version);
           case TableChange.Rewrite rewrite ->
               SecondLayoutChanges.afterRewrite(
                   current.get(),

@@ -85,7 +85,7 @@ public final class TableMetadataStore {
         version.table().secondLayouts().stream()
             .filter(layout -> !layout.automatic())
             .map(layout -> version.filesOf(layout).files());
-    return Stream.concat(Stream.of(version.files()), layouts)
+    return Stream.concat(Stream.of(version.files(), version.deletionVectors().files()), layouts)
         .flatMap(versionSet::files)
         .mapToLong(DataFile::size)
         .sum();
@@ -134,13 +134,22 @@ public final class TableMetadataStore {
                 new TableVersion.LayoutFileSets(
                     asSet.apply(layout.files()),
                     StoredFileSet.of(layout.remainder().stream(), versionSet::group)));
-    TableVersion version = new TableVersion(table, number, asSet.apply(manifest.files()), layouts);
+    TableVersion version =
+        new TableVersion(
+            table,
+            number,
+            asSet.apply(manifest.files()),
+            DeletionVectorIndex.of(manifest.files(), versionSet::group),
+            layouts);
     store(table.name(), versionSet.succeededBy(Optional.of(version)).pruned(this::isPinned));
   }
 
   private List<AttemptFileGroup> newGroups(TableManifest manifest) {
     List<DataFile> written =
-        manifest.files().stream().filter(file -> !hasFilesOf(file.id().attempt())).toList();
+        manifest.files().stream()
+            .flatMap(DataFile::storedFiles)
+            .filter(file -> !hasFilesOf(file.id().attempt()))
+            .toList();
     return written.isEmpty()
         ? List.of()
         : List.of(

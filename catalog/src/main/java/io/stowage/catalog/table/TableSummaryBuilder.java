@@ -24,7 +24,7 @@ public final class TableSummaryBuilder {
   public static TableSummary table(
       TableVersionSet versionSet, String owner, ClusterTopology topology) {
     TableVersion version = versionSet.current().orElseThrow();
-    List<DataFile> files = versionSet.files(version.files()).toList();
+    List<DataFile> files = versionSet.dataFiles(version).flatMap(DataFile::storedFiles).toList();
     int wanted = topology.spares(List.of(), Copyset.COPIES).size();
     Map<List<WorkerId>, Long> bytesByHolders =
         files.stream()
@@ -98,7 +98,7 @@ public final class TableSummaryBuilder {
     return new PartitionSummary(
         index,
         files.stream().mapToLong(DataFile::rows).sum(),
-        files.stream().mapToLong(DataFile::size).sum(),
+        files.stream().flatMap(DataFile::storedFiles).mapToLong(DataFile::size).sum(),
         List.copyOf(topology.liveMachines(holders)));
   }
 }

@@ -21,12 +21,19 @@ public final class TableVersion {
   private final Table table;
   private final long number;
   private final StoredFileSet files;
+  private final DeletionVectorIndex deletionVectors;
   private final SortedMap<String, LayoutFileSets> layouts;
 
-  TableVersion(Table table, long number, StoredFileSet files, Map<String, LayoutFileSets> layouts) {
+  TableVersion(
+      Table table,
+      long number,
+      StoredFileSet files,
+      DeletionVectorIndex deletionVectors,
+      Map<String, LayoutFileSets> layouts) {
     this.table = table.with(MetadataInterner.layout(table.layout()));
     this.number = number;
     this.files = files;
+    this.deletionVectors = deletionVectors;
     this.layouts = layouts.isEmpty() ? Collections.emptySortedMap() : new TreeMap<>(layouts);
   }
 
@@ -47,6 +54,10 @@ public final class TableVersion {
     return files;
   }
 
+  DeletionVectorIndex deletionVectors() {
+    return deletionVectors;
+  }
+
   SortedMap<String, LayoutFileSets> layouts() {
     return layouts;
   }
@@ -55,13 +66,17 @@ public final class TableVersion {
     return Objects.requireNonNull(layouts.get(layout.name()));
   }
 
-  /** The table's own files, and then those of each second layout. */
+  /** The table's own files, their deletion vectors, and then those of each second layout. */
   Stream<StoredFileSet> allFiles() {
-    return Stream.concat(Stream.of(files), layouts.values().stream().map(LayoutFileSets::files));
+    return Stream.concat(
+        Stream.of(files, deletionVectors.files()),
+        layouts.values().stream().map(LayoutFileSets::files));
   }
 
   boolean has(long attempt, int index) {
-    return files.contains(attempt, index) || hasInSecondLayout(attempt, index);
+    return files.contains(attempt, index)
+        || deletionVectors.files().contains(attempt, index)
+        || hasInSecondLayout(attempt, index);
   }
 
   boolean hasInSecondLayout(long attempt, int index) {

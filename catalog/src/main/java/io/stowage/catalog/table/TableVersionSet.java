@@ -65,6 +65,16 @@ public final class TableVersionSet {
     return files.map(this::group, AttemptFileGroup::file);
   }
 
+  private Stream<DataFile> files(StoredFileSet files, Layout layout) {
+    return files.map(this::group, (group, index) -> group.file(index, layout));
+  }
+
+  /** A version's own files, oldest first, with their deletion vectors. */
+  Stream<DataFile> dataFiles(TableVersion version) {
+    return files(version.files(), version.table().layout())
+        .map(file -> version.deletionVectors().attach(file, this::group));
+  }
+
   /** The distinct lists of workers that hold these files. */
   Stream<List<WorkerId>> holderLists(StoredFileSet files) {
     return files.map(this::group, AttemptFileGroup::holders).distinct();
@@ -106,7 +116,7 @@ public final class TableVersionSet {
       layoutFiles.put(
           layout.name(),
           new TableManifest.LayoutFiles(
-              inPartitionOrder(stored.files(), layout.layout()),
+              inPartitionOrder(files(stored.files(), layout.layout()), layout.layout()),
               stored
                   .remainder()
                   .map(this::group, AttemptFileGroup::id)
@@ -114,21 +124,18 @@ public final class TableVersionSet {
     }
     return new TableManifest(
         table.withSecondLayouts(layouts),
-        inPartitionOrder(version.files(), table.layout()),
+        inPartitionOrder(dataFiles(version), table.layout()),
         layoutFiles);
   }
 
-  private List<DataFile> inPartitionOrder(StoredFileSet files, Layout layout) {
+  private List<DataFile> inPartitionOrder(Stream<DataFile> files, Layout layout) {
     Comparator<DataFile> order =
         layout.partitioning() instanceof TablePartitioning.Partitioned partitioned
             ? Comparator.comparing(
                 file -> file.interval().from().orElse(null),
                 Comparator.nullsFirst(partitioned.scheme().routing()::compare))
             : Comparator.comparingInt(DataFile::partition);
-    return files
-        .map(this::group, (group, index) -> group.file(index, layout))
-        .sorted(order)
-        .toList();
+    return files.sorted(order).toList();
   }
 
   AttemptFileGroup group(long attempt) {

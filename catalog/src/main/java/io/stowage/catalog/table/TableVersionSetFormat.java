@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.wire.LayoutMessageCodec;
@@ -13,8 +14,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -50,6 +53,15 @@ public final class TableVersionSetFormat {
           ImageProto.TableVersionSet.TableVersion.newBuilder()
               .setTable(TableMessageCodec.encode(version.table()))
               .putAllMembers(bits(version.files()));
+      version
+          .deletionVectors()
+          .byDataFile()
+          .forEach(
+              (file, vector) ->
+                  message
+                      .addDeletionVectorsBuilder()
+                      .setFile(TableMessageCodec.encode(file))
+                      .setVector(TableMessageCodec.encode(vector)));
       if (version.number() != version.table().dataVersion()) {
         message.setNumber(version.number());
       }
@@ -125,12 +137,20 @@ public final class TableVersionSetFormat {
       Map<Long, AttemptFileGroup> groups = new HashMap<>();
       message.getGroupsList().forEach(group -> groups.put(group.getAttempt(), group(group)));
       return new TableVersionSet(
-          message.hasCurrent() ? Optional.of(version(message.getCurrent())) : Optional.empty(),
-          message.getRetiredList().stream().map(Decoder::version).toList(),
+          message.hasCurrent()
+              ? Optional.of(version(message.getCurrent(), groups))
+              : Optional.empty(),
+          message.getRetiredList().stream().map(retired -> version(retired, groups)).toList(),
           groups);
     }
 
-    private static TableVersion version(ImageProto.TableVersionSet.TableVersion message) {
+    private static TableVersion version(
+        ImageProto.TableVersionSet.TableVersion message, Map<Long, AttemptFileGroup> groups) {
+      Map<FileId, FileId> vectors = new LinkedHashMap<>();
+      for (var each : message.getDeletionVectorsList()) {
+        vectors.put(
+            TableMessageCodec.decode(each.getFile()), TableMessageCodec.decode(each.getVector()));
+      }
       Table table = TableMessageCodec.decode(message.getTable());
       Map<String, TableVersion.LayoutFileSets> layouts = new HashMap<>();
       for (var layout : message.getLayoutsList()) {
@@ -143,6 +163,7 @@ public final class TableVersionSetFormat {
           table,
           message.hasNumber() ? message.getNumber() : table.dataVersion(),
           files(message.getMembersMap()),
+          DeletionVectorIndex.of(vectors, attempt -> Objects.requireNonNull(groups.get(attempt))),
           layouts);
     }
 

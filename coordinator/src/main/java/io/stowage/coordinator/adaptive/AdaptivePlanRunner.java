@@ -104,10 +104,16 @@ public final class AdaptivePlanRunner {
    * @throws InterruptedException if the thread is interrupted, which is how a job is cancelled
    */
   public static ExecutedPlan run(JobPlan plan, Context context) throws InterruptedException {
-    return new AdaptivePlanRunner(plan, context).run();
+    return run(plan, context, FinishedStageListener.NONE);
   }
 
-  private ExecutedPlan run() throws InterruptedException {
+  /** Likewise, and tells the listener of each stage of the plan. */
+  public static ExecutedPlan run(JobPlan plan, Context context, FinishedStageListener listener)
+      throws InterruptedException {
+    return new AdaptivePlanRunner(plan, context).run(listener);
+  }
+
+  private ExecutedPlan run(FinishedStageListener listener) throws InterruptedException {
     for (int step = 0; step < MOST_STEPS; step++) {
       List<StageExecution> wave = nextWave();
       if (wave.isEmpty()) {
@@ -115,7 +121,10 @@ public final class AdaptivePlanRunner {
       }
       dispatcher.run(wave, thresholds.maxExchangePeers());
       excessBytes += budget.charge(wave);
-      wave.forEach(this::count);
+      for (StageExecution stage : wave) {
+        count(stage);
+        listener.finished(stage, dispatcher, data, thresholds);
+      }
       if (ReadyFragmentFinder.isSame(wave.getLast().plan(), replanner.plan().root())) {
         return finish(wave.getLast());
       }

@@ -3,6 +3,7 @@ package io.stowage.coordinator.adaptive;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -28,6 +29,7 @@ import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataSize;
 import java.util.HashMap;
@@ -71,7 +73,8 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
           TopN _,
           PartialLimit _,
           ResultSink _,
-          TableWrite _ ->
+          TableWrite _,
+          DeletionVectorWrite _ ->
           NOTHING;
     };
   }
@@ -89,8 +92,19 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
     scan.fields()
         .forEach(
             field ->
-                bytes.put(scan.columnOf(field).orElseThrow(), table.fields().get(field).bytes()));
+                bytes.put(scan.columnOf(field).orElseThrow(), provenBytes(table, field, scan)));
     return new OutputSizeLowerBound(table.rows(), bytes);
+  }
+
+  /** After a DELETE, all that is known is that each value has at least its type's width. */
+  private static long provenBytes(TableStatistics table, int field, Scan scan) {
+    FieldStatistics statistics = table.ofField(field);
+    if (!statistics.estimated()) {
+      return statistics.bytes();
+    }
+    return statistics.nulls() > 0
+        ? 0
+        : table.rows() * scan.columnOf(field).orElseThrow().type().width();
   }
 
   /** An outer join returns each row of the side that it keeps at least once. */

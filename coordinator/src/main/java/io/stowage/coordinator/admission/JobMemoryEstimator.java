@@ -1,5 +1,6 @@
 package io.stowage.coordinator.admission;
 
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -64,7 +65,8 @@ public record JobMemoryEstimator(int workers) {
           Limit _,
           PartialLimit _,
           UnionAll _,
-          TableWrite _ ->
+          TableWrite _,
+          DeletionVectorWrite _ ->
           0;
     };
   }

@@ -309,7 +309,8 @@ public final class LayoutAdvisor {
     try {
       if (!(StatementParser.parseOne(run.submission().text())
               instanceof SqlStatement.Planned statement)
-          || statement instanceof SqlStatement.SetLayout) {
+          || statement instanceof SqlStatement.SetLayout
+          || statement instanceof SqlStatement.ChangeRows) {
         return Optional.empty();
       }
       LogicalQuery query =

@@ -69,7 +69,8 @@ public final class AttemptDataTracker implements DataLocations {
   public boolean holds(WorkerId worker, DataFile file) {
     return isUsable(worker)
         && file.holders().contains(worker)
-        && (damaged.isEmpty() || !damaged.contains(new FileReplica(file.id(), worker)));
+        && (damaged.isEmpty() || !damaged.contains(new FileReplica(file.id(), worker)))
+        && (file.deletionVector().isEmpty() || holds(worker, file.deletionVector().get()));
   }
 
   @Override
@@ -121,7 +122,7 @@ public final class AttemptDataTracker implements DataLocations {
     return new ClusterPlacement(placement.firstSlices(), placement.slices(), homes);
   }
 
-  Collection<StageExecution> stages() {
+  public Collection<StageExecution> stages() {
     return stages.values();
   }
 

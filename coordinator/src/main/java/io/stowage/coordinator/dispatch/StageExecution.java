@@ -6,7 +6,6 @@ import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
@@ -89,7 +88,7 @@ public final class StageExecution {
   boolean usesNetwork() {
     return plan.nodes()
         .map(PhysicalPlan::operator)
-        .anyMatch(it -> it instanceof Exchange || it instanceof TableWrite);
+        .anyMatch(it -> it instanceof Exchange || it.writesFiles());
   }
 
   /** The plan, in which exchanges that have relays read those. */

@@ -4,6 +4,8 @@ import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.DeletionVectorWrite;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableScan;
@@ -19,6 +21,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -76,15 +79,22 @@ final class TaskMessageBuilder {
         .inputs()
         .forEach((node, assignedInput) -> sources.put(node, assignedInput.source(data)));
     List<WriteDestination> destinations =
-        run.stage().plan().operator() instanceof TableWrite write
-            ? taskPlacement.destinations(
-                write,
-                run.stage().assignments(),
-                run.index(),
-                worker,
-                data::isUsable,
-                isRecomputable(write))
-            : List.of();
+        switch (run.stage().plan().operator()) {
+          case TableWrite write ->
+              taskPlacement.destinations(
+                  write,
+                  run.stage().assignments(),
+                  run.index(),
+                  worker,
+                  data::isUsable,
+                  isRecomputable(write));
+          case DeletionVectorWrite _ ->
+              taskPlacement.destinationsBeside(
+                  ((TaskInput.Files) Objects.requireNonNull(sources.get(0))).files(),
+                  worker,
+                  data::isUsable);
+          case PhysicalOperator _ -> List.of();
+        };
     return new Task(nextTask++, worker, run.assignment().partition(), sources, destinations);
   }
 

@@ -203,10 +203,11 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       StatementRequest request, AccessCommand command, StatementCancellation cancellation) {
     JobCatalogClient jobClient =
         context.newJobClient(JobSubmissionCodec.of(request, context.clusterView().self()));
+    AccessCommand known = PrivilegesByVersion.restrict(command, context.clusterView());
     return ReplyBuilder.of(
         request.statement(),
         new AttemptOutcome.Recorded(
-            jobClient.await(jobClient.runAccessCommand(command), cancellation)));
+            jobClient.await(jobClient.runAccessCommand(known), cancellation)));
   }
 
   private StatementReply admit(

@@ -17,6 +17,8 @@ public record CommandTag(String command, OptionalLong rows) {
       case SqlStatement.Insert _ -> counting("INSERT 0", rows);
       case SqlStatement.CopyIn _, SqlStatement.CopyOut _, SqlStatement.CreateTableFrom _ ->
           counting("COPY", rows);
+      case SqlStatement.ChangeRows change -> counting(change.syntax().verb().name(), rows);
+      case SqlStatement.Truncate _ -> plain("TRUNCATE TABLE");
       case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
       case SqlStatement.DropTable _ -> plain("DROP TABLE");
       case SqlStatement.SetLayout _,

@@ -125,6 +125,7 @@ public final class ClientSession implements AutoCloseable {
         return new StatementReply.Rows(settings.show(show));
       }
       case SqlStatement.Planned _,
+          SqlStatement.Truncate _,
           SqlStatement.Explain _,
           SqlStatement.CreateTable _,
           SqlStatement.CreateTableFrom _,

@@ -5,6 +5,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.coordinator.adaptive.FinishedStageListener;
 import io.stowage.coordinator.copyin.CopyInputLoader;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
@@ -99,13 +100,24 @@ public final class AttemptContext implements AutoCloseable {
 
   /** Runs a plan over the pinned tables. */
   ExecutedPlan run(PlanWithReplanSettings plan) throws InterruptedException {
-    return run(plan, inputs, attempt, execution, 0);
+    return run(plan, FinishedStageListener.NONE);
+  }
+
+  ExecutedPlan run(PlanWithReplanSettings plan, FinishedStageListener listener)
+      throws InterruptedException {
+    return run(plan, inputs, attempt, execution, 0, listener);
   }
 
   /** Runs a plan over one table that the attempt has made itself. */
   ExecutedPlan run(PlanWithReplanSettings plan, TableManifest input, int firstTask)
       throws InterruptedException {
-    return run(plan, Map.of(input.table().name(), input), attempt, execution, firstTask);
+    return run(
+        plan,
+        Map.of(input.table().name(), input),
+        attempt,
+        execution,
+        firstTask,
+        FinishedStageListener.NONE);
   }
 
   /**
@@ -118,7 +130,14 @@ public final class AttemptContext implements AutoCloseable {
     try (AttemptExecution own = engine.open(aside)) {
       var result =
           (ExecutedPlanOutput.Rows)
-              run(plan, Map.of(input.table().name(), input), aside, own, 0).output();
+              run(
+                      plan,
+                      Map.of(input.table().name(), input),
+                      aside,
+                      own,
+                      0,
+                      FinishedStageListener.NONE)
+                  .output();
       List<DataType> types = result.fields().stream().map(Field::type).toList();
       return result.taskOutputs().stream()
           .flatMap(output -> own.read(output, types, ResultRowFormat.VALUES))
@@ -155,7 +174,8 @@ public final class AttemptContext implements AutoCloseable {
       Map<String, TableManifest> manifests,
       long number,
       AttemptExecution on,
-      int firstTask)
+      int firstTask,
+      FinishedStageListener listener)
       throws InterruptedException {
     AttemptDataTracker data = new AttemptDataTracker(manifests, topologies);
     try {
@@ -169,7 +189,8 @@ public final class AttemptContext implements AutoCloseable {
                   plan.settings(),
                   plan.thresholds(),
                   DispatchClock.REAL,
-                  firstTask));
+                  firstTask),
+              listener);
       metrics.ran(executed.metrics());
       return executed;
     } catch (WorkersUnavailableException e) {

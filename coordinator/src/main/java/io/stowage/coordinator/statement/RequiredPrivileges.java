@@ -15,18 +15,37 @@ final class RequiredPrivileges {
     if (statement instanceof SqlStatement.Explain explain) {
       return of(explain.statement());
     }
+    if (statement instanceof SqlStatement.ChangeRows change) {
+      return ofChange(change);
+    }
     return Stream.concat(
             statement
                 .writes()
                 .map(table -> new RequiredPrivilege(table, toWrite(statement)))
                 .stream(),
-            statement.reads().stream()
-                .filter(table -> SystemTableScanInliner.find(table).isEmpty())
-                .map(table -> new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT)))
+            toRead(statement))
         .toList();
   }
 
+  private static List<RequiredPrivilege> ofChange(SqlStatement.ChangeRows change) {
+    return Stream.concat(
+            change.syntax().privileges().stream()
+                .map(privilege -> RequiredPrivilege.of(change.table(), privilege)),
+            toRead(change)
+                .filter(read -> change.selectsFromTarget() || !read.table().equals(change.table())))
+        .toList();
+  }
+
+  private static Stream<RequiredPrivilege> toRead(SqlStatement statement) {
+    return statement.reads().stream()
+        .filter(table -> SystemTableScanInliner.find(table).isEmpty())
+        .map(table -> new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT));
+  }
+
   private static RequiredPrivilege.Right toWrite(SqlStatement statement) {
+    if (statement instanceof SqlStatement.Truncate) {
+      return RequiredPrivilege.Right.TRUNCATE;
+    }
     if (statement instanceof SqlStatement.Insert || statement instanceof SqlStatement.CopyIn) {
       return RequiredPrivilege.Right.INSERT;
     }

@@ -26,6 +26,7 @@ import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
 public final class StatementPlanner {
@@ -57,6 +58,12 @@ public final class StatementPlanner {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
     return switch (statement) {
+      case SqlStatement.ChangeRows change ->
+          changePlanner(change, request).planStatement(_ -> StatementRows.NONE);
+      case SqlStatement.Explain explain
+          when explain.statement() instanceof SqlStatement.ChangeRows change ->
+          explain(explain, changePlanner(change, request));
+      case SqlStatement.Truncate truncate -> RowChangePlanner.truncate(snapshot, truncate);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
       case SqlStatement.Explain explain -> explain(explain, bind(explain.statement(), request));
       case SqlStatement.CreateTable create ->
@@ -146,6 +153,24 @@ public final class StatementPlanner {
         Optional.empty(),
         AttemptResult.of(
             explained(new PlanExplanation(checked.plan(), snapshot.tables()).text(), checked)));
+  }
+
+  private RowChangePlanner changePlanner(SqlStatement.ChangeRows change, StatementRequest request) {
+    return new RowChangePlanner(snapshot, settings, change, bind(change, request));
+  }
+
+  private PlannedStatement explain(SqlStatement.Explain explain, RowChangePlanner change) {
+    Function<String, StatementRows> answer =
+        text ->
+            explained(text.stripTrailing() + "\n" + change.describeDeletions(), change.checked());
+    return explain.analyze()
+        ? change.planStatement(
+            executed -> answer.apply(ExplainAnalyzeText.of(executed, snapshot.tables())))
+        : PlannedStatement.withKnownResult(
+            Optional.empty(),
+            AttemptResult.of(
+                answer.apply(
+                    new PlanExplanation(change.checked().plan(), snapshot.tables()).text())));
   }
 
   private static StatementRows explained(String text, CheckedPlan checked) {

@@ -109,7 +109,8 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
                 List.of(),
                 written.files()));
       }
-      case SqlStatement.Select _, SqlStatement.CopyOut _ -> Optional.empty();
+      case SqlStatement.Select _, SqlStatement.CopyOut _, SqlStatement.ChangeRows _ ->
+          Optional.empty();
     };
   }
 
@@ -159,8 +160,14 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
 
   /** The new files may be sorted further than the table is, and the table does not take that on. */
   private static TableChange append(Table table, TableChange.TableContents written) {
+    return append(table, written, table.statistics().rows());
+  }
+
+  /** Likewise, for a change that leaves only so many of the table's rows. */
+  static TableChange.Append append(Table table, TableChange.TableContents written, long keptRows) {
+    double keptShare = (double) keptRows / Math.max(1, table.statistics().rows());
     long bytes =
-        table.statistics().bytes()
+        Math.round(keptShare * (double) table.statistics().bytes())
             + written.statistics().stream().mapToLong(FieldStatistics::bytes).sum();
 
     if (table.layout().partitioning() instanceof TablePartitioning.Replicated

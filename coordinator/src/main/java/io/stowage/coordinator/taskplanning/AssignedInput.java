@@ -15,8 +15,14 @@ import java.util.stream.Stream;
  * position in their stage, because a lost one is recomputed on another worker.
  */
 public sealed interface AssignedInput {
-  record Files(String table, List<DataFile> files, TaskInput.Portion stretch)
-      implements AssignedInput {}
+  /** As {@link TaskInput.Files}. */
+  record Files(
+      String table, List<DataFile> files, TaskInput.Portion stretch, List<Long> firstRowIds)
+      implements AssignedInput {
+    public Files(String table, List<DataFile> files, TaskInput.Portion stretch) {
+      this(table, files, stretch, List.of());
+    }
+  }
 
   /** Task outputs that must be on the reading task's own worker. */
   record LocalOutputs(int stageId, List<Integer> outputs) implements AssignedInput {}
@@ -74,7 +80,7 @@ public sealed interface AssignedInput {
 
   default TaskInput source(DataLocations locations) {
     return switch (this) {
-      case Files files -> new TaskInput.Files(files.files(), files.stretch());
+      case Files files -> new TaskInput.Files(files.files(), files.stretch(), files.firstRowIds());
       case LocalOutputs(int stageId, List<Integer> outputs) ->
           new TaskInput.TaskOutputs(
               outputs.stream().map(locations.taskOutputs(stageId)::get).toList());
@@ -97,7 +103,7 @@ public sealed interface AssignedInput {
   /** The holders of each file or task output that must be read where it is. */
   private Stream<List<WorkerId>> places(DataLocations locations) {
     return switch (this) {
-      case Files files -> files.files().stream().map(DataFile::holders);
+      case Files files -> files.files().stream().map(DataFile::readers);
       case LocalOutputs(int stageId, List<Integer> outputs) ->
           outputs.stream().map(i -> List.of(locations.taskOutputs(stageId).get(i).worker()));
       case AlignedOutputs _, AllSenders _, SomeSenders _, GeneratedRange _ -> Stream.empty();

@@ -27,7 +27,10 @@ public interface DataLocations {
   /** Whether a worker is up, and has not failed during this attempt. */
   boolean isUsable(WorkerId worker);
 
-  /** Whether a worker is usable, and has an undamaged replica of the file. */
+  /**
+   * Whether a worker is usable, and has an undamaged replica of the file and of its deletion
+   * vector.
+   */
   boolean holds(WorkerId worker, DataFile file);
 
   /** The outputs of a finished stage, one for each of its tasks. */

@@ -56,7 +56,10 @@ final class LargeScanSplitter {
         .mapToObj(
             index ->
                 new AssignedInput.Files(
-                    files.table(), files.files(), new TaskInput.Portion(index, count)))
+                    files.table(),
+                    files.files(),
+                    new TaskInput.Portion(index, count),
+                    files.firstRowIds()))
         .map(stretch -> placed.with(Map.of(leaf.number(), stretch)));
   }
 }

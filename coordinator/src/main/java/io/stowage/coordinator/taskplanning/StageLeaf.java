@@ -15,9 +15,11 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -100,6 +102,7 @@ record StageLeaf(
     String table = manifest.table().name();
     Predicate<DataFile> mayPass =
         SubpartitionPruning.mayPass(locations.asStored(scan.scan()), manifest);
+    Map<FileId, Long> firstRowIds = scan.scan().readsRowIds() ? manifest.firstRowIds() : Map.of();
     List<StoredItem> items = new ArrayList<>();
     for (int position = 0; position < manifest.files().size(); position++) {
       DataFile file = manifest.files().get(position);
@@ -127,11 +130,16 @@ record StageLeaf(
         node,
         number,
         items,
-        chosen ->
-            new AssignedInput.Files(
-                table,
-                positions(chosen).stream().map(manifest.files()::get).toList(),
-                TaskInput.Portion.WHOLE));
+        chosen -> {
+          List<DataFile> files = positions(chosen).stream().map(manifest.files()::get).toList();
+          return new AssignedInput.Files(
+              table,
+              files,
+              TaskInput.Portion.WHOLE,
+              files.stream()
+                  .flatMap(file -> Stream.ofNullable(firstRowIds.get(file.id())))
+                  .toList());
+        });
   }
 
   private static List<StoredItem> taskOutputs(MaterializedScan scan, DataLocations locations) {

@@ -13,6 +13,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
@@ -115,6 +116,17 @@ public final class TaskPlacement {
         yield List.of(replicaChooser.destination(RoutingInterval.ALL, first, end - first, home));
       }
     };
+  }
+
+  /** For each data file, a destination on the workers that hold it, for its deletion vector. */
+  public List<WriteDestination> destinationsBeside(
+      List<DataFile> files, WorkerId writer, Predicate<WorkerId> usable) {
+    ReplicaChooser replicaChooser = new ReplicaChooser(writer, usable, false, false);
+    return files.stream()
+        .map(
+            file ->
+                replicaChooser.destination(file.interval(), file.partition(), 1, file.holders()))
+        .toList();
   }
 
   private List<WorkerId> near(WorkerId writer) {

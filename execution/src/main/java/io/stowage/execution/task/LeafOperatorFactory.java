@@ -62,6 +62,7 @@ final class LeafOperatorFactory {
     List<BatchOperator> streams = new ArrayList<>();
     TaskInput.Files source = source(node, TaskInput.Files.class);
     for (DataFile file : source.files()) {
+      long firstRowId = scan.readsRowIds() ? source.firstRowIds().get(streams.size()) : 0;
       if (shape.layout().partitioning() instanceof TablePartitioning.Partitioned spread
           && reachesBeyond(node, file.interval())) {
         Scan wider = withFields(scan, spread.keys(), shape);
@@ -72,12 +73,13 @@ final class LeafOperatorFactory {
         PreparedScan withKeys = new PreparedScan(shape, wider, predicates);
         BatchOperator all =
             new FileScanOperator(
-                context, wider, () -> reader.open(withKeys, file, source.portion()));
+                context, wider, () -> reader.open(withKeys, file, source.portion(), firstRowId));
         Distribution.Partitioned routed = new Distribution.Partitioned(spread.scheme(), keys, true);
         streams.add(ProjectOperator.keeping(scan.columns(), inside(routed, file.interval(), all)));
       } else {
         streams.add(
-            new FileScanOperator(context, scan, () -> reader.open(spec, file, source.portion())));
+            new FileScanOperator(
+                context, scan, () -> reader.open(spec, file, source.portion(), firstRowId)));
       }
     }
     return streams;

@@ -25,6 +25,7 @@ import io.stowage.execution.sort.TopNOperator;
 import io.stowage.execution.window.FirstOfGroupOperator;
 import io.stowage.execution.window.TopNPerGroupOperator;
 import io.stowage.execution.window.WindowOperator;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -116,7 +117,8 @@ final class OperatorTreeBuilder {
               write.layout(),
               TableWriter.MOST_OPEN_SUBPARTITIONS,
               ProjectOperator.keeping(node.columns(), coalesced(node.input())));
-      case ResultSink _, TableWrite _ -> ProjectOperator.keeping(node.columns(), input(node));
+      case ResultSink _, TableWrite _, DeletionVectorWrite _ ->
+          ProjectOperator.keeping(node.columns(), input(node));
     };
   }
 

@@ -6,15 +6,20 @@ import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.plan.DeletionVectorWrite;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.Value;
+import io.stowage.storage.write.DeletionVectorWriter;
 import io.stowage.storage.write.TableWriteResult;
 import io.stowage.storage.write.TableWriter;
 import io.stowage.storage.write.WrittenFile;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -50,9 +55,11 @@ public final class StageTaskRunner implements CloseableResource {
             new CoalesceBatchesOperator(
                 new OperatorTreeBuilder(context, leaves, metrics, builds).build(root))) {
       Output output =
-          stage.plan().operator() instanceof TableWrite write
-              ? write(write, task, rows, context)
-              : materialize(rows, links.output());
+          switch (stage.plan().operator()) {
+            case TableWrite write -> write(write, task, rows, context);
+            case DeletionVectorWrite _ -> delete(task, rows, context);
+            case PhysicalOperator _ -> materialize(rows, links.output());
+          };
       List<WrittenFile> files = output.written().files();
       TaskReport report =
           new TaskReport(
@@ -89,6 +96,19 @@ public final class StageTaskRunner implements CloseableResource {
         });
     return new Output(
         fingerprint.value(), sample.keys(), new TableWriteResult(List.of(), List.of()));
+  }
+
+  private Output delete(Task task, BatchOperator rowIds, TaskContext context) {
+    var files = (TaskInput.Files) Objects.requireNonNull(task.sources().get(root.number()));
+    DeletionVectorWriter writer = new DeletionVectorWriter(resources.store(), files);
+    try (MemoryReservation memory = context.reserve()) {
+      for (Batch batch = rowIds.next(); batch != null; batch = rowIds.next()) {
+        writer.delete(batch);
+        memory.resize(writer.retainedBytes());
+      }
+      List<WrittenFile> written = writer.finish(stage.attempt(), task.id(), task.destinations());
+      return new Output(0, List.of(), new TableWriteResult(written, List.of()));
+    }
   }
 
   private Output write(TableWrite plan, Task task, BatchOperator rows, TaskContext context) {

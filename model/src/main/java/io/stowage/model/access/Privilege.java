@@ -7,7 +7,10 @@ import java.util.Optional;
 public enum Privilege {
   SELECT,
   INSERT,
-  CANCEL;
+  CANCEL,
+  UPDATE,
+  DELETE,
+  TRUNCATE;
 
   /**
    * Every user may see and cancel their own jobs. Privileges on this table apply to other users'
@@ -17,6 +20,8 @@ public enum Privilege {
 
   /** The privileges that can be granted on a table, or on all tables if none is named. */
   public static List<Privilege> on(Optional<String> table) {
-    return List.of(SELECT, table.equals(Optional.of(JOBS)) ? CANCEL : INSERT);
+    return table.equals(Optional.of(JOBS))
+        ? List.of(SELECT, CANCEL)
+        : List.of(SELECT, INSERT, UPDATE, DELETE, TRUNCATE);
   }
 }

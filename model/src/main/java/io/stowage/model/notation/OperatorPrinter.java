@@ -11,6 +11,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
@@ -92,6 +93,7 @@ final class OperatorPrinter {
       case Exchange exchange -> exchange(exchange.movement());
       case ResultSink result -> "Result" + columns(result.columns()) + orderBy(result.order());
       case LogicalWrite write -> write(write) + orderBy(write.order());
+      case DeletionVectorWrite(String table) -> "WriteDeletionVectors " + table;
       case TableWrite(LogicalWrite write, Layout layout, _) ->
           write(write) + " as " + PropertyPrinter.layout(layout, write.fields());
     };

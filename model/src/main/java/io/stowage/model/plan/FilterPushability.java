@@ -24,7 +24,8 @@ public enum FilterPushability {
       case Window window -> ifAmong(window.keys(), column);
       case TopNPerGroup top -> ifAmong(top.keys(), column);
       case TableScan _, MaterializedScan _, Values _, GenerateSeries _, UnionAll _ -> CLOSED;
-      case Limit _, TopN _, PartialLimit _, ResultSink _, TableWrite _ -> CLOSED;
+      case Limit _, TopN _, PartialLimit _, ResultSink _, TableWrite _, DeletionVectorWrite _ ->
+          CLOSED;
     };
   }
 

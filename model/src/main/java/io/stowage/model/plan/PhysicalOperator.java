@@ -22,4 +22,10 @@ public sealed interface PhysicalOperator extends Operator
         UnionAll,
         Exchange,
         ResultSink,
-        TableWrite {}
+        TableWrite,
+        DeletionVectorWrite {
+  /** Whether it leaves files, instead of a task output. */
+  default boolean writesFiles() {
+    return this instanceof TableWrite || this instanceof DeletionVectorWrite;
+  }
+}

@@ -8,6 +8,7 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The rows of a table that pass a filter.
@@ -51,6 +52,20 @@ public record Scan(
         columns,
         fields.stream().map(layout.fields()::indexOf).toList(),
         filter);
+  }
+
+  /** The same scan, with one more column, for the {@linkplain Table#ROW_ID row ids}. */
+  public Scan withRowIds(Column rowId) {
+    return new Scan(
+        table,
+        Stream.concat(columns.stream(), Stream.of(rowId)).toList(),
+        Stream.concat(fields.stream(), Stream.of(Table.ROW_ID)).toList(),
+        filter,
+        part);
+  }
+
+  public boolean readsRowIds() {
+    return fields.contains(Table.ROW_ID);
   }
 
   /** The column that reads a field, if one does. */

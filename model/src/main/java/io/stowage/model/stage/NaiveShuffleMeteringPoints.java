@@ -1,5 +1,6 @@
 package io.stowage.model.stage;
 
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -36,6 +37,7 @@ public final class NaiveShuffleMeteringPoints {
     return switch (operator) {
       case HashJoin _, MergeJoin _, HashAggregate _, StreamAggregate _, Window _, Limit _ -> true;
       case ResultSink result -> !result.order().isEmpty();
+      case DeletionVectorWrite _ -> true;
       case TableWrite sink ->
           sink.write().partitioning().isPresent() || sink.write().globallyOrdered();
       case TableScan _,

@@ -8,11 +8,19 @@ import java.util.Optional;
 public sealed interface TaskInput {
   /**
    * The input of a table scan: files that the task's worker holds, perhaps none. The task reads the
-   * same portion of the row groups of each file.
+   * same portion of the row groups of each file. A write of deletion vectors is given its files in
+   * the same way.
+   *
+   * @param firstRowIds one for each file if row ids are needed, and otherwise none
    */
-  record Files(List<DataFile> files, Portion portion) implements TaskInput {
+  record Files(List<DataFile> files, Portion portion, List<Long> firstRowIds) implements TaskInput {
     public Files {
       files = List.copyOf(files);
+      firstRowIds = List.copyOf(firstRowIds);
+    }
+
+    public Files(List<DataFile> files, Portion portion) {
+      this(files, portion, List.of());
     }
 
     public Files(List<DataFile> files) {
@@ -34,6 +42,11 @@ public sealed interface TaskInput {
   /** The input of a series or of VALUES: the {@code index}-th of {@code count} equal portions. */
   record Portion(int index, int count) implements TaskInput {
     public static final Portion WHOLE = new Portion(0, 1);
+
+    /** What comes before this portion of a list. */
+    public <T> List<T> before(List<T> all) {
+      return all.subList(0, (int) ((long) all.size() * index / count));
+    }
 
     /** This portion of a list. It may be empty. */
     public <T> List<T> of(List<T> all) {

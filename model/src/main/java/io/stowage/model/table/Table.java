@@ -24,6 +24,12 @@ public record Table(
     List<List<Integer>> uniqueKeys,
     TableStatistics statistics,
     List<SecondLayout> secondLayouts) {
+  /**
+   * A BIGINT that a scan can read as if it were the field at this position. It numbers the rows of
+   * a pinned manifest: see {@link TableManifest#firstRowIds}.
+   */
+  public static final int ROW_ID = -1;
+
   public Table {
     secondLayouts = List.copyOf(secondLayouts);
     fields = List.copyOf(fields);
@@ -46,6 +52,11 @@ public record Table(
   public Table with(Layout other) {
     return new Table(
         name, fields, other, layoutVersion, dataVersion, uniqueKeys, statistics, secondLayouts);
+  }
+
+  public Table withUniqueKeys(List<List<Integer>> others) {
+    return new Table(
+        name, fields, layout, layoutVersion, dataVersion, others, statistics, secondLayouts);
   }
 
   public Table withSecondLayouts(List<SecondLayout> others) {

@@ -1,6 +1,7 @@
 package io.stowage.model.table;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,11 +37,29 @@ public record TableManifest(Table table, List<DataFile> files, Map<String, Layou
     }
   }
 
-  /** The table's own files, and then those of its second layouts. */
+  /**
+   * Everything on disk: the table's own files with their deletion vectors, and then those of its
+   * second layouts.
+   */
   public Stream<DataFile> allFiles() {
     Stream<DataFile> inLayouts =
         table.secondLayouts().stream().flatMap(layout -> filesOf(layout.name()).files().stream());
-    return Stream.concat(files.stream(), inLayouts);
+    return Stream.concat(files.stream(), inLayouts).flatMap(DataFile::storedFiles);
+  }
+
+  /**
+   * The {@linkplain Table#ROW_ID row id} of each file's first row. The stored rows of all files are
+   * numbered in order, so files of 5, 3 and 4 rows start at 0, 5 and 8, whichever of their rows
+   * have been deleted.
+   */
+  public Map<FileId, Long> firstRowIds() {
+    Map<FileId, Long> first = new HashMap<>();
+    long next = 0;
+    for (DataFile file : files) {
+      first.put(file.id(), next);
+      next += file.storedRows();
+    }
+    return first;
   }
 
   /** One part, described as a table of its own. */

@@ -1,6 +1,7 @@
 package io.stowage.model.table;
 
 import io.stowage.model.type.DataSize;
+import io.stowage.model.type.Value;
 import java.util.Collections;
 import java.util.List;
 
@@ -20,6 +21,13 @@ public record TableStatistics(
 
   public static TableStatistics empty(int fields) {
     return new TableStatistics(0, 0, 0, Collections.nCopies(fields, FieldStatistics.EMPTY));
+  }
+
+  /** The statistics of a field that a scan reads, which may be {@link Table#ROW_ID}. */
+  public FieldStatistics ofField(int field) {
+    return field == Table.ROW_ID
+        ? new FieldStatistics(0, rows * Long.BYTES, rows, Value.NULL, Value.NULL, List.of())
+        : fields.get(field);
   }
 
   /** The uncompressed size, counted as in {@link DataSize}. */

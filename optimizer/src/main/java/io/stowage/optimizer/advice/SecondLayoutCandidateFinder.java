@@ -7,6 +7,7 @@ import io.stowage.model.layout.HashFunction;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
@@ -202,7 +203,8 @@ public final class SecondLayoutCandidateFinder {
           Values _,
           GenerateSeries _,
           ResultSink _,
-          TableWrite _ -> {}
+          TableWrite _,
+          DeletionVectorWrite _ -> {}
     }
   }
 
@@ -246,6 +248,9 @@ public final class SecondLayoutCandidateFinder {
   }
 
   private void propose(Scan scan, long rows, Target target) {
+    if (scan.readsRowIds()) {
+      return;
+    }
     Table table = tables.get(scan.table());
     Function<Column, Integer> field = column -> scan.fields().get(scan.columns().indexOf(column));
     List<Integer> keys = target.keys().stream().map(field).distinct().toList();

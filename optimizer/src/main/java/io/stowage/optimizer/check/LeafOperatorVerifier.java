@@ -14,6 +14,8 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TablePart;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.HashSet;
@@ -41,8 +43,11 @@ final class LeafOperatorVerifier {
     for (int i = 0; i < scan.columns().size(); i++) {
       int field = scan.fields().get(i);
       PlanRejection.require(
-          field < table.fields().size()
-              && table.fields().get(field).type().equals(scan.columns().get(i).type()),
+          field == Table.ROW_ID
+              ? scan.part().equals(TablePart.WHOLE)
+                  && scan.columns().get(i).type().equals(DataType.BIGINT)
+              : field < table.fields().size()
+                  && table.fields().get(field).type().equals(scan.columns().get(i).type()),
           "the table has no such field");
     }
     VerifiedFacts facts = factsOf(scan.columns());
@@ -104,7 +109,7 @@ final class LeafOperatorVerifier {
       }
     }
     for (int i = 0; i < scan.columns().size(); i++) {
-      if (table.statistics().fields().get(scan.fields().get(i)).nulls() == 0) {
+      if (table.statistics().ofField(scan.fields().get(i)).nulls() == 0) {
         facts.addNotNull(scan.columns().get(i));
       }
     }

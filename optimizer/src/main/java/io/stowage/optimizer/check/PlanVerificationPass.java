@@ -1,6 +1,7 @@
 package io.stowage.optimizer.check;
 
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
@@ -139,6 +140,7 @@ final class PlanVerificationPass {
       case Exchange(ExchangeKind movement) ->
           ExchangeAndUnionVerifier.exchange(movement, only(inputs), claim.order());
       case ResultSink result -> SinkOperatorVerifier.result(result, only(inputs));
+      case DeletionVectorWrite _ -> throw new PlanRejection("deletion vectors are not planned");
       case TableWrite write -> SinkOperatorVerifier.write(write, only(inputs));
     };
   }

@@ -43,8 +43,7 @@ public final class CardinalityEstimator {
         scan.columns(),
         column ->
             ColumnEstimate.of(
-                table.fields().get(scan.fields().get(scan.columns().indexOf(column))),
-                table.rows()));
+                table.ofField(scan.fields().get(scan.columns().indexOf(column))), table.rows()));
   }
 
   public static OutputEstimate materialized(

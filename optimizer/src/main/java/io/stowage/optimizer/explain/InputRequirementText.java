@@ -3,6 +3,7 @@ package io.stowage.optimizer.explain;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.notation.PlanPrinter;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -70,6 +71,8 @@ record InputRequirementText(String distribution, Optional<String> order) {
           case ResultSink result ->
               new InputRequirementText(
                   phrases.ranged(result.order()), phrases.sorted("ORDER BY", result.order()));
+          case DeletionVectorWrite _ ->
+              throw new IllegalArgumentException("deletion vectors are not planned");
           case TableWrite table -> phrases.written(table);
           case TableScan _,
               MaterializedScan _,

@@ -1,6 +1,7 @@
 package io.stowage.optimizer.explain;
 
 import io.stowage.model.notation.PlanPrinter;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
@@ -69,7 +70,8 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
           PartialLimit _,
           Sort _,
           ResultSink _,
-          TableWrite _ ->
+          TableWrite _,
+          DeletionVectorWrite _ ->
           distribution(node.input());
     };
   }
@@ -97,7 +99,8 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
           Limit _,
           PartialLimit _,
           ResultSink _,
-          TableWrite _ ->
+          TableWrite _,
+          DeletionVectorWrite _ ->
           node.inputs().stream()
               .filter(input -> !input.delivered().order().isEmpty())
               .flatMap(this::order);

@@ -109,7 +109,7 @@ public final class JoinKeyRangePushdown {
    */
   private void note(Scan scan, TableStatistics table) {
     for (int i = 0; i < scan.columns().size(); i++) {
-      FieldStatistics field = table.fields().get(scan.fields().get(i));
+      FieldStatistics field = table.ofField(scan.fields().get(i));
       if (field.min() instanceof Value.Whole(long min)
           && field.max() instanceof Value.Whole(long max)) {
         ranges.put(scan.columns().get(i), new Range(min, max));

@@ -20,6 +20,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version that added external data, changes to rows and columns, and schemas. */
   public static final int EXTERNAL_DATA_VERSION = 4;
 
+  /** The cluster version that added DELETE, UPDATE, MERGE and TRUNCATE. */
+  public static final int ROW_CHANGES_VERSION = 4;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 4;
 

@@ -5,6 +5,7 @@ import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
@@ -98,6 +99,7 @@ final class PlanDecoder {
       case UNION_ALL -> union(message.getUnionAll());
       case EXCHANGE -> new Exchange(movement(message.getExchange()));
       case RESULT -> result(message.getResult());
+      case DELETION_VECTOR_WRITE -> new DeletionVectorWrite(message.getDeletionVectorWrite());
       case TABLE_WRITE -> tableWrite(message.getTableWrite());
       case KIND_NOT_SET -> throw missing("operator");
     };

@@ -6,6 +6,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
@@ -122,6 +123,7 @@ final class PlanEncoder {
                   .addAllFields(each(result.fields(), TableMessageCodec::encode))
                   .addAllColumns(terms.columns(result.columns()))
                   .addAllOrder(terms.order(result.order())));
+      case DeletionVectorWrite(String table) -> message.setDeletionVectorWrite(table);
       case TableWrite write -> message.setTableWrite(tableWrite(write));
     };
   }

@@ -164,11 +164,15 @@ public final class StageMessageCodec {
       TaskInput source, MessageInternTable<WorkerId> workers) {
     var message = StageProto.TaskInput.newBuilder();
     switch (source) {
-      case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion) -> {
+      case TaskInput.Files(
+              List<DataFile> files,
+              TaskInput.Portion portion,
+              List<Long> firstRowIds) -> {
         var read =
             message
                 .getFilesBuilder()
-                .addAllFiles(each(files, file -> TableMessageCodec.encode(file.heldBy(List.of()))));
+                .addAllFiles(each(files, file -> TableMessageCodec.encode(file.withoutHolders())))
+                .addAllFirstRowIds(firstRowIds);
         if (!portion.equals(TaskInput.Portion.WHOLE)) {
           read.setPortion(encode(portion));
         }
@@ -202,7 +206,8 @@ public final class StageMessageCodec {
               each(message.getFiles().getFilesList(), TableMessageCodec::decode),
               message.getFiles().hasPortion()
                   ? decode(message.getFiles().getPortion())
-                  : TaskInput.Portion.WHOLE);
+                  : TaskInput.Portion.WHOLE,
+              message.getFiles().getFirstRowIdsList());
       case OUTPUTS -> new TaskInput.TaskOutputs(decode(message.getOutputs(), workers));
       case PORTION -> decode(message.getPortion());
       case SENDERS ->

@@ -67,6 +67,7 @@ public final class TableMessageCodec {
             .setNulls(statistics.nulls())
             .setBytes(statistics.bytes())
             .setDistinct(statistics.distinct())
+            .setEstimated(statistics.estimated())
             .setMin(ValueMessageCodec.encode(statistics.min()))
             .setMax(ValueMessageCodec.encode(statistics.max()));
     for (FieldStatistics.HeavyValue heavy : statistics.heavy()) {
@@ -89,7 +90,8 @@ public final class TableMessageCodec {
             message.getHeavyList(),
             heavy ->
                 new FieldStatistics.HeavyValue(
-                    ValueMessageCodec.decode(heavy.getValue()), heavy.getRows())));
+                    ValueMessageCodec.decode(heavy.getValue()), heavy.getRows())),
+        message.getEstimated());
   }
 
   public static ModelProto.TableStatistics encode(TableStatistics statistics) {
@@ -181,6 +183,7 @@ public final class TableMessageCodec {
   public static ModelProto.DataFile encode(DataFile file) {
     var message = ModelProto.DataFile.newBuilder();
     file.subpartition().map(ValueMessageCodec::encode).ifPresent(message::setSubpartition);
+    file.deletionVector().map(TableMessageCodec::encode).ifPresent(message::setDeletionVector);
     return message
         .setId(encode(file.id()))
         .setInterval(LayoutMessageCodec.encode(file.interval()))
@@ -203,6 +206,9 @@ public final class TableMessageCodec {
         each(message.getHoldersList(), WorkerId::new),
         message.hasSubpartition()
             ? Optional.of(ValueMessageCodec.decode(message.getSubpartition()))
+            : Optional.empty(),
+        message.hasDeletionVector()
+            ? Optional.of(decode(message.getDeletionVector()))
             : Optional.empty());
   }
 

@@ -75,7 +75,7 @@ final class RandomRecordGenerator {
     return Optional.ofNullable(
         switch (type.getSimpleName()) {
           case "int", "Integer" -> (Object) (random.nextInt(2000) - 1000);
-          case "long" -> random.nextLong();
+          case "long", "Long" -> random.nextLong();
           case "boolean" -> random.nextBoolean();
           case "char" -> (char) random.nextInt(128);
           case "double" -> pick(List.of(-0.0, Double.NaN, random.nextGaussian()));

@@ -76,9 +76,11 @@ class StageMessageCodecTest {
     Map<Integer, TaskInput> sources = new HashMap<>(task.sources());
     sources.replaceAll(
         (_, source) ->
-            source instanceof TaskInput.Files(List<DataFile> files, TaskInput.Portion portion)
+            source
+                    instanceof
+                    TaskInput.Files(List<DataFile> files, TaskInput.Portion portion, var ids)
                 ? new TaskInput.Files(
-                    files.stream().map(file -> file.heldBy(List.of())).toList(), portion)
+                    files.stream().map(DataFile::withoutHolders).toList(), portion, ids)
                 : source);
     return new Task(task.id(), task.worker(), task.partition(), sources, task.destinations());
   }

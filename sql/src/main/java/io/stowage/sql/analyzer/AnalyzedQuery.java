@@ -7,6 +7,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.List;
 
@@ -31,6 +32,13 @@ public final class AnalyzedQuery {
     StatementBindingContext context = new StatementBindingContext(environment);
     return new AnalyzedQuery(
         context, new QueryBinder(context).bind(query, NameScope.outermost(), targets));
+  }
+
+  /** The rows that a DELETE, UPDATE or MERGE changes, as {@link RowChangeBinder} describes them. */
+  public static AnalyzedQuery of(
+      RowChangeSyntax change, Table target, BindingEnvironment environment) {
+    StatementBindingContext context = new StatementBindingContext(environment);
+    return new AnalyzedQuery(context, new RowChangeBinder(context, change, target).bind());
   }
 
   /** All the rows of a table. */

@@ -73,7 +73,8 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.Row _ -> throw token.unsupported("a row as a value");
       case ExpressionSyntax.Default _ ->
           throw token.error(
-              SqlState.SYNTAX_ERROR, "DEFAULT is allowed only in the VALUES of an INSERT");
+              SqlState.SYNTAX_ERROR,
+              "DEFAULT is allowed only in the VALUES of an INSERT, and after SET");
     };
   }
 

@@ -52,7 +52,7 @@ record QueryBinder(StatementBindingContext context) {
   }
 
   /** A WITH query is computed once, unless it reads the row of an enclosing query. */
-  private NameScope with(List<QueryExpression.WithQuery> queries, NameScope outer) {
+  NameScope with(List<QueryExpression.WithQuery> queries, NameScope outer) {
     NameScope scope = outer;
     Set<String> names = new HashSet<>();
     for (QueryExpression.WithQuery written : queries) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -140,6 +141,12 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
             targets,
             query -> roots.insert(insert, table, positions, query));
       }
+      case SqlStatement.ChangeRows change -> {
+        Table table = tables.get(change.table());
+        yield withClientErrors(
+            change.body().tokens().getFirst(),
+            () -> roots.result(AnalyzedQuery.of(change.syntax(), table, environment)));
+      }
       case SqlStatement.SetLayout alter -> {
         Table table = tables.get(alter.table());
         yield roots.rewrite(table, alter.layout(), AnalyzedQuery.of(table, environment));
@@ -147,16 +154,20 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
     };
   }
 
-  /** Analyzes a query, and turns any failure into an error that a client can be sent. */
   private static LogicalQuery analyze(
       LazilyParsedQuery text,
       BindingEnvironment environment,
       List<Field> targets,
       Function<AnalyzedQuery, LogicalQuery> root) {
-    SqlToken start = text.tokens().getFirst();
+    return withClientErrors(
+        text.tokens().getFirst(),
+        () -> root.apply(AnalyzedQuery.of(text.syntax(), environment, targets)));
+  }
+
+  /** Turns any failure into an error that a client can be sent. */
+  private static LogicalQuery withClientErrors(SqlToken start, Supplier<LogicalQuery> analysis) {
     try {
-      return start.locateErrors(
-          () -> root.apply(AnalyzedQuery.of(text.syntax(), environment, targets)));
+      return start.locateErrors(analysis);
     } catch (StowageException e) {
       throw e;
     } catch (StackOverflowError e) {

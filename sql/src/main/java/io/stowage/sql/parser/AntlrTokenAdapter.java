@@ -137,8 +137,7 @@ final class AntlrTokenAdapter {
         types.put(quoted.substring(1, quoted.length() - 1), type);
       }
     }
-    // Reserved in PostgreSQL, and part of nothing here. As a name it would be taken for an alias.
-    types.put("into", QueryGrammarParser.UNKNOWN_SYMBOL);
+
     return Map.copyOf(types);
   }
 }

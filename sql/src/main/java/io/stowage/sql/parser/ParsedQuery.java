@@ -6,6 +6,7 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser;
 import io.stowage.sql.syntax.QueryExpression;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.atn.PredictionMode;
@@ -25,11 +26,21 @@ public record ParsedQuery(QueryExpression tree, Set<String> tables) {
 
   /** Parses a query. The last token only marks its end. */
   public static ParsedQuery parse(List<SqlToken> query) {
+    return parse(
+        query,
+        (tokens, parser) -> {
+          QueryAstBuilder builder = new QueryAstBuilder(tokens);
+          QueryExpression tree = builder.query(parser.singleQuery().query());
+          return new ParsedQuery(tree, builder.tables());
+        });
+  }
+
+  /** Applies one rule of the grammar, and turns its failure into an error that has a position. */
+  static <T> T parse(
+      List<SqlToken> query, BiFunction<AntlrTokenAdapter, QueryGrammarParser, T> rule) {
     AntlrTokenAdapter tokens = new AntlrTokenAdapter(query);
     try {
-      QueryAstBuilder builder = new QueryAstBuilder(tokens);
-      QueryExpression tree = builder.query(new StrictParser(tokens).singleQuery().query());
-      return new ParsedQuery(tree, builder.tables());
+      return rule.apply(tokens, new StrictParser(tokens));
     } catch (ParseCancellationException e) {
       if (e.getCause() instanceof RecognitionException fault) {
         throw tokens.at(fault.getOffendingToken()).syntaxError();

@@ -61,6 +61,10 @@ final class QueryAstBuilder {
     this.expressions = new ExpressionAstBuilder(tokens, depth, this::query);
   }
 
+  ExpressionAstBuilder expressions() {
+    return expressions;
+  }
+
   Set<String> tables() {
     return Collections.unmodifiableSet(tables);
   }
@@ -95,7 +99,7 @@ final class QueryAstBuilder {
         outer.offset().or(inner::offset));
   }
 
-  private List<WithQuery> with(WithContext with) {
+  List<WithQuery> with(WithContext with) {
     if (with.recursive != null) {
       throw tokens.at(with.recursive).unsupported("WITH RECURSIVE");
     }
@@ -196,7 +200,7 @@ final class QueryAstBuilder {
         tokens.first(item), qualifier == null ? List.of() : expressions.parts(qualifier));
   }
 
-  private Optional<FromClauseItem> from(List<FromItemContext> items) {
+  Optional<FromClauseItem> from(List<FromItemContext> items) {
     Optional<FromClauseItem> product = Optional.empty();
     for (FromItemContext item : items) {
       SqlToken at = tokens.first(item);
@@ -281,7 +285,7 @@ final class QueryAstBuilder {
     return Optional.of(new Alias(name, names(alias.names())));
   }
 
-  private List<SqlToken> names(@Nullable NamesContext names) {
+  List<SqlToken> names(@Nullable NamesContext names) {
     return names == null ? List.of() : names.name().stream().map(tokens::first).toList();
   }
 }

@@ -187,7 +187,7 @@ final class AccessCommandParser {
     if (!possible.containsAll(named) || (tables.size() > 1 && tables.contains(Privilege.JOBS))) {
       throw first.error(
           SqlState.INVALID_GRANT_OPERATION,
-          "tables have SELECT and INSERT; system.jobs, named alone, has SELECT and CANCEL");
+          "tables have SELECT, INSERT, UPDATE, DELETE and TRUNCATE; system.jobs, named alone, has SELECT and CANCEL");
     }
     tokens.expect(preposition);
     List<String> grantees = commaSeparated(this::user);
@@ -204,7 +204,9 @@ final class AccessCommandParser {
         .findAny()
         .orElseThrow(
             () ->
-                word.unsupported("this privilege or role", "there are SELECT, INSERT and CANCEL"));
+                word.unsupported(
+                    "this privilege or role",
+                    "there are SELECT, INSERT, UPDATE, DELETE, TRUNCATE and CANCEL"));
   }
 
   private List<String> tables() {

@@ -34,6 +34,10 @@ public final class LazilyParsedQuery {
 
   /** The highest {@code $n}. */
   public int parameters() {
+    return parameters(tokens);
+  }
+
+  static int parameters(List<SqlToken> tokens) {
     return tokens.stream()
         .filter(token -> token.kind() == SqlToken.Kind.PARAMETER)
         .mapToInt(token -> Integer.parseInt(token.value()))

@@ -4,9 +4,13 @@ import io.stowage.model.access.AccessCommand;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.syntax.RowChangeSyntax;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One parsed statement. Column names are kept as tokens, so that errors can point at them. */
 public sealed interface SqlStatement {
@@ -22,6 +26,7 @@ public sealed interface SqlStatement {
         case CreateTableAs create -> create.query().parameters();
         case Insert insert -> insert.query().parameters();
         case CopyOut copy -> copy.query().parameters();
+        case ChangeRows change -> LazilyParsedQuery.parameters(change.body().tokens());
         case SetLayout _ -> 0;
       };
     }
@@ -59,6 +64,23 @@ public sealed interface SqlStatement {
   /** INSERT; without {@code columns}, into the table's first ones. */
   record Insert(String text, String table, List<SqlToken> columns, LazilyParsedQuery query)
       implements Planned {}
+
+  /** DELETE, UPDATE or MERGE, which binds to a query for the rows that change. */
+  record ChangeRows(String text, String table, LazilyParsedRowChange body) implements Planned {
+    public RowChangeSyntax syntax() {
+      return body.parsed().tree();
+    }
+
+    /** Whether it needs the SELECT privilege on its target. */
+    public boolean selectsFromTarget() {
+      return body.parsed().namesColumns()
+          || body.parsed().tables().contains(table)
+          || syntax().verb() == RowChangeSyntax.Verb.MERGE;
+    }
+  }
+
+  /** TRUNCATE. */
+  record Truncate(String text, String table) implements SqlStatement {}
 
   /** COPY FROM STDIN; without {@code columns}, into all of them. */
   record CopyIn(String text, String table, List<SqlToken> columns, CopyOptions options)
@@ -145,6 +167,8 @@ public sealed interface SqlStatement {
       case CreateTableAs create -> Optional.of(create.table());
       case CreateTableFrom create -> create.definition().writes();
       case Insert insert -> Optional.of(insert.table());
+      case ChangeRows change -> Optional.of(change.table());
+      case Truncate truncate -> Optional.of(truncate.table());
       case CopyIn copy -> Optional.of(copy.table());
       case DropTable drop -> Optional.of(drop.table());
       case SetLayout alter -> Optional.of(alter.table());
@@ -165,6 +189,10 @@ public sealed interface SqlStatement {
       case CreateTableAs create -> create.query().tables();
       case Insert insert -> insert.query().tables();
       case CopyOut copy -> copy.query().tables();
+      case ChangeRows change ->
+          Stream.concat(Stream.of(change.table()), change.body().parsed().tables().stream())
+              .collect(Collectors.toCollection(TreeSet::new));
+      case Truncate _ -> Set.of();
       case SetLayout alter -> Set.of(alter.table());
       case AlterColumns _ -> Set.of();
       case SplitPartition alter -> Set.of(alter.table());

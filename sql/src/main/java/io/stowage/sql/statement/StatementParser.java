@@ -22,7 +22,7 @@ public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
       SqlToken.words(
-          "update delete merge truncate prepare execute declare fetch"
+          "prepare execute declare fetch"
               + " savepoint release vacuum analyze call do listen lock comment");
 
   private final TokenCursor tokens;
@@ -72,6 +72,10 @@ public final class StatementParser {
   }
 
   private SqlStatement statement() {
+    Optional<SqlStatement> change = new RowChangeStatementParser(tokens, text).statement();
+    if (change.isPresent()) {
+      return change.get();
+    }
     if (tokens.peek().isOneOf(QUERY_STARTS)) {
       return new SqlStatement.Select(text, query());
     }

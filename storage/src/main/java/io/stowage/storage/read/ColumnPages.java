@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Literal;
 import io.stowage.storage.format.MinMaxStatistics;
@@ -33,6 +34,20 @@ interface ColumnPages {
     @Override
     public Vector read(int page) {
       return Vector.constant(initialValue.type(), initialValue.value(), pages.get(page).rows());
+    }
+  }
+
+  /** The ids of the rows, which follow from their positions. */
+  record RowIds(long first, List<PageDescriptor> pages) implements ColumnPages {
+    @Override
+    public MinMaxStatistics bounds(int page) {
+      return MinMaxStatistics.unknown(0, pages.get(page).rows());
+    }
+
+    @Override
+    public Vector read(int page) {
+      long start = first + pages.subList(0, page).stream().mapToLong(PageDescriptor::rows).sum();
+      return LongVector.generate(pages.get(page).rows(), row -> start + row);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.stowage.storage.read;
 
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.table.DataFile;
+import io.stowage.storage.deletion.DeletionVector;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.LocalFileReader;
@@ -29,9 +30,16 @@ public final class DataFileScanFactory {
    * sign that the file is not as it was written.
    */
   public DataFileScanner open(PreparedScan spec, DataFile file, TaskInput.Portion portion) {
+    return open(spec, file, portion, 0);
+  }
+
+  /** Likewise, for a scan that may read row ids. */
+  public DataFileScanner open(
+      PreparedScan spec, DataFile file, TaskInput.Portion portion, long firstRowId) {
+    FileRowPositions positions = new FileRowPositions(firstRowId, DeletionVector.of(file, store));
     LocalFileReader opened = store.open(file);
     try {
-      return new DataFileScanner(spec, opened, indexes, portion);
+      return new DataFileScanner(spec, opened, indexes, portion, positions);
     } catch (RuntimeException e) {
       opened.close();
       throw e;

@@ -9,6 +9,7 @@ import io.stowage.storage.format.ColumnChunkIndex;
 import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.format.PageDescriptor;
 import io.stowage.storage.format.RowGroupDescriptor;
 import io.stowage.storage.format.RowGroupDirectory;
 import io.stowage.storage.store.LocalFileReader;
@@ -33,10 +34,11 @@ public final class DataFileScanner implements AutoCloseable {
   private final List<DataType> types;
   private final List<ColumnStorageType> storageTypes;
 
-  /** For each of the scan's columns, its position in the file, or -1 if it was added since. */
+  /** For each of the scan's columns, its position in the file, or -1 if the file lacks it. */
   private final int[] storedColumns;
 
   private final Iterator<RowGroupDescriptor> groups;
+  private final FileRowPositions positions;
   private final FileReadBuffer metadata;
   private final List<FileReadBuffer> columnBuffers;
   private @Nullable RowGroupScanner current;
@@ -48,9 +50,17 @@ public final class DataFileScanner implements AutoCloseable {
 
   private long scannedRows;
 
+  /** The position in the file of the next row group's first row. */
+  private long nextGroupStart;
+
   DataFileScanner(
-      PreparedScan spec, LocalFileReader file, FileIndexCache indexes, TaskInput.Portion portion) {
+      PreparedScan spec,
+      LocalFileReader file,
+      FileIndexCache indexes,
+      TaskInput.Portion portion,
+      FileRowPositions positions) {
     this.spec = spec;
+    this.positions = positions;
     this.file = file;
     this.metadata = new FileReadBuffer(file, 0);
     long size = file.file().size();
@@ -64,9 +74,11 @@ public final class DataFileScanner implements AutoCloseable {
     this.storageTypes = index.columns();
     this.storedColumns =
         IntStream.range(0, spec.scan().fields().size())
-            .map(c -> index.stamp().columnOf(spec.identityOf(c).id()))
+            .map(c -> spec.isRowId(c) ? -1 : index.stamp().columnOf(spec.identityOf(c).id()))
             .toArray();
     this.groups = portion.of(index.groups()).iterator();
+    this.nextGroupStart =
+        portion.before(index.groups()).stream().mapToLong(RowGroupDescriptor::rows).sum();
     int readAhead =
         Math.min(READ_AHEAD_BYTES, Batch.TARGET_BYTES / Math.max(1, spec.scan().fields().size()));
     this.columnBuffers =
@@ -100,11 +112,14 @@ public final class DataFileScanner implements AutoCloseable {
 
   private void enter(RowGroupDescriptor group) {
     current = null;
+    long start = nextGroupStart;
+    nextGroupStart += group.rows();
     if (!spec.mayPass(column -> bounds(group, spec.positionOf(column)))) {
       return;
     }
     if (storedColumns.length == 0) {
-      remainingRowsToCount = group.rows();
+      remainingRowsToCount = group.rows() - positions.deleted().countAmong(start, group.rows());
+
       return;
     }
     RowGroupDirectory directory =
@@ -116,17 +131,26 @@ public final class DataFileScanner implements AutoCloseable {
       int stored = storedColumns[c];
       chunks.add(
           stored < 0
-              ? new ColumnPages.Added(initialValue(c), pagingChunk.pages())
+              ? computed(c, start, pagingChunk.pages())
               : new ColumnChunkReader(
                   storageTypes.get(stored),
                   stored == paging ? pagingChunk : directory.chunk(stored),
                   columnBuffers.get(c),
                   spec.buffers()));
     }
-    current = new RowGroupScanner(spec, pagingChunk.pages(), chunks);
+    current = new RowGroupScanner(spec, pagingChunk.pages(), chunks, positions.deleted(), start);
+  }
+
+  private ColumnPages computed(int position, long start, List<PageDescriptor> pages) {
+    return spec.isRowId(position)
+        ? new ColumnPages.RowIds(positions.firstRowId() + start, pages)
+        : new ColumnPages.Added(initialValue(position), pages);
   }
 
   private MinMaxStatistics bounds(RowGroupDescriptor group, int position) {
+    if (spec.isRowId(position)) {
+      return MinMaxStatistics.unknown(0, group.rows());
+    }
     return storedColumns[position] < 0
         ? MinMaxStatistics.of(initialValue(position).value())
         : group.fields().get(storedColumns[position]);
@@ -158,7 +182,7 @@ public final class DataFileScanner implements AutoCloseable {
    * column.
    */
   public long retainedBytes() {
-    long buffers = metadata.retainedBytes();
+    long buffers = metadata.retainedBytes() + positions.deleted().retainedBytes();
     for (FileReadBuffer buffer : columnBuffers) {
       buffers += buffer == metadata ? 0 : buffer.retainedBytes();
     }

@@ -8,6 +8,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldIdentity;
+import io.stowage.model.table.Table;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.VerifiedFileLayout;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 public final class PreparedScan {
   private final Scan scan;
   private final List<Field> tableFields;
+  private final int rowIdPosition;
   private final VerifiedFileLayout stamp;
   private final Map<Column, Integer> positions = new HashMap<>();
   private final List<PushdownPredicate> predicates;
@@ -38,6 +40,7 @@ public final class PreparedScan {
   public PreparedScan(Stage.FieldsAndLayout shape, Scan scan, List<PushdownPredicate> further) {
     this.scan = scan;
     this.tableFields = shape.fields();
+    this.rowIdPosition = scan.fields().indexOf(Table.ROW_ID);
     this.stamp = VerifiedFileLayout.of(shape);
     scan.columns().forEach(column -> positions.put(column, positions.size()));
     this.predicates =
@@ -49,6 +52,10 @@ public final class PreparedScan {
   int positionOf(Column column) {
     return Objects.requireNonNull(
         positions.get(column), "the filter reads a column that the scan lacks");
+  }
+
+  boolean isRowId(int position) {
+    return position == rowIdPosition;
   }
 
   Scan scan() {
@@ -85,12 +92,17 @@ public final class PreparedScan {
    */
   void check(DataFile file, DataFileIndex index) {
     VerifiedFileLayout expected = stamp.forFile(file.id(), file.interval());
-    if (!index.stamp().satisfies(expected) || index.rows() != file.rows()) {
+    if (!index.stamp().satisfies(expected) || index.rows() != file.storedRows()) {
       throw new StowageException(
           SqlState.INTERNAL_ERROR,
           "file %s of table %s has %d rows of %s, but the catalog expects %d rows of %s"
               .formatted(
-                  file.id(), scan.table(), index.rows(), index.stamp(), file.rows(), expected));
+                  file.id(),
+                  scan.table(),
+                  index.rows(),
+                  index.stamp(),
+                  file.storedRows(),
+                  expected));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.stowage.storage.read;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
+import io.stowage.storage.deletion.DeletionVector;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.PageDescriptor;
 import java.util.Arrays;
@@ -24,13 +25,30 @@ final class RowGroupScanner {
   private final PreparedScan spec;
   private final List<PageDescriptor> pages;
   private final List<ColumnPages> chunks;
+  private final DeletionVector deleted;
   private int page = -1;
+
+  /** The positions in the file of the current page's first row, and of the row after its last. */
+  private long pageStart;
+
+  private long pageEnd;
+
   private final @Nullable Vector[] decoded;
 
-  /** There must be a chunk for each of the scan's columns. The pages may be those of any column. */
-  RowGroupScanner(PreparedScan spec, List<PageDescriptor> pages, List<ColumnPages> chunks) {
+  /**
+   * There must be a chunk for each of the scan's columns. The pages may be those of any column, and
+   * begin at {@code start} in the file.
+   */
+  RowGroupScanner(
+      PreparedScan spec,
+      List<PageDescriptor> pages,
+      List<ColumnPages> chunks,
+      DeletionVector deleted,
+      long start) {
     this.pages = pages;
     this.spec = spec;
+    this.deleted = deleted;
+    this.pageEnd = start;
     this.chunks = chunks;
     this.decoded = new Vector[chunks.size()];
   }
@@ -38,6 +56,8 @@ final class RowGroupScanner {
   /** Moves to the next page that may have rows for the filter; false if there is none. */
   boolean nextPage() {
     while (++page < pages.size()) {
+      pageStart = pageEnd;
+      pageEnd += pageRows();
       if (spec.mayPass(this::bounds)) {
         return true;
       }
@@ -61,7 +81,10 @@ final class RowGroupScanner {
   private @Nullable Batch filter() {
     int rows = pageRows();
     int[] survivors = spec.buffers().everyRow(rows);
-    int count = rows;
+    int count = deleted.selectLive(pageStart, rows, survivors);
+    if (count == 0) {
+      return null;
+    }
     for (PushdownPredicate predicate : spec.predicates()) {
       if (!predicate.allPass(this::bounds)) {
         count = predicate.narrow(inputsOf(predicate), survivors, count);

@@ -7,7 +7,6 @@ import io.stowage.execution.task.OperatorOutputObserver;
 import io.stowage.execution.task.StageTaskRunner;
 import io.stowage.execution.task.TaskInputOutput;
 import io.stowage.execution.task.TaskResult;
-import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.protocol.engine.TaskFault;
@@ -111,7 +110,7 @@ final class WorkerStageExecution {
       TaskResult result =
           runner.run(
               task, new TaskInputOutput(inputs.of(task), output::append, cancellation, observer));
-      if (!(stage.plan().operator() instanceof TableWrite)) {
+      if (!stage.plan().operator().writesFiles()) {
         attempt.outputs().add(task.id(), output);
         held = true;
       }

@@ -4,6 +4,7 @@ import io.stowage.acceptance.fuzz.testbed.InProcessCoordinator;
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.reply.StatementReply;
@@ -52,6 +53,12 @@ public final class InProcessCluster implements AutoCloseable {
     coordinator.set(setting, value);
   }
 
+  /** What the catalog recorded of the latest job. */
+  public JobMetrics lastJob() {
+    return coordinator.lastJob();
+  }
+
+  /** The answer to a statement without a result is its command tag. */
   public StatementResult run(String sql) {
     QueryAnswer answer = answer(sql);
     JobMetrics metrics = coordinator.lastJob();
@@ -62,7 +69,11 @@ public final class InProcessCluster implements AutoCloseable {
     try {
       StatementReply reply = coordinator.execute(sql);
       return new QueryAnswer.Rows(
-          reply instanceof StatementReply.Rows(ResultRowStream rows) ? read(rows) : List.of());
+          switch (reply) {
+            case StatementReply.Rows(ResultRowStream rows) -> read(rows);
+            case StatementReply.Done(CommandTag tag) -> List.of(tag.toString());
+            default -> List.of();
+          });
     } catch (StowageException e) {
       return new QueryAnswer.Failure(e.state().code(), String.valueOf(e.getMessage()));
     } catch (RuntimeException | AssertionError e) {

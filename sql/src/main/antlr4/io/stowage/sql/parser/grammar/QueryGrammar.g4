@@ -9,6 +9,28 @@ tokens { NAME, STRING, NUMBER, PARAMETER, QUERY_PARENTHESIS, OPERATOR, UNKNOWN_S
 
 singleQuery : query EOF ;
 
+// DELETE, UPDATE and MERGE
+
+singleChange : with? change (returning='returning' selectItem (',' selectItem)*)? EOF ;
+
+change
+  : 'delete' 'from' target ('using' fromItem (',' fromItem)*)? ('where' expression)?  # delete
+  | 'update' target assignments ('from' fromItem (',' fromItem)*)? ('where' expression)?  # update
+  | 'merge' 'into' target 'using' fromItem 'on' expression mergeClause+    # merge
+  ;
+
+target : 'only'? qualifiedName ('as' label | name)? ;
+
+assignments : 'set' assignment (',' assignment)* ;
+
+assignment : (qualifiedName | names) '=' expression ;
+
+mergeClause
+  : 'when' not='not'? 'matched' ('and' expression)? 'then'
+    ('update' assignments | delete='delete' | 'do' 'nothing'
+    | insert='insert' (names? 'values' row | 'default' 'values'))
+  ;
+
 // Queries
 
 query : with? queryBody orderBy? (limit offset? | offset limit?)? ;
@@ -194,6 +216,7 @@ plainName
   | 'last' | 'materialized' | 'next' | 'no' | 'nulls' | 'others' | 'over' | 'partition' | 'pg_catalog'
   | 'preceding' | 'precision' | 'range' | 'recursive' | 'rows' | 'sets' | 'ties' | 'time' | 'unbounded'
   | 'unknown' | 'varying' | 'within' | 'without' | 'zone'
+  | 'delete' | 'insert' | 'matched' | 'merge' | 'nothing' | 'set' | 'update'
   ;
 
 timeUnit

@@ -1,0 +1,142 @@
+package io.stowage.acceptance.rowchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
+import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
+import io.stowage.catalog.job.JobMetrics;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowChangeStatementsTest {
+  private static final InProcessCluster CLUSTER = new InProcessCluster(4);
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PARTITIONED BY HASH (id) SORTED BY (id)",
+        "PARTITIONED BY HASH (n) PARTITIONS 7 SORTED BY (note DESC)",
+        "PARTITIONED BY RANGE (id) PARTITIONS 3 SORTED BY (id)",
+        "UNPARTITIONED PARTITIONS 3",
+        "UNPARTITIONED PARTITIONS 1 SORTED BY (n)",
+        "REPLICATED"
+      })
+  void everyLayoutTakesEveryStatement(String layout) {
+    run(
+        "CREATE OR REPLACE TABLE t (id INTEGER NOT NULL, n BIGINT, note TEXT DEFAULT 'new') "
+            + layout);
+    run("INSERT INTO t SELECT i, i * 10, 'old' FROM generate_series(1, 8) g(i)");
+    run(
+        "CREATE OR REPLACE TABLE s AS SELECT * FROM (VALUES (2, 0), (3, 5), (3, 5), (20, 1)) v(id, n)");
+
+    assertThat(run("DELETE FROM t WHERE id = 8")).containsExactly("DELETE 1");
+    assertThat(run("DELETE FROM t WHERE id = 8")).containsExactly("DELETE 0");
+    assertThat(run("UPDATE t SET id = id + 100, n = -n WHERE id > 5")).containsExactly("UPDATE 2");
+    assertThat(run("UPDATE t x SET (n, note) = (x.n + s.n, DEFAULT) FROM s WHERE s.id = x.id"))
+        .containsExactly("UPDATE 2");
+    assertThat(
+            run(
+                """
+            WITH d AS (SELECT DISTINCT * FROM s) MERGE INTO t USING d ON t.id = d.id
+            WHEN MATCHED AND d.n = 0 THEN DELETE
+            WHEN MATCHED THEN UPDATE SET n = t.n + d.n
+            WHEN NOT MATCHED THEN INSERT (id, n) VALUES (id, n)
+            """))
+        .containsExactly("MERGE 3");
+    assertThat(run("DELETE FROM t USING s WHERE t.id = s.id + 1")).containsExactly("DELETE 2");
+    List<String> left =
+        List.of("1|10|'old'", "5|50|'old'", "20|1|'new'", "106|-60|'old'", "107|-70|'old'");
+    assertThat(run("SELECT * FROM t ORDER BY id")).isEqualTo(left);
+    assertThat(run("SELECT count(*) FROM t")).containsExactly("5");
+    assertThat(run("SELECT row_count FROM system.tables WHERE name = 't'")).containsExactly("5");
+
+    run("ALTER TABLE t COMPACT");
+    assertThat(run("SELECT * FROM t ORDER BY id")).isEqualTo(left);
+    assertThat(run("TRUNCATE t")).containsExactly("TRUNCATE TABLE");
+    assertThat(run("SELECT * FROM t")).isEmpty();
+  }
+
+  @Test
+  void aStatementThatFailsChangesNothing() {
+    run("CREATE OR REPLACE TABLE t (id INTEGER NOT NULL, n INTEGER) PARTITIONED BY HASH (id)");
+    run("INSERT INTO t VALUES (1, 1), (2, 0)");
+    String twice =
+        "MERGE INTO t USING (VALUES (1), (1), (3)) s(id) ON t.id = s.id WHEN MATCHED THEN ";
+
+    assertThat(errorOf(twice + "DELETE")).isEqualTo("21000");
+    assertThat(errorOf(twice + "UPDATE SET n = 7 WHEN NOT MATCHED THEN INSERT VALUES (s.id)"))
+        .isEqualTo("21000");
+    assertThat(run(twice + "DO NOTHING")).containsExactly("MERGE 0");
+    assertThat(errorOf(twice + "DELETE WHEN MATCHED THEN DO NOTHING")).isEqualTo("42601");
+    assertThat(errorOf(twice + "DELETE WHEN NOT MATCHED THEN INSERT VALUES (t.id)"))
+        .isEqualTo("42P01");
+    assertThat(errorOf("UPDATE t SET id = NULL WHERE n = 0")).isEqualTo("23502");
+    assertThat(errorOf("UPDATE t SET n = 1 / n")).isEqualTo("22012");
+    assertThat(errorOf("UPDATE t SET n = 1, n = 2")).isEqualTo("42601");
+    assertThat(errorOf("UPDATE t SET m = 1")).isEqualTo("42703");
+    assertThat(errorOf("UPDATE t SET n = sum(n)")).isEqualTo("42803");
+    assertThat(errorOf("DELETE FROM t RETURNING *")).isEqualTo("0A000");
+    assertThat(run("SELECT * FROM t ORDER BY id")).containsExactly("1|1", "2|0");
+  }
+
+  @Test
+  void aDeletedRowRaisesNoError() {
+    run(
+        "CREATE OR REPLACE TABLE t UNPARTITIONED PARTITIONS 1 AS SELECT i AS n, CASE WHEN i = 0 THEN 'x' ELSE '1' END AS digits FROM generate_series(0, 99) g(i)");
+    run("DELETE FROM t WHERE n = 0");
+
+    assertThat(run("SELECT sum(digits::int) FROM t WHERE digits::int = 1 AND 100 / n > 0"))
+        .containsExactly("99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PARTITIONED BY HASH (id) SORTED BY (id)",
+        "PARTITIONED BY HASH (other)",
+        "UNPARTITIONED PARTITIONS 1"
+      })
+  void aSmallMergeMovesAndWritesLittle(String layout) {
+    run(
+        "CREATE OR REPLACE TABLE t "
+            + layout
+            + " AS SELECT i AS id, i * 7919 % 100003 AS other, md5(i::text) AS note FROM generate_series(1::bigint, 600000) g(i)");
+    long written = CLUSTER.lastJob().counters().replicaBytes();
+    run(
+        "CREATE OR REPLACE TABLE s AS SELECT i * 1100 AS id, md5(i::text) AS note FROM generate_series(1::bigint, 600) g(i)");
+    String merge =
+        "MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN UPDATE SET note = s.note WHEN NOT MATCHED THEN INSERT VALUES (s.id, 0, s.note)";
+
+    assertThat(run(merge)).containsExactly("MERGE 600");
+
+    JobMetrics job = CLUSTER.lastJob();
+    String plan = String.join("\n", run("EXPLAIN " + merge));
+    assertThat(job.counters().replicaBytes()).isPositive().isLessThan(written / 50);
+    assertThat(job.counters().shuffledBytes())
+        .as(plan)
+        .isLessThan(600 * 400)
+        .isLessThanOrEqualTo(job.naiveBytes());
+    assertThat(run("SELECT count(*), count(*) FILTER (WHERE note <> md5(id::text)) FROM t"))
+        .containsExactly("600055|600");
+  }
+
+  private static List<String> run(String sql) {
+    InProcessCluster.StatementResult result = CLUSTER.run(sql);
+    assertThat(result.answer()).as(sql).isInstanceOf(QueryAnswer.Rows.class);
+    assertThat(result.fallback()).as(sql).isEmpty();
+    return ((QueryAnswer.Rows) result.answer()).rows();
+  }
+
+  private static String errorOf(String sql) {
+    QueryAnswer answer = CLUSTER.run(sql).answer();
+    return answer instanceof QueryAnswer.Failure failure ? failure.code() : answer.toString();
+  }
+}

@@ -1,0 +1,218 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.coordinator.adaptive.AdaptiveThresholds;
+import io.stowage.coordinator.adaptive.FinishedStageListener;
+import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.StageExecution;
+import io.stowage.coordinator.dispatch.TaskDispatcher;
+import io.stowage.coordinator.taskplanning.AssignedInput;
+import io.stowage.coordinator.taskplanning.DeletionTaskPlanner;
+import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.coordinator.taskplanning.TaskPlanner;
+import io.stowage.coordinator.taskplanning.TaskPlanningResult;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.DeletionVectorWrite;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.DataSize;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.bind.RowChangeQuery;
+import io.stowage.sql.syntax.RowChangeSyntax;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Deletes the rows that a DELETE, UPDATE or MERGE has found. As soon as the changes are computed,
+ * one stage picks out their row ids, and a second brings those to the holders of their files, which
+ * write the deletion vectors. Every planner does this alike, so the exchange is its own naive twin.
+ */
+final class DeletionVectorStages implements FinishedStageListener {
+  /** These stages have ids of their own, apart from the plan's. */
+  private static final int ROW_IDS_STAGE = 1 << 22;
+
+  private static final int WRITE_STAGE = ROW_IDS_STAGE + 1;
+  private static final Column ROW_ID = new Column(1, "row_id", DataType.BIGINT);
+
+  private final RowChangeQuery query;
+  private final TableManifest target;
+  private final RowChangeSyntax syntax;
+  private final List<TableChange.ChangeRows.Deletion> deletions = new ArrayList<>();
+  private final List<FileId> dropped = new ArrayList<>();
+  private TaskCounters counters = TaskCounters.ZERO;
+  private OptionalLong changes = OptionalLong.empty();
+  private long deletedRows;
+
+  DeletionVectorStages(RowChangeQuery query, TableManifest target, RowChangeSyntax syntax) {
+    this.query = query;
+    this.target = target;
+    this.syntax = syntax;
+  }
+
+  List<TableChange.ChangeRows.Deletion> deletions() {
+    return List.copyOf(deletions);
+  }
+
+  /** The files that have lost all their rows. */
+  List<FileId> dropped() {
+    return List.copyOf(dropped);
+  }
+
+  long deletedRows() {
+    return deletedRows;
+  }
+
+  /** What these stages cost. Its output rows are those that the statement's command tag counts. */
+  JobMetrics metrics() {
+    long found =
+        changes.orElseThrow(() -> new IllegalStateException("no stage computed the changes"));
+    return JobMetrics.ofNaiveExchange(counters, syntax.writesRows() ? found : deletedRows);
+  }
+
+  @Override
+  public void finished(
+      StageExecution stage,
+      TaskDispatcher dispatcher,
+      AttemptDataTracker data,
+      AdaptiveThresholds thresholds)
+      throws InterruptedException {
+    if (!computesChanges(stage)) {
+      return;
+    }
+    changes = OptionalLong.of(stage.output().rows());
+    if (stage.output().rows() == 0 || !syntax.deletesRows()) {
+      return;
+    }
+    StageExecution rowIds =
+        syntax.writesRows() ? selectRowIds(stage, dispatcher, data, thresholds) : stage;
+    if (rowIds.output().rows() > 0) {
+      List<TaskAssignment> tasks =
+          DeletionTaskPlanner.plan(target, scannedFiles(data), rowIds.id(), data);
+      StageExecution write =
+          new StageExecution(
+              WRITE_STAGE,
+              writePlan(rowIds, tasks.getFirst().cuts().orElseThrow()),
+              Optional.empty(),
+              tasks);
+      run(write, dispatcher, thresholds);
+      collect(write);
+      requireEachRowOnce(rowIds.output().rows());
+    }
+  }
+
+  private boolean computesChanges(StageExecution stage) {
+    return query.changes().isPresent()
+        ? stage.id() == query.changes().getAsInt()
+        : stage.plan().operator() instanceof ResultSink;
+  }
+
+  /** Leaves out the inserted rows, which have no id, where the changes are. */
+  private StageExecution selectRowIds(
+      StageExecution all,
+      TaskDispatcher dispatcher,
+      AttemptDataTracker data,
+      AdaptiveThresholds thresholds)
+      throws InterruptedException {
+    dispatcher.recomputeLostOutputs(List.of(all.id()));
+    PhysicalPlan plan =
+        node(
+            new Filter(FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, ROW_ID)),
+            node(new MaterializedScan(all.id(), List.of(ROW_ID), List.of(query.rowIdPosition()))));
+    var planned =
+        (TaskPlanningResult.Planned) TaskPlanner.plan(plan, data, dispatcher.taskPlacement());
+    StageExecution stage =
+        new StageExecution(ROW_IDS_STAGE, plan, Optional.empty(), planned.assignments());
+    run(stage, dispatcher, thresholds);
+    return stage;
+  }
+
+  /** The files from which tasks have read row ids. The others cannot lose a row. */
+  private static Set<FileId> scannedFiles(AttemptDataTracker data) {
+    return data.stages().stream()
+        .flatMap(stage -> stage.assignments().stream())
+        .flatMap(task -> task.inputs().values().stream())
+        .flatMap(
+            input ->
+                input instanceof AssignedInput.Files read && !read.firstRowIds().isEmpty()
+                    ? read.files().stream()
+                    : Stream.empty())
+        .map(DataFile::id)
+        .collect(Collectors.toSet());
+  }
+
+  private PhysicalPlan writePlan(StageExecution rowIds, Scheme cuts) {
+    return node(
+        new DeletionVectorWrite(target.table().name()),
+        node(
+            new Exchange(new ExchangeKind.Repartition(cuts, List.of(ROW_ID))),
+            node(MaterializedScan.whole(rowIds.id(), List.of(ROW_ID)))));
+  }
+
+  private static PhysicalPlan node(PhysicalOperator operator, PhysicalPlan... inputs) {
+    return new PhysicalPlan(
+        operator,
+        List.of(inputs),
+        new DeliveredProperties(Distribution.SCATTERED, List.of()),
+        DataSize.ZERO);
+  }
+
+  private void run(StageExecution stage, TaskDispatcher dispatcher, AdaptiveThresholds thresholds)
+      throws InterruptedException {
+    dispatcher.run(List.of(stage), thresholds.maxExchangePeers());
+    counters =
+        stage.reports().stream().map(TaskReport::counters).reduce(counters, TaskCounters::plus);
+  }
+
+  private void collect(StageExecution write) {
+    List<TaskReport> reports = write.reports();
+    for (int task = 0; task < reports.size(); task++) {
+      var input =
+          (AssignedInput.Files)
+              Objects.requireNonNull(
+                  write.assignments().get(task).inputs().get(DeletionTaskPlanner.WRITE_NODE));
+      for (DataFile vector : reports.get(task).files()) {
+        DataFile file = input.files().get(vector.id().sequence());
+        deletedRows += vector.rows() - file.deletedRows();
+        if (vector.rows() == file.storedRows()) {
+          dropped.add(file.id());
+        } else {
+          deletions.add(new TableChange.ChangeRows.Deletion(file.id(), vector));
+        }
+      }
+    }
+  }
+
+  /** A row that was named twice was added to its vector once. Only DELETE may do that. */
+  private void requireEachRowOnce(long named) {
+    if (named != deletedRows && syntax.verb() != RowChangeSyntax.Verb.DELETE) {
+      throw new StowageException(
+          SqlState.CARDINALITY_VIOLATION,
+          "%s command cannot affect row a second time; make sure that at most one source row matches each row of \"%s\""
+              .formatted(syntax.verb(), target.table().name()));
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.WindowPlanner;
+import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
+import io.stowage.sql.syntax.RowChangeSyntax;
+import io.stowage.sql.syntax.RowChangeSyntax.Action;
+import io.stowage.sql.syntax.RowChangeSyntax.Verb;
+import io.stowage.sql.syntax.RowChangeSyntax.WhenClause;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Binds a DELETE, UPDATE or MERGE to a query that returns one row for each change. Its outputs are
+ * the id of the row to delete, or NULL; whether there is a new row; and that row's fields. A
+ * statement that can write no row has only the first. For example:
+ *
+ * <pre>
+ * MERGE INTO stock t USING delivery s ON t.id = s.id
+ * WHEN MATCHED AND s.n = 0 THEN DELETE
+ * WHEN MATCHED THEN UPDATE SET n = t.n + s.n
+ * WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.n)
+ *
+ * SELECT row_id, clause IN (1, 2),
+ *        CASE clause WHEN 1 THEN t.id WHEN 2 THEN s.id END,
+ *        CASE clause WHEN 1 THEN t.n + s.n WHEN 2 THEN s.n END
+ * FROM (SELECT *, CASE WHEN row_id IS NOT NULL AND s.n = 0 THEN 0
+ *                      WHEN row_id IS NOT NULL THEN 1
+ *                      WHEN row_id IS NULL THEN 2 END AS clause
+ *       FROM delivery s LEFT JOIN stock t ON t.id = s.id)
+ * WHERE clause IS NOT NULL
+ * </pre>
+ */
+final class RowChangeBinder {
+  private final StatementBindingContext context;
+  private final RowChangeSyntax change;
+  private final Table table;
+  private final Column rowId;
+  private final List<Column> oldRow;
+  private final LogicalPlan targetScan;
+  private final FromClauseBinder.BoundFrom source;
+
+  /** The clauses for unmatched rows see only the source. */
+  private final NameScope matchedScope;
+
+  private final NameScope unmatchedScope;
+
+  RowChangeBinder(StatementBindingContext context, RowChangeSyntax change, Table table) {
+    this.context = context;
+    this.change = change;
+    this.table = table;
+    NameScope outer = new QueryBinder(context).with(change.with(), NameScope.outermost());
+    BoundQuery target = BoundQuery.scan(table, context.ids);
+    Scan scan = (Scan) target.plan().operator();
+    rowId = context.ids.fresh("row_id", DataType.BIGINT);
+    oldRow = scan.columns();
+    targetScan = LogicalPlan.of(scan.withRowIds(rowId));
+    source = new FromClauseBinder(context, outer).bind(change.source());
+    FromClauseNamespace targetNames =
+        FromClauseNamespace.of(Optional.of(change.target()), target.names(), target.fields());
+    ClauseContext clause = ClauseContext.plain(change.verb().name());
+    matchedScope = outer.nested(targetNames.joinedWith(source.names()), clause);
+    unmatchedScope = outer.nested(source.names(), clause);
+  }
+
+  BoundQuery bind() {
+    LogicalPlanBuilder plan = joined();
+    List<Expr> outputs = new ArrayList<>(List.of(rowId));
+    if (change.verb() == Verb.MERGE) {
+      outputs.addAll(merged(plan));
+    } else if (change.verb() == Verb.UPDATE) {
+      if (change.source().isPresent()) {
+        keepOneMatchOfEachRow(plan);
+      }
+      outputs.add(Literal.TRUE);
+      outputs.addAll(newRow(change.clauses().getFirst()));
+    }
+    List<String> names =
+        Stream.concat(
+                Stream.of(rowId.name(), "has_new_row"), table.fields().stream().map(Field::name))
+            .limit(outputs.size())
+            .toList();
+    List<BoundExpression> fields = new ArrayList<>();
+    for (Expr output : outputs) {
+      fields.add(
+          BoundExpression.of(
+              output instanceof Literal ? output : plan.column(output, names.get(fields.size()))));
+    }
+    return BoundQuery.of(plan.select(fields), names);
+  }
+
+  private LogicalPlanBuilder joined() {
+    List<Expr> conditions =
+        change
+            .condition()
+            .map(it -> new ExpressionBinder(context, matchedScope).condition(it).conjuncts())
+            .orElse(List.of());
+    return change.has(Action.INSERT)
+        ? new LogicalPlanBuilder(context.ids, source.plan())
+            .join(JoinKind.LEFT, targetScan, conditions)
+        : new LogicalPlanBuilder(context.ids, targetScan)
+            .join(JoinKind.INNER, source.plan(), List.of())
+            .filter(conditions);
+  }
+
+  /**
+   * UPDATE changes a row once, however many rows of FROM match it. The row id alone would do as the
+   * key. With the partition keys, rows that are still in their partitions need not move.
+   */
+  private void keepOneMatchOfEachRow(LogicalPlanBuilder plan) {
+    List<Column> keys = new ArrayList<>();
+    if (table.layout().partitioning() instanceof TablePartitioning.Partitioned partitioned) {
+      partitioned.keys().forEach(field -> keys.add(oldRow.get(field)));
+    }
+    keys.add(rowId);
+    Expr number = WindowPlanner.rowNumber(plan, keys, List.of());
+    plan.filter(List.of(FunctionCall.predicate(ScalarFunction.EQUAL, number, Literal.bigint(1))));
+  }
+
+  /** Keeps the rows on which a clause acts, and returns the outputs that follow the row id. */
+  private List<Expr> merged(LogicalPlanBuilder plan) {
+    Column chosen = plan.column(firstClauseThatFits(), "clause");
+    plan.filter(List.of(ConditionalFunctionResolver.isNotNull(chosen)));
+    if (!change.writesRows()) {
+      return List.of();
+    }
+    List<Expr> tests = new ArrayList<>();
+    List<List<Expr>> rows = new ArrayList<>();
+    for (int i = 0; i < change.clauses().size(); i++) {
+      WhenClause clause = change.clauses().get(i);
+      if (clause.action() == Action.UPDATE || clause.action() == Action.INSERT) {
+        tests.add(FunctionCall.predicate(ScalarFunction.EQUAL, chosen, Literal.bigint(i)));
+        rows.add(newRow(clause));
+      }
+    }
+    List<Expr> outputs = new ArrayList<>();
+    outputs.add(change.has(Action.DELETE) ? ConditionalFunctionResolver.or(tests) : Literal.TRUE);
+    for (int field = 0; field < oldRow.size(); field++) {
+      int position = field;
+      outputs.add(
+          choice(
+              tests,
+              rows.stream().map(row -> row.get(position)).toList(),
+              oldRow.get(field).type()));
+    }
+    return outputs;
+  }
+
+  /** The position of that clause, or NULL if there is none or it does nothing. */
+  private Expr firstClauseThatFits() {
+    List<Expr> tests = new ArrayList<>();
+    List<Expr> positions = new ArrayList<>();
+    for (WhenClause clause : change.clauses()) {
+      Expr applies =
+          clause.matched()
+              ? ConditionalFunctionResolver.isNotNull(rowId)
+              : ConditionalFunctionResolver.isNull(rowId);
+      Expr condition = clause.condition().map(binderOf(clause)::condition).orElse(Literal.TRUE);
+      positions.add(
+          clause.action() == Action.NOTHING
+              ? Literal.nullOf(DataType.BIGINT)
+              : Literal.bigint(tests.size()));
+      tests.add(Expr.and(List.of(applies, condition)));
+    }
+    return caseOf(tests, positions, DataType.BIGINT);
+  }
+
+  /** A column that all clauses store stays that column, and so keeps its partitioning and order. */
+  private Expr choice(List<Expr> tests, List<Expr> values, DataType type) {
+    return values.getFirst() instanceof ColumnOrLiteral only
+            && values.stream().allMatch(only::equals)
+            && context.subqueries.risk(only) == RuntimeErrorRisk.NONE
+        ? only
+        : caseOf(tests, values, type);
+  }
+
+  private static Expr caseOf(List<Expr> tests, List<Expr> values, DataType type) {
+    List<Expr> arguments = new ArrayList<>();
+    for (int i = 0; i < tests.size(); i++) {
+      arguments.addAll(List.of(tests.get(i), values.get(i)));
+    }
+    arguments.add(Literal.nullOf(type));
+    return new FunctionCall(ScalarFunction.CASE, arguments, type);
+  }
+
+  private List<Expr> newRow(WhenClause clause) {
+    Map<Integer, Expr> assigned =
+        new SetClauseBinder(binderOf(clause), table, clause.action()).bind(clause.assignments());
+    List<Expr> row = new ArrayList<>();
+    for (Field field : table.fields()) {
+      Expr otherwise =
+          clause.matched()
+              ? oldRow.get(row.size())
+              : TypeCoercion.assign(BoundExpression.defaultOf(field), field);
+      row.add(assigned.getOrDefault(row.size(), otherwise));
+    }
+    return row;
+  }
+
+  private ExpressionBinder binderOf(WhenClause clause) {
+    return new ExpressionBinder(context, clause.matched() ? matchedScope : unmatchedScope);
+  }
+}

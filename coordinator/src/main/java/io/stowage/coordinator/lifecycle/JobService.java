@@ -27,6 +27,7 @@ import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.StatementRows;
+import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.AccessCommand;
@@ -39,6 +40,8 @@ import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.pgcatalog.DatabaseListing;
+import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.SqlStatement;
 import java.nio.file.Path;
@@ -149,9 +152,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                 .snapshot(statement, user, Instant.now())
                 .binder()
                 .describe(statement, declared)
-            : new StatementDescription(List.of(), Optional.empty());
+            : StatementDescription.NOTHING;
     return statement instanceof SqlStatement.Explain
-        ? new StatementDescription(bound.parameters(), Optional.of(StatementRows.PLAN_FIELDS))
+        ? new StatementDescription(
+            bound.parameters(), Optional.of(ResultColumn.of(StatementRows.PLAN_FIELDS)))
         : bound;
   }
 
@@ -178,6 +182,19 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         .input()
         .map(options -> startCopyIn(request, options, cancellation))
         .orElseGet(() -> admit(request, Optional.empty(), cancellation));
+  }
+
+  @Override
+  public <T> T withListing(
+      JobSettings jobSettings,
+      StatementCancellation cancellation,
+      Function<DatabaseListing, T> work) {
+    try (AdmissionQueue.Ticket ticket = lookups.enter(jobSettings.user().name());
+        SystemTableReadLimiter.Reader reader = context.largeReads().newReader()) {
+      cancellation.during(ticket::await);
+      return cancellation.polled(
+          () -> work.apply(new CatalogDatabaseListing(catalog, jobSettings.user(), reader)));
+    }
   }
 
   /** What past jobs of all coordinators wanted from layouts. */

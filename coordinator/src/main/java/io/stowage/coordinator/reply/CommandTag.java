@@ -1,6 +1,7 @@
 package io.stowage.coordinator.reply;
 
 import io.stowage.model.access.AccessCommand;
+import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.OptionalLong;
 
@@ -35,8 +36,10 @@ public record CommandTag(String command, OptionalLong rows) {
       case SqlStatement.Begin _ -> plain("BEGIN");
       case SqlStatement.Commit _ -> plain("COMMIT");
       case SqlStatement.Rollback _ -> plain("ROLLBACK");
-      case SqlStatement.Deallocate deallocate ->
-          plain(deallocate.name().isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL");
+      case SqlStatement.OnConnection(String _, ConnectionCommand command) ->
+          command instanceof ConnectionCommand.Fetch
+              ? counting(command.tag(), rows)
+              : plain(command.tag());
       case SqlStatement.Empty _ -> plain("");
     };
   }

@@ -4,6 +4,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.sql.pgtype.ResultColumn;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,11 @@ import java.util.Optional;
 /** A result, read once by one thread at a time. */
 public interface ResultRowStream extends AutoCloseable {
   List<Field> fields();
+
+  /** The fields as they are described to a client. */
+  default List<ResultColumn> columns() {
+    return ResultColumn.of(fields());
+  }
 
   /**
    * The next rows. By the time that there are none, the job is recorded as done. It throws a {@link

@@ -14,6 +14,8 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
@@ -175,6 +177,7 @@ public final class JobSubmissionCodec {
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) ->
           text.map(value -> "=" + value).orElse("");
+      case ParameterValue.TypedArray(PgType type, String text) -> type + "=" + text;
       case ParameterValue.Typed(Literal(Value value, DataType type)) ->
           "%s,%d,%d%s"
               .formatted(
@@ -190,6 +193,10 @@ public final class JobSubmissionCodec {
     Optional<String> text = valueOf(encoded);
     if (declared.isEmpty()) {
       return new ParameterValue.Untyped(text);
+    }
+    if (declared.endsWith("[]")) {
+      return new ParameterValue.TypedArray(
+          PgType.parse(TokenCursor.of(declared)), text.orElseThrow());
     }
     String[] parts = declared.split(",", 3);
     DataType type =

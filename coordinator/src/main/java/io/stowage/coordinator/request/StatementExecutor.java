@@ -5,9 +5,11 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Executes the statements of sessions, except those that concern only the session itself, such as
@@ -18,6 +20,12 @@ public interface StatementExecutor {
       UserIdentity user, SqlStatement statement, List<Optional<DataType>> declared);
 
   StatementReply execute(StatementRequest request, StatementCancellation cancellation);
+
+  /** Does the work of a query of pg_catalog or information_schema, which is not a job. */
+  <T> T withListing(
+      JobSettings jobSettings,
+      StatementCancellation cancellation,
+      Function<DatabaseListing, T> work);
 
   /** Whether a job that came just now would probably wait long, or be refused. */
   boolean isCrowded();

@@ -3,6 +3,7 @@ package io.stowage.coordinator.session;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.sql.pgtype.ResultColumn;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +19,11 @@ record CancellableRowStream(ResultRowStream rows, OpenStatements.OpenStatement e
   @Override
   public List<Field> fields() {
     return rows.fields();
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return rows.columns();
   }
 
   @Override

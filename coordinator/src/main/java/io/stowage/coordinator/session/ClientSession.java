@@ -4,6 +4,7 @@ import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
@@ -13,6 +14,9 @@ import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.PasswordHashing;
+import io.stowage.sql.pgcatalog.SessionDirectory;
+import io.stowage.sql.statement.ConnectionCommand;
+import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
@@ -31,6 +35,7 @@ public final class ClientSession implements AutoCloseable {
   private final SessionSettings settings = new SessionSettings();
   private final TransactionBlock transaction = new TransactionBlock();
   private final OpenStatements openStatements = new OpenStatements();
+  private final PgCatalogQueries catalogQueries;
 
   /**
    * How long the latest text took to parse. The first statement that runs after it counts this as
@@ -41,6 +46,7 @@ public final class ClientSession implements AutoCloseable {
   public ClientSession(UserIdentity user, StatementExecutor executor) {
     this.user = user;
     this.executor = executor;
+    catalogQueries = new PgCatalogQueries(user, settings, executor);
   }
 
   public String user() {
@@ -49,7 +55,12 @@ public final class ClientSession implements AutoCloseable {
 
   /** As SET does, for the settings that a client sends when it connects. */
   public void set(String name, String value) {
-    settings.set(name, value);
+    settings.setAtLogin(name, value);
+  }
+
+  /** Lets this session's queries know of the others, by functions such as pg_cancel_backend. */
+  public void join(SessionDirectory directory) {
+    catalogQueries.join(directory);
   }
 
   /** The settings that a client expects to be told of, at the start and whenever they change. */
@@ -99,7 +110,11 @@ public final class ClientSession implements AutoCloseable {
    */
   public StatementDescription describe(SqlStatement statement, List<Optional<DataType>> declared) {
     if (statement instanceof SqlStatement.ShowSetting show) {
-      return new StatementDescription(List.of(), Optional.of(SessionSettings.fields(show)));
+      return StatementDescription.ofResult(SessionSettings.fields(show));
+    }
+    Optional<LazilyParsedQuery> ofCatalogs = PgCatalogQueries.queryOf(statement);
+    if (ofCatalogs.isPresent()) {
+      return catalogQueries.describe(settings.take(user, false), ofCatalogs.get(), declared);
     }
     try {
       return executor.describe(user, statement, declared);
@@ -119,8 +134,10 @@ public final class ClientSession implements AutoCloseable {
       case SqlStatement.Begin _ -> transaction.begin();
       case SqlStatement.Commit _ -> transaction.commit();
       case SqlStatement.Rollback _ -> transaction.rollBack();
-      // Prepared statements are kept by the gateway, which closes them itself.
-      case SqlStatement.Deallocate _, SqlStatement.Empty _ -> {}
+      case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) ->
+          settings.reset(Optional.empty());
+      // Prepared statements and cursors are kept by the gateway, which works on them itself.
+      case SqlStatement.OnConnection _, SqlStatement.Empty _ -> {}
       case SqlStatement.ShowSetting show -> {
         return new StatementReply.Rows(settings.show(show));
       }
@@ -138,7 +155,10 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.SplitPartition _ -> {
         StatementRequest request =
             new StatementRequest(
-                settings.take(user, StatementRequest.isJob(statement)),
+                settings.take(
+                    user,
+                    PgCatalogQueries.queryOf(statement).isEmpty()
+                        && StatementRequest.isJob(statement)),
                 statement,
                 parameters,
                 parsing);
@@ -147,6 +167,11 @@ public final class ClientSession implements AutoCloseable {
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
+  }
+
+  /** The texts of the values in a select list without FROM, such as the arguments of EXECUTE. */
+  public List<Optional<String>> evaluate(LazilyParsedQuery selectList) {
+    return catalogQueries.evaluate(settings.take(user, false), selectList);
   }
 
   /** Cancels the statement that is running, if one is. It may succeed all the same. */
@@ -163,13 +188,23 @@ public final class ClientSession implements AutoCloseable {
     openStatements.close();
   }
 
+  private StatementReply run(StatementRequest request, StatementCancellation cancellation) {
+    return PgCatalogQueries.queryOf(request.statement())
+        .<StatementReply>map(
+            query ->
+                new StatementReply.Rows(
+                    catalogQueries.run(
+                        request.jobSettings(), query, request.parameters(), cancellation)))
+        .orElseGet(() -> executor.execute(request, cancellation));
+  }
+
   private StatementReply submit(StatementRequest request) {
     OpenStatements.OpenStatement entry =
         openStatements.start(request.jobSettings().key().isPresent());
     settings.timeout().ifPresent(entry::limitTo);
     try {
       return switch (transaction.run(
-          request.statement(), () -> executor.execute(request, entry.cancellation()))) {
+          request.statement(), () -> run(request, entry.cancellation()))) {
         case StatementReply.Done done -> {
           entry.end();
           yield done;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,6 +28,9 @@ final class SessionSettings {
 
   private final Map<String, String> values = new HashMap<>();
 
+  /** What the client sent when it connected, and so what RESET goes back to. */
+  private final Map<String, String> atLogin = new HashMap<>();
+
   void set(String name, String value) {
     if (values.size() >= MOST_SETTINGS || name.length() + value.length() > MOST_CHARS) {
       throw new StowageException(
@@ -36,6 +40,15 @@ final class SessionSettings {
     }
     SettingDefinition setting = SettingDefinition.named(name);
     values.put(setting.name(), setting.accept(value));
+  }
+
+  /** A job key is for one job, and no RESET brings it back. */
+  void setAtLogin(String name, String value) {
+    set(name, value);
+    SettingDefinition setting = SettingDefinition.named(name);
+    if (!setting.equals(SettingDefinition.JOB_KEY)) {
+      atLogin.put(setting.name(), get(setting));
+    }
   }
 
   /** Resets one setting, or all of them if no name is given. */
@@ -63,6 +76,13 @@ final class SessionSettings {
         fields(show), rows.map(row -> row.<Value>map(Value.Text::new).toList()).toList());
   }
 
+  Map<String, String> all() {
+    Map<String, String> all = new TreeMap<>(atLogin);
+    all.putAll(values);
+    SettingDefinition.ALL.forEach(setting -> all.put(setting.name(), get(setting)));
+    return all;
+  }
+
   Map<String, String> reported() {
     return SettingDefinition.ALL.stream()
         .filter(SettingDefinition::reported)
@@ -88,7 +108,8 @@ final class SessionSettings {
         get(SettingDefinition.ENGINE));
   }
 
-  private String get(SettingDefinition setting) {
-    return values.getOrDefault(setting.name(), setting.initial());
+  String get(SettingDefinition setting) {
+    return values.getOrDefault(
+        setting.name(), atLogin.getOrDefault(setting.name(), setting.initial()));
   }
 }

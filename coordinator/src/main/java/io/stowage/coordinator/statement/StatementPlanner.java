@@ -90,7 +90,7 @@ public final class StatementPlanner {
           SqlStatement.Begin _,
           SqlStatement.Commit _,
           SqlStatement.Rollback _,
-          SqlStatement.Deallocate _,
+          SqlStatement.OnConnection _,
           SqlStatement.Empty _ ->
           throw new IllegalArgumentException("there is nothing to plan in  " + statement.text());
     };

@@ -23,9 +23,7 @@ final class AccessSystemTables {
           List.of(
               text("name", CatalogUser::name),
               truth("superuser", CatalogUser::superuser),
-              truth(
-                  "can_login",
-                  user -> user.password().isPresent() || user.name().equals(BuiltInUsers.ADMIN)),
+              truth("can_login", AccessSystemTables::canLogIn),
               limit(UserLimit.MAX_SESSIONS),
               limit(UserLimit.MAX_JOB_KEYS),
               limit(UserLimit.MAX_TEMP_BYTES),
@@ -46,6 +44,10 @@ final class AccessSystemTables {
           (sources, _) -> sources.catalog().call(new CatalogQuery.ListGrants()).stream());
 
   private AccessSystemTables() {}
+
+  static boolean canLogIn(CatalogUser user) {
+    return user.password().isPresent() || user.name().equals(BuiltInUsers.ADMIN);
+  }
 
   /** NULL where there is none. */
   private static SystemTable.Attribute<CatalogUser> limit(UserLimit limit) {

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.systemtables;
 
 import io.stowage.catalog.access.SystemTableVisibility;
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery.ReadVisibility;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.expr.SortKey;
@@ -36,6 +37,10 @@ public final class SystemTableScanInliner {
 
   private SystemTableScanInliner() {}
 
+  static Stream<Table> all() {
+    return BY_NAME.values().stream().map(SystemTable::table);
+  }
+
   public static Optional<Table> find(String name) {
     return Optional.ofNullable(BY_NAME.get(name)).map(SystemTable::table);
   }
@@ -50,6 +55,12 @@ public final class SystemTableScanInliner {
     return new LogicalQuery(shared, inline(query.root(), NO_LIMIT, sources, user, reader));
   }
 
+  static SystemTableVisibility visibilityOf(UserIdentity user, Catalog catalog) {
+    return user.equals(UserIdentity.ADMIN)
+        ? SystemTableVisibility.OF_ADMIN
+        : catalog.call(new ReadVisibility(user));
+  }
+
   /** {@code limit} is one that stands above the plan, with nothing but projections in between. */
   private static LogicalPlan inline(
       LogicalPlan plan,
@@ -59,10 +70,7 @@ public final class SystemTableScanInliner {
       SystemTableReadLimiter.Reader reader) {
     if (plan.operator() instanceof Scan scan && BY_NAME.containsKey(scan.table())) {
       SystemTable<?> table = BY_NAME.get(scan.table());
-      SystemTableVisibility visibility =
-          user.equals(UserIdentity.ADMIN)
-              ? SystemTableVisibility.OF_ADMIN
-              : sources.catalog().call(new ReadVisibility(user));
+      SystemTableVisibility visibility = visibilityOf(user, sources.catalog());
       boolean ordersByOwnColumns =
           limit.order().stream().map(SortKey::column).allMatch(scan.columns()::contains);
       SystemTablePushdown pushdown =

@@ -172,6 +172,11 @@ final class HttpJob {
           SqlState.FEATURE_NOT_SUPPORTED,
           "STDIN and STDOUT need PostgreSQL's protocol; over HTTP use INSERT and SELECT");
     }
+    if (statement instanceof SqlStatement.OnConnection) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cursors and prepared statements need PostgreSQL's protocol");
+    }
     switch (session.execute(statement, request.parameters())) {
       case StatementReply.Done(CommandTag tag) -> end(new HttpJobState.Done(tag));
       case StatementReply.Rows(ResultRowStream rows) -> {

@@ -4,7 +4,7 @@ import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.table.Field;
+import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.util.HashMap;
@@ -82,7 +82,7 @@ public final class ClientMessageLoop {
   private void execute(List<SqlStatement> statements) throws IOException {
     for (SqlStatement statement : statements) {
       try (StatementPortal portal = extended.portalFor(statement)) {
-        Optional<List<Field>> fields = portal.fields();
+        Optional<List<ResultColumn>> fields = portal.fields();
         if (fields.isPresent()) {
           out.fields(fields.get(), ValueFormatCodes.TEXT);
         }
@@ -110,7 +110,7 @@ public final class ClientMessageLoop {
   private void ready() throws IOException {
     awaitingSync = false;
     if (!client.session().inTransaction()) {
-      extended.closePortals();
+      extended.endTransaction();
     }
     for (var setting : client.session().reportedSettings().entrySet()) {
       if (!setting.getValue().equals(reportedSettings.put(setting.getKey(), setting.getValue()))) {

@@ -1,18 +1,19 @@
 package io.stowage.gateway.query;
 
-import io.stowage.gateway.type.PgType;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** A connection's prepared statements and portals, and the messages that work on them. */
+/** The messages that work on a connection's prepared statements and portals. */
 final class ExtendedQueryProtocol {
 
   private static final char STATEMENT = 'S';
@@ -20,33 +21,23 @@ final class ExtendedQueryProtocol {
 
   private final AuthenticatedClient client;
   private final BackendMessageWriter out;
+  private final ConnectionObjects connection;
   private final StatementOrPortalRegistry<PreparedSqlStatement> statements;
   private final StatementOrPortalRegistry<StatementPortal> portals;
 
   ExtendedQueryProtocol(AuthenticatedClient client) {
     this.client = client;
     this.out = client.out();
-    statements =
-        new StatementOrPortalRegistry<>(
-            "prepared statement",
-            SqlState.INVALID_SQL_STATEMENT_NAME,
-            SqlState.DUPLICATE_PREPARED_STATEMENT,
-            client.memory(),
-            _ -> {});
-    portals =
-        new StatementOrPortalRegistry<>(
-            "portal",
-            SqlState.INVALID_CURSOR_NAME,
-            SqlState.DUPLICATE_CURSOR,
-            client.memory(),
-            StatementPortal::close);
+    connection = new ConnectionObjects(client);
+    statements = connection.statements();
+    portals = connection.portals();
   }
 
   void parse(FrontendMessage message) throws IOException {
     String name = message.string();
     statements.makeAvailable(name);
     String text = message.string();
-    List<Optional<PgType>> declared = message.list(() -> PgType.declared(message.int32()));
+    List<Optional<PgType>> declared = message.list(() -> declaredType(message.int32()));
     List<SqlStatement> parsed = client.session().parse(text);
     if (parsed.size() > 1) {
       throw new StowageException(
@@ -70,7 +61,7 @@ final class ExtendedQueryProtocol {
     portals.put(
         name,
         new StatementPortal(
-            client, statements, prepared, parameters, ValueFormatCodes.read(message)),
+            client, connection, prepared, parameters, ValueFormatCodes.read(message)),
         bytes);
     out.signal(BackendMessageWriter.EmptyMessage.BIND_COMPLETE);
   }
@@ -81,7 +72,7 @@ final class ExtendedQueryProtocol {
       return;
     }
     PreparedSqlStatement prepared = statements.get(message.string());
-    StatementDescription description = prepared.describe(client.session());
+    StatementDescription description = connection.describe(prepared);
     out.parameterTypes(prepared.parameterTypes(description).stream().map(PgType::oid).toList());
     prepared.announce(description.result(), ValueFormatCodes.TEXT, out);
   }
@@ -100,16 +91,31 @@ final class ExtendedQueryProtocol {
 
   /** A portal without a name or parameters, for one statement of a simple query. */
   StatementPortal portalFor(SqlStatement statement) {
-    return new StatementPortal(
-        client,
-        statements,
-        new PreparedSqlStatement(statement, List.of()),
-        List.of(),
-        ValueFormatCodes.TEXT);
+    return connection.portalFor(statement, List.of());
+  }
+
+  /** Closes all portals but the cursors WITH HOLD. */
+  void endTransaction() {
+    portals.removeIf(portal -> !portal.outlivesTransaction());
   }
 
   void closePortals() {
-    portals.clear();
+    portals.removeIf(_ -> true);
+  }
+
+  /** What a client declared, or nothing if it left the type to us. */
+  private static Optional<PgType> declaredType(int oid) {
+    if (oid == 0 || oid == PgBaseType.UNKNOWN.oid()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        PgType.withOid(oid)
+            .orElseThrow(
+                () ->
+                    new StowageException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "a parameter has the type with OID %d, which Stowage lacks; send it as text and cast it"
+                            .formatted(oid))));
   }
 
   private static boolean isAboutPortal(FrontendMessage message) {

@@ -1,7 +1,9 @@
 package io.stowage.gateway.query;
 
 import io.stowage.gateway.wire.FrontendMessage;
+import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
 
 /**
  * Estimates the heap that a client's message takes once it has been parsed into statements or
@@ -25,6 +27,12 @@ public final class MessageMemoryEstimator {
 
   public static long of(long messageBytes, long parts) {
     return PER_BYTE * messageBytes + PER_OBJECT * (1 + parts);
+  }
+
+  /** A statement and its parameters, which a PREPARE or a DECLARE keeps. */
+  static long of(SqlStatement statement, List<ParameterValue> parameters) {
+    long characters = parameters.stream().mapToLong(value -> value.toString().length()).sum();
+    return of(statement.text().length() + characters, parameters.size());
   }
 
   static long of(SqlStatement statement) {

@@ -2,17 +2,21 @@ package io.stowage.gateway.query;
 
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.gateway.type.PgBinaryFormat;
-import io.stowage.gateway.type.PgType;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.ResultChangedException;
 import io.stowage.gateway.wire.ValueFormatCodes;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.ResultColumn;
+import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -30,13 +34,15 @@ final class PreparedSqlStatement {
   private final SqlStatement statement;
   private final List<Optional<PgType>> declared;
 
-  /** The result's types as they were last described to the client. */
-  private Optional<List<PgType>> announced = Optional.empty();
+  /** The OIDs of the result's types as they were last described to the client. */
+  private Optional<List<Integer>> announced = Optional.empty();
 
   PreparedSqlStatement(SqlStatement statement, List<Optional<PgType>> declared) {
     this.statement = statement;
     SqlStatement explained =
-        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+        statement instanceof SqlStatement.Explain explain
+            ? explain.statement()
+            : withoutDeclare(statement);
     int used = explained instanceof SqlStatement.Planned planned ? planned.parameters() : 0;
     this.declared =
         Stream.concat(declared.stream(), Stream.generate(Optional::<PgType>empty))
@@ -53,8 +59,15 @@ final class PreparedSqlStatement {
   }
 
   StatementDescription describe(ClientSession session) {
-    return session.describe(
-        statement, declared.stream().map(type -> type.map(PgType::dataType)).toList());
+    StatementDescription description =
+        session.describe(
+            withoutDeclare(statement),
+            declared.stream()
+                .map(type -> type.filter(known -> !known.isArray()).map(PgType::dataType))
+                .toList());
+    return statement instanceof SqlStatement.OnConnection
+        ? new StatementDescription(description.parameters(), Optional.empty())
+        : description;
   }
 
   /** The declared types, and for the rest those that were inferred. */
@@ -67,12 +80,13 @@ final class PreparedSqlStatement {
                     .orElseGet(
                         () ->
                             i < description.parameters().size()
-                                ? PgType.of(description.parameters().get(i))
-                                : PgType.TEXT))
+                                ? description.parameters().get(i)
+                                : PgBaseType.TEXT.type()))
         .toList();
   }
 
-  void announce(Optional<List<Field>> result, ValueFormatCodes formats, BackendMessageWriter out)
+  void announce(
+      Optional<List<ResultColumn>> result, ValueFormatCodes formats, BackendMessageWriter out)
       throws IOException {
     announced = result.map(PreparedSqlStatement::typesOf);
     if (result.isPresent()) {
@@ -82,7 +96,7 @@ final class PreparedSqlStatement {
     }
   }
 
-  void requireAsAnnounced(List<Field> result) {
+  void requireAsAnnounced(List<ResultColumn> result) {
     if (announced.isPresent() && !announced.get().equals(typesOf(result))) {
       throw new ResultChangedException();
     }
@@ -102,8 +116,7 @@ final class PreparedSqlStatement {
             .anyMatch(
                 i -> formats.isBinary(i) && declared.get(i).isEmpty() && values.get(i).isPresent());
     List<PgType> types =
-        parameterTypes(
-            inferred ? describe(session) : new StatementDescription(List.of(), Optional.empty()));
+        parameterTypes(inferred ? describe(session) : StatementDescription.NOTHING);
     return IntStream.range(0, values.size())
         .mapToObj(
             i ->
@@ -120,15 +133,42 @@ final class PreparedSqlStatement {
         .toList();
   }
 
+  /** The parameters for the arguments of an EXECUTE. */
+  List<ParameterValue> parameters(List<Optional<String>> arguments) {
+    if (arguments.size() != declared.size()) {
+      throw new StowageException(
+          SqlState.SYNTAX_ERROR,
+          "the prepared statement has %d parameters, but got %d"
+              .formatted(declared.size(), arguments.size()));
+    }
+    return IntStream.range(0, arguments.size())
+        .mapToObj(i -> parameter(declared.get(i), arguments.get(i)))
+        .toList();
+  }
+
+  /** The parameters of a DECLARE are those of its query. */
+  private static SqlStatement withoutDeclare(SqlStatement statement) {
+    return statement
+            instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Declare declare)
+        ? declare.query()
+        : statement;
+  }
+
   private static ParameterValue parameter(Optional<PgType> declared, Optional<String> text) {
     if (declared.isEmpty()) {
       return new ParameterValue.Untyped(text);
+    }
+    if (declared.get().isArray()) {
+      return text.<ParameterValue>map(array -> new ParameterValue.TypedArray(declared.get(), array))
+          .orElse(new ParameterValue.Untyped(text));
     }
     if (text.isEmpty()) {
       return new ParameterValue.Typed(Literal.nullOf(declared.get().dataType()));
     }
     DataType type =
-        declared.get() == PgType.NUMERIC ? decimalFor(text.get()) : declared.get().dataType();
+        declared.get().equals(PgBaseType.NUMERIC.type())
+            ? decimalFor(text.get())
+            : declared.get().dataType();
     return new ParameterValue.Typed(new Literal(ValueTextFormat.parse(type, text.get()), type));
   }
 
@@ -151,7 +191,7 @@ final class PreparedSqlStatement {
     }
   }
 
-  private static List<PgType> typesOf(List<Field> fields) {
-    return fields.stream().map(field -> PgType.of(field.type())).toList();
+  private static List<Integer> typesOf(List<ResultColumn> columns) {
+    return columns.stream().map(column -> column.type().oid()).toList();
   }
 }

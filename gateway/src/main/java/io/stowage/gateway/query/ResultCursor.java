@@ -4,12 +4,17 @@ import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.gateway.type.PgBinaryFormat;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.ValueFormatCodes;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.sql.pgtype.ResultColumn;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,26 +25,27 @@ import java.util.Optional;
 final class ResultCursor {
 
   private final ResultRowStream rows;
-  private final List<Field> fields;
-  private final ValueFormatCodes formats;
+  private final List<ResultColumn> fields;
+
   private ByteBuffer page = ByteBuffer.allocate(0);
   private int rowsInPage;
+  private long position;
   private boolean exhausted;
+  private boolean closed;
 
-  ResultCursor(ResultRowStream rows, ValueFormatCodes formats) {
+  ResultCursor(ResultRowStream rows) {
     this.rows = rows;
-    this.fields = rows.fields();
-    this.formats = formats;
+    this.fields = rows.columns();
   }
 
   /** Sends up to {@code limit} rows, and returns how many. */
-  long send(long limit, BackendMessageWriter out) throws IOException {
+  long send(long limit, ValueFormatCodes formats, BackendMessageWriter out) throws IOException {
     formats.requireFor(fields.size());
     boolean converted = formats.anyBinary();
     long sent = 0;
-    for (; sent < limit && hasMore(); sent++, rowsInPage--) {
+    for (; sent < limit && hasMore(); sent++, rowsInPage--, position++) {
       if (converted) {
-        sendConverted(out);
+        sendConverted(formats, out);
       } else {
         sendAsItIs(out);
       }
@@ -47,8 +53,67 @@ final class ResultCursor {
     return sent;
   }
 
+  /** How many rows have been sent or skipped. */
+  long position() {
+    return position;
+  }
+
+  /** Skips up to {@code limit} rows, and returns how many. */
+  long skip(long limit) {
+    long start = position;
+    while (position - start < limit && hasMore()) {
+      passRow();
+      rowsInPage--;
+      position++;
+    }
+    return position - start;
+  }
+
+  /** The next {@code limit} rows, as the result of a FETCH. Closing that leaves this open. */
+  ResultRowStream slice(long limit) {
+    long start = position;
+    return new ResultRowStream() {
+      @Override
+      public List<Field> fields() {
+        return rows.fields();
+      }
+
+      @Override
+      public List<ResultColumn> columns() {
+        return fields;
+      }
+
+      @Override
+      public Optional<EncodedResultRows> next() {
+        long wanted = limit - (position - start);
+        if (wanted <= 0 || !hasMore()) {
+          return Optional.empty();
+        }
+        int from = page.position();
+        int count = (int) skip(Math.min(wanted, rowsInPage));
+        return Optional.of(
+            new EncodedResultRows(
+                count,
+                ImmutableBytes.copyOf(Arrays.copyOfRange(page.array(), from, page.position()))));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  /**
+   * Notes that the rows have been given up, so that their end is not taken for that of the result.
+   */
+  void markClosed() {
+    closed = true;
+  }
+
   boolean hasMore() {
     while (rowsInPage == 0 && !exhausted) {
+      if (closed) {
+        throw new StowageException(SqlState.INVALID_CURSOR_NAME, "the cursor has been closed");
+      }
       Optional<EncodedResultRows> next = rows.next();
       exhausted = next.isEmpty();
       if (next.isPresent()) {
@@ -64,17 +129,22 @@ final class ResultCursor {
    * row's end.
    */
   private void sendAsItIs(BackendMessageWriter out) throws IOException {
-    byte[] bytes = page.array();
     int start = page.position();
-    int end = start;
+    passRow();
+    out.row(fields.size(), page.array(), start, page.position() - start);
+  }
+
+  private void passRow() {
+    byte[] bytes = page.array();
+    int end = page.position();
     for (int column = fields.size(); column > 0; column--) {
       end += Integer.BYTES + Math.max(EncodedResultRows.lengthAt(bytes, end), 0);
     }
     page.position(end);
-    out.row(fields.size(), bytes, start, end - start);
   }
 
-  private void sendConverted(BackendMessageWriter out) throws IOException {
+  private void sendConverted(ValueFormatCodes formats, BackendMessageWriter out)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream row = new DataOutputStream(bytes);
     for (int column = 0; column < fields.size(); column++) {

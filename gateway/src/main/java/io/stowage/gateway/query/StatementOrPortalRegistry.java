@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A session's prepared statements, or its portals, by name. As in PostgreSQL, the unnamed one can
@@ -87,7 +88,9 @@ final class StatementOrPortalRegistry<T> {
     entries.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::remove);
   }
 
-  void clear() {
-    List.copyOf(entries.keySet()).forEach(this::remove);
+  void removeIf(Predicate<T> unwanted) {
+    List.copyOf(entries.keySet()).stream()
+        .filter(name -> unwanted.test(get(name)))
+        .forEach(this::remove);
   }
 }

@@ -8,8 +8,8 @@ import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.table.Field;
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.util.List;
@@ -24,25 +24,30 @@ final class StatementPortal implements AutoCloseable {
   static final long ALL_ROWS = Long.MAX_VALUE;
 
   private final AuthenticatedClient client;
-  private final StatementOrPortalRegistry<PreparedSqlStatement> statements;
+  private final ConnectionObjects connection;
   private final PreparedSqlStatement prepared;
   private final List<ParameterValue> parameters;
   private final ValueFormatCodes formats;
+
+  /** The statement, or once an EXECUTE has started, the one that it names. */
+  private SqlStatement ran;
+
   private @Nullable StatementReply reply;
   private @Nullable ResultCursor cursor;
   private boolean executed;
+  private boolean outlivesTransaction;
   private long resultBytes;
 
-  /** {@code statements} are all that the client has prepared, which a DEALLOCATE closes. */
   StatementPortal(
       AuthenticatedClient client,
-      StatementOrPortalRegistry<PreparedSqlStatement> statements,
+      ConnectionObjects connection,
       PreparedSqlStatement prepared,
       List<ParameterValue> parameters,
       ValueFormatCodes formats) {
     this.client = client;
-    this.statements = statements;
+    this.connection = connection;
     this.prepared = prepared;
+    ran = prepared.statement();
     this.parameters = parameters;
     this.formats = formats;
   }
@@ -52,18 +57,36 @@ final class StatementPortal implements AutoCloseable {
    * statement that may write must wait for Execute.
    */
   void describe() throws IOException {
-    Optional<List<Field>> result =
+    Optional<List<ResultColumn>> result =
         prepared.statement() instanceof SqlStatement.Select
             ? fields()
-            : prepared.describe(client.session()).result();
+            : connection.describe(prepared).result();
     prepared.announce(result, formats, client.out());
   }
 
   /** Runs the statement if it has not run, and gives the fields of its rows if it has any. */
-  Optional<List<Field>> fields() {
+  Optional<List<ResultColumn>> fields() {
     return start() instanceof StatementReply.Rows(ResultRowStream rows)
-        ? Optional.of(rows.fields())
+        ? Optional.of(rows.columns())
         : Optional.empty();
+  }
+
+  /** Makes this a cursor WITH HOLD. */
+  void hold() {
+    outlivesTransaction = true;
+  }
+
+  boolean outlivesTransaction() {
+    return outlivesTransaction;
+  }
+
+  /** Runs a query if it has not run, and gives the position among its rows. */
+  ResultCursor cursor() {
+    if (!(prepared.statement() instanceof SqlStatement.Select
+        && start() instanceof StatementReply.Rows(ResultRowStream rows))) {
+      throw new StowageException(SqlState.INVALID_CURSOR_NAME, "the portal is not that of a query");
+    }
+    return cursorOver(rows);
   }
 
   void execute(long limit) throws IOException {
@@ -79,7 +102,7 @@ final class StatementPortal implements AutoCloseable {
       case StatementReply.CopyIn(int columns, CopyInSink sink) ->
           complete(CopyProtocol.in(columns, sink, client.in(), client.out()));
       case StatementReply.CopyOut(ResultRowStream rows) ->
-          complete(CommandTag.of(prepared.statement(), CopyProtocol.out(rows, client.out())));
+          complete(CommandTag.of(ran, CopyProtocol.out(rows, client.out())));
       case StatementReply.Rows(ResultRowStream rows) -> {
         fetch(rows, limit);
         executed = false;
@@ -91,6 +114,9 @@ final class StatementPortal implements AutoCloseable {
   public void close() {
     client.memory().release(resultBytes);
     resultBytes = 0;
+    if (cursor != null) {
+      cursor.markClosed();
+    }
     switch (reply) {
       case StatementReply.Rows(ResultRowStream rows) -> rows.close();
       case StatementReply.CopyOut copy -> copy.rows().close();
@@ -102,10 +128,8 @@ final class StatementPortal implements AutoCloseable {
 
   private StatementReply start() {
     if (reply == null) {
-      if (prepared.statement() instanceof SqlStatement.Deallocate deallocate) {
-        deallocate.name().ifPresentOrElse(statements::removeExisting, statements::removeNamed);
-      }
-      reply = client.session().execute(prepared.statement(), parameters);
+      ran = connection.meaningOf(prepared.statement());
+      reply = connection.execute(prepared.statement(), parameters, this);
       switch (reply) {
         case StatementReply.Rows(ResultRowStream rows) -> reserveFor(rows);
         case StatementReply.CopyOut(ResultRowStream rows) -> reserveFor(rows);
@@ -125,16 +149,21 @@ final class StatementPortal implements AutoCloseable {
     }
   }
 
-  private void fetch(ResultRowStream rows, long limit) throws IOException {
+  private ResultCursor cursorOver(ResultRowStream rows) {
     if (cursor == null) {
-      prepared.requireAsAnnounced(rows.fields());
-      cursor = new ResultCursor(rows, formats);
+      prepared.requireAsAnnounced(rows.columns());
+      cursor = new ResultCursor(rows);
     }
-    long sent = cursor.send(limit, client.out());
-    if (cursor.hasMore()) {
+    return cursor;
+  }
+
+  private void fetch(ResultRowStream rows, long limit) throws IOException {
+    ResultCursor open = cursorOver(rows);
+    long sent = open.send(limit, formats, client.out());
+    if (open.hasMore()) {
       client.out().signal(BackendMessageWriter.EmptyMessage.PORTAL_SUSPENDED);
     } else {
-      complete(CommandTag.of(prepared.statement(), sent));
+      complete(CommandTag.of(ran, sent));
     }
   }
 

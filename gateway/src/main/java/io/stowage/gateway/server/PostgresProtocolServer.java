@@ -151,7 +151,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
         switch (outcome) {
           case StartupOutcome.Cancel(long key) ->
               sessions.find(key).ifPresent(ClientSession::cancel);
-          case StartupOutcome.Login login -> runSession(login, client.in(), client.out());
+          case StartupOutcome.Login login -> runSession(login, socket, client.in(), client.out());
         }
       } catch (StowageException e) {
         client.out().fatal(e);
@@ -165,7 +165,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
   }
 
   private void runSession(
-      StartupOutcome.Login login, FrontendMessageReader in, BackendMessageWriter out)
+      StartupOutcome.Login login, Socket socket, FrontendMessageReader in, BackendMessageWriter out)
       throws IOException {
     try (ClientSession session = newSession(login.account().user());
         SessionMemory held = memory.open(login.account().user().name())) {
@@ -173,6 +173,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
       long key = sessions.add(session, login.account());
       ClientMessageQueue inbox = ClientMessageQueue.of(in, held, () -> sessions.disconnect(key));
       try (inbox) {
+        session.join(sessions.list(key, () -> closeQuietly(socket)));
         out.cancelKey(key);
         new ClientMessageLoop(new AuthenticatedClient(session, inbox, out, held)).run();
       } catch (EOFException e) {

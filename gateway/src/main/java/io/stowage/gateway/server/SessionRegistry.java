@@ -1,13 +1,18 @@
 package io.stowage.gateway.server;
 
+import com.google.common.collect.Maps;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.access.LoginAccount;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.pgcatalog.SessionDirectory;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The open sessions, by the secret keys with which their clients can cancel a statement from
@@ -20,7 +25,8 @@ import java.util.Optional;
  */
 public final class SessionRegistry {
   private final SecureRandom random = new SecureRandom();
-  private final Map<Long, ClientSession> byKey = new HashMap<>();
+  private final NavigableMap<Long, ClientSession> byKey = new TreeMap<>();
+  private final NavigableMap<Long, Runnable> terminators = new TreeMap<>();
   private final Group connected = new Group();
   private final Group disconnected = new Group();
   private final int limit;
@@ -70,7 +76,7 @@ public final class SessionRegistry {
 
   /**
    * Registers a session and returns its key. Clients treat the key's upper half as a process id, so
-   * that half is positive.
+   * that half is positive and unique.
    */
   public synchronized long add(ClientSession session, LoginAccount account) {
     connected.requireRoom(account, limit);
@@ -78,9 +84,62 @@ public final class SessionRegistry {
     long key;
     do {
       key = random.nextLong(1L << 32, Long.MAX_VALUE);
-    } while (byKey.putIfAbsent(key, session) != null);
+    } while (hasProcessId(processIdOf(key)));
+    byKey.put(key, session);
     connected.add(key, account.user().name());
     return key;
+  }
+
+  /** Makes a connection known to the others by its process id, and them to it. */
+  synchronized SessionDirectory list(long key, Runnable closeConnection) {
+    terminators.put(key, closeConnection);
+    return new SessionDirectory() {
+      @Override
+      public int ownProcessId() {
+        return processIdOf(key);
+      }
+
+      @Override
+      public Map<Integer, String> users() {
+        return usersByProcessId();
+      }
+
+      @Override
+      public boolean signal(int processId, boolean terminate) {
+        return SessionRegistry.this.signal(processId, terminate);
+      }
+    };
+  }
+
+  private synchronized Map<Integer, String> usersByProcessId() {
+    return Maps.filterKeys(connected.users, terminators::containsKey).entrySet().stream()
+        .collect(Collectors.toMap(user -> processIdOf(user.getKey()), Map.Entry::getValue));
+  }
+
+  private boolean signal(int processId, boolean terminate) {
+    Optional<Map.Entry<Long, Runnable>> target;
+    synchronized (this) {
+      target =
+          Optional.ofNullable(terminators.ceilingEntry(firstKeyOf(processId)))
+              .filter(found -> processIdOf(found.getKey()) == processId);
+    }
+    target.flatMap(found -> find(found.getKey())).ifPresent(ClientSession::cancel);
+    target.filter(_ -> terminate).ifPresent(found -> found.getValue().run());
+    return target.isPresent();
+  }
+
+  private boolean hasProcessId(int processId) {
+    return !byKey
+        .subMap(firstKeyOf(processId), true, firstKeyOf(processId) | 0xffff_ffffL, true)
+        .isEmpty();
+  }
+
+  private static int processIdOf(long key) {
+    return (int) (key >>> Integer.SIZE);
+  }
+
+  private static long firstKeyOf(int processId) {
+    return (long) processId << Integer.SIZE;
   }
 
   synchronized Optional<ClientSession> find(long key) {
@@ -99,5 +158,6 @@ public final class SessionRegistry {
     connected.remove(key);
     disconnected.remove(key);
     byKey.remove(key);
+    terminators.remove(key);
   }
 }

@@ -2,15 +2,21 @@ package io.stowage.gateway.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.sql.pgtype.PgArrayText;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,36 +29,56 @@ public final class PgBinaryFormat {
 
   private PgBinaryFormat() {}
 
-  public static byte[] fromText(DataType type, byte[] text) {
-    PgType known = PgType.of(type);
-    if (known == PgType.TEXT) {
+  public static byte[] fromText(PgType type, byte[] text) {
+    if (type.isArray()) {
+      return PgArrayCodec.encode(
+          type.base(),
+          PgArrayText.parse(new String(text, UTF_8)).stream()
+              .map(element -> element.map(value -> fromText(type.element(), value.getBytes(UTF_8))))
+              .toList());
+    }
+    if (type.dataType().equals(DataType.TEXT)) {
       return text;
     }
-    return switch (ValueTextFormat.parse(type, new String(text, UTF_8))) {
+    return switch (ValueTextFormat.parse(type.dataType(), new String(text, UTF_8))) {
       case Value.Exact(BigDecimal exact) -> PgNumericCodec.encode(exact);
-      case Value.Real(double real) -> bigEndian(Double.doubleToRawLongBits(real), known.size());
-      case Value.Whole(long whole) -> bigEndian(whole - epoch(known), known.size());
+      case Value.Real(double real) -> bigEndian(Double.doubleToRawLongBits(real), type.size());
+      case Value.Whole(long whole) -> bigEndian(whole - epoch(type), type.size());
       case Value.Text _, Value.Null _ -> text;
     };
   }
 
   /** The UTF-8 of the value's text form. */
   public static ByteBuffer toText(PgType type, ByteBuffer bytes) {
-    if (type.size() > 0 && bytes.remaining() != type.size()) {
+    if (type.isArray()) {
+      return UTF_8.encode(PgArrayText.format(elementsAsText(type, bytes)));
+    }
+    if (!type.dataType().equals(DataType.TEXT)
+        && type.size() > 0
+        && bytes.remaining() != type.size()) {
       throw malformed(type);
     }
-    return switch (type) {
-      case TEXT, BPCHAR, VARCHAR -> bytes;
+    return switch (type.base()) {
+      case TEXT, BPCHAR, VARCHAR, CHAR, NAME, UNKNOWN -> bytes;
       case BOOL -> text(type, Value.of(bytes.get() != 0));
       case INT2 -> text(type, new Value.Whole(bytes.getShort()));
       case INT4, DATE -> text(type, whole(type, bytes.getInt()));
       case INT8, TIMESTAMP -> text(type, whole(type, bytes.getLong()));
+      case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
+          text(type, new Value.Whole(Integer.toUnsignedLong(bytes.getInt())));
       case FLOAT4 -> text(type, new Value.Real(bytes.getFloat()));
       case FLOAT8 -> text(type, new Value.Real(bytes.getDouble()));
       case NUMERIC ->
           UTF_8.encode(
               PgNumericCodec.decode(bytes).orElseThrow(() -> malformed(type)).toPlainString());
+      case RECORD -> throw malformed(type);
     };
+  }
+
+  private static List<Optional<String>> elementsAsText(PgType type, ByteBuffer bytes) {
+    return PgArrayCodec.decode(type.base(), bytes).orElseThrow(() -> malformed(type)).stream()
+        .map(element -> element.map(value -> FrontendMessage.text(toText(type.element(), value))))
+        .toList();
   }
 
   private static Value whole(PgType type, long sinceEpoch) {
@@ -63,10 +89,10 @@ public final class PgBinaryFormat {
   }
 
   private static long epoch(PgType type) {
-    if (type == PgType.DATE) {
+    if (type.is(PgBaseType.DATE)) {
       return EPOCH_DAYS;
     }
-    return type == PgType.TIMESTAMP ? EPOCH_MICROS : 0;
+    return type.is(PgBaseType.TIMESTAMP) ? EPOCH_MICROS : 0;
   }
 
   private static ByteBuffer text(PgType type, Value value) {

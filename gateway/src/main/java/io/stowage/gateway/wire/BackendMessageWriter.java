@@ -1,10 +1,9 @@
 package io.stowage.gateway.wire;
 
-import io.stowage.gateway.type.PgType;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.table.Field;
-import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -95,12 +94,11 @@ public final class BackendMessageWriter {
     send('t', body);
   }
 
-  public void fields(List<Field> fields, ValueFormatCodes formats) throws IOException {
+  public void fields(List<ResultColumn> fields, ValueFormatCodes formats) throws IOException {
     formats.requireFor(fields.size());
     MessageBodyBuilder body = new MessageBodyBuilder().int16(fields.size());
     for (int i = 0; i < fields.size(); i++) {
-      DataType type = fields.get(i).type();
-      PgType known = PgType.of(type);
+      PgType known = fields.get(i).type();
       // The two zeros say that it is no table's column, so that drivers do not ask pg_catalog about
       // it.
       body.string(fields.get(i).name())
@@ -108,7 +106,7 @@ public final class BackendMessageWriter {
           .int16(0)
           .int32(known.oid())
           .int16(known.size())
-          .int32(PgType.modifier(type))
+          .int32(known.modifier())
           .int16(formats.isBinary(i) ? 1 : 0);
     }
     send('T', body);

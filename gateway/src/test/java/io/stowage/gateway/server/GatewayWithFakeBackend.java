@@ -2,6 +2,7 @@ package io.stowage.gateway.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultFormat;
@@ -12,6 +13,8 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
+import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
@@ -34,6 +37,9 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.security.TlsKeyring;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.pgcatalog.DatabaseListing;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.SqlStatement;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -49,6 +55,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
@@ -127,8 +134,10 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
     List<DataType> types = declared.stream().map(type -> type.orElse(DataType.TEXT)).toList();
     List<DataType> result = statement.reads().contains("echo") ? types : List.of(shifting);
     return new StatementDescription(
-        types,
-        statement instanceof SqlStatement.Select ? Optional.of(fields(result)) : Optional.empty());
+        types.stream().map(PgType::of).toList(),
+        statement instanceof SqlStatement.Select
+            ? Optional.of(ResultColumn.of(fields(result)))
+            : Optional.empty());
   }
 
   @Override
@@ -146,6 +155,18 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
     return statement instanceof SqlStatement.CopyOut
         ? new StatementReply.CopyOut(new Lines(rows, ResultFormat.of(statement, rows.fields())))
         : new StatementReply.Rows(rows);
+  }
+
+  @Override
+  public <T> T withListing(
+      JobSettings jobSettings,
+      StatementCancellation cancellation,
+      Function<DatabaseListing, T> work) {
+    return work.apply(
+        new CatalogDatabaseListing(
+            new InMemoryCatalog(InstantSource.system()),
+            jobSettings.user(),
+            new SystemTableReadLimiter(Duration.ZERO).newReader()));
   }
 
   @Override
@@ -193,6 +214,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
         .map(
             parameter ->
                 switch (parameter) {
+                  case ParameterValue.TypedArray array -> Literal.text(array.text());
                   case ParameterValue.Typed(Literal literal) -> literal;
                   case ParameterValue.Untyped(Optional<String> text) ->
                       text.map(Literal::text).orElse(Literal.nullOf(DataType.TEXT));

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.stowage.gateway.type.PgType;
+import io.stowage.sql.pgtype.PgType;
 import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
@@ -211,7 +211,7 @@ final class PostgresWireProtocolTest {
   void damagedMessagesGetErrorsThatBlameTheClient() throws IOException {
     Random random = new Random(1);
     Set<String> errors = new TreeSet<>();
-    List<PgType> types = List.of(PgType.values());
+    List<PgType> types = PgType.all().toList();
     for (int round = 0; round < 5000; round++) {
       PgType type = types.get(random.nextInt(types.size()));
       byte[] value = new byte[type.size() > 0 ? type.size() : 2 * random.nextInt(8)];

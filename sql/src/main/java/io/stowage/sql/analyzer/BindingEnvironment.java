@@ -32,13 +32,14 @@ public record BindingEnvironment(
    * The value of a function that describes the session, such as {@code now} or {@code
    * current_user}. The time is the same throughout a statement.
    */
-  Optional<BoundExpression> sessionValue(String function) {
+  public Optional<BoundExpression> sessionValue(String function) {
     return switch (function) {
       case "now", "current_timestamp", "localtimestamp" ->
           Optional.of(BoundExpression.of(timestamp()));
       case "current_date" ->
           Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.DATE)));
-      case "current_user", "session_user" -> Optional.of(BoundExpression.text(user));
+      case "current_user", "session_user", "current_role" ->
+          Optional.of(BoundExpression.text(user));
       default -> Optional.empty();
     };
   }

@@ -7,7 +7,9 @@ import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
@@ -61,6 +63,12 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
           ScalarFunctionResolver.apply(operation.function(), bind(operation.operands()));
       case ExpressionSyntax.FunctionCall call -> new FunctionCallBinder(this, call).bind();
       case ExpressionSyntax.Cast cast -> cast(bind(cast.operand()), cast.type());
+      case ExpressionSyntax.PgCast cast -> cast(cast);
+      case ExpressionSyntax.ArrayOfList array ->
+          new BoundExpression.ArrayElements(bind(array.elements()));
+      case ExpressionSyntax.AnyOfArray any -> new PredicateBinder(this).anyOfArray(any);
+      case ExpressionSyntax.ArrayOfQuery _, ExpressionSyntax.Subscript _ ->
+          throw token.unsupported("an array outside ANY and ALL");
       case ExpressionSyntax.Case choice -> caseExpression(choice);
       case ExpressionSyntax.Between between -> between(between);
       case ExpressionSyntax.Comparison comparison ->
@@ -70,7 +78,8 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.Exists exists -> new PredicateBinder(this).exists(exists);
       case ExpressionSyntax.NestedQuery query ->
           new PredicateBinder(this).onlyRow(query, 1).getFirst();
-      case ExpressionSyntax.Row _ -> throw token.unsupported("a row as a value");
+      case ExpressionSyntax.Row _, ExpressionSyntax.FieldSelection _ ->
+          throw token.unsupported("a row as a value");
       case ExpressionSyntax.Default _ ->
           throw token.error(
               SqlState.SYNTAX_ERROR,
@@ -94,6 +103,19 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
   private static BoundExpression cast(BoundExpression value, Optional<ParsedTypeName> type) {
     return type.map(name -> BoundExpression.of(TypeCoercion.explicit(value, name)))
         .orElseGet(() -> ScalarFunctionResolver.call("interval", value));
+  }
+
+  private BoundExpression cast(ExpressionSyntax.PgCast cast) {
+    PgType type = cast.type();
+    if (type.base().isOidAlias()) {
+      throw cast.token()
+          .unsupported(
+              type + " here",
+              "only a query of nothing but pg_catalog and information_schema can use it");
+    }
+    return type.isArray()
+        ? ArrayTyping.cast(bind(cast.operand()), type)
+        : cast(bind(cast.operand()), Optional.of(type.castTarget()));
   }
 
   private BoundExpression caseExpression(ExpressionSyntax.Case choice) {

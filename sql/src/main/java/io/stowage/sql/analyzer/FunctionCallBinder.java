@@ -25,6 +25,9 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
 
   BoundExpression bind() {
     String name = call.name();
+    if (!call.orderBy().isEmpty() && !name.endsWith("_agg")) {
+      throw call.token().unsupported("ORDER BY in an aggregate");
+    }
     if (WindowFunctionAnalyzer.needsWindow(name)
         && (call.over().isEmpty() || call.filter().isPresent())) {
       throw error(SqlState.SYNTAX_ERROR, name + " needs OVER, and takes no FILTER");

@@ -1,21 +1,20 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.SelectItem;
-import java.util.Locale;
 import java.util.Optional;
 
 /** Names the columns of a select list as PostgreSQL does. */
-final class OutputColumnNames {
+public final class OutputColumnNames {
   static final String UNNAMED = "?column?";
 
   private OutputColumnNames() {}
 
-  static String of(SelectItem.OneColumn item) {
+  public static String of(SelectItem.OneColumn item) {
     return item.alias()
         .map(SqlToken::value)
         .or(() -> given(item.value()))
@@ -30,6 +29,10 @@ final class OutputColumnNames {
       case ExpressionSyntax.FunctionCall call -> Optional.of(call.name());
       case ExpressionSyntax.Exists _ -> Optional.of("exists");
       case ExpressionSyntax.Cast cast -> given(cast.operand());
+      case ExpressionSyntax.PgCast cast -> given(cast.operand());
+      case ExpressionSyntax.Subscript subscript -> given(subscript.array());
+      case ExpressionSyntax.FieldSelection field -> Optional.of(field.token().value());
+      case ExpressionSyntax.ArrayOfList _, ExpressionSyntax.ArrayOfQuery _ -> Optional.of("array");
       case ExpressionSyntax.Case choice -> choice.otherwise().flatMap(OutputColumnNames::given);
       case ExpressionSyntax.NestedQuery nested -> ofFirstColumn(nested.query());
       default -> Optional.empty();
@@ -54,18 +57,12 @@ final class OutputColumnNames {
 
   private static Optional<String> ofKind(ExpressionSyntax value) {
     if (value instanceof ExpressionSyntax.Cast cast) {
-      return Optional.of(cast.type().map(name -> internalName(name.type())).orElse("interval"));
+      return Optional.of(
+          cast.type().map(name -> PgBaseType.of(name.type()).internalName()).orElse("interval"));
+    }
+    if (value instanceof ExpressionSyntax.PgCast cast) {
+      return Optional.of(cast.type().base().internalName());
     }
     return value instanceof ExpressionSyntax.Case ? Optional.of("case") : Optional.empty();
-  }
-
-  private static String internalName(DataType type) {
-    return switch (type.kind()) {
-      case BOOLEAN -> "bool";
-      case SMALLINT, INTEGER, BIGINT -> "int" + type.width();
-      case DOUBLE -> "float8";
-      case DECIMAL -> "numeric";
-      case TEXT, DATE, TIMESTAMP, BYTES -> type.kind().name().toLowerCase(Locale.ROOT);
-    };
   }
 }

@@ -2,11 +2,13 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.ExpressionSyntax.NestedQuery;
+import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import java.util.List;
@@ -38,6 +40,27 @@ record PredicateBinder(ExpressionBinder expressions) {
     }
     return ScalarFunctionResolver.apply(
         "or", any.candidates().stream().map(c -> compare(any.operator(), left, row(c))).toList());
+  }
+
+  BoundExpression anyOfArray(ExpressionSyntax.AnyOfArray any) {
+    if (any.array() instanceof ExpressionSyntax.ArrayOfList list && !list.elements().isEmpty()) {
+      return anyOfList(
+          new ExpressionSyntax.AnyOfList(any.token(), any.operator(), any.left(), list.elements()));
+    }
+    BoundExpression left = expressions.bind(any.left());
+    List<BoundExpression> elements = ArrayTyping.elements(expressions.bind(any.array()));
+    if (elements.isEmpty()) {
+      return BoundExpression.of(Literal.FALSE);
+    }
+    if (any.operator().equals("=")) {
+      return ScalarFunctionResolver.apply(
+          "in", Stream.concat(Stream.of(left), elements.stream()).toList());
+    }
+    return ScalarFunctionResolver.apply(
+        "or",
+        elements.stream()
+            .map(element -> ScalarFunctionResolver.call(any.operator(), left, element))
+            .toList());
   }
 
   BoundExpression anyOfQuery(ExpressionSyntax.AnyOfQuery any) {

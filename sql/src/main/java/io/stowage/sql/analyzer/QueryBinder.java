@@ -56,6 +56,9 @@ record QueryBinder(StatementBindingContext context) {
     NameScope scope = outer;
     Set<String> names = new HashSet<>();
     for (QueryExpression.WithQuery written : queries) {
+      if (written.recursive().isPresent()) {
+        throw written.recursive().get().unsupported("WITH RECURSIVE");
+      }
       SqlToken name = written.name();
       if (!names.add(name.value())) {
         throw name.error(

@@ -1,6 +1,7 @@
 package io.stowage.sql.bind;
 
 import io.stowage.model.expr.Literal;
+import io.stowage.sql.pgtype.PgType;
 import java.util.Optional;
 
 /** The value that a client gave for a parameter such as {@code $1}. */
@@ -13,4 +14,7 @@ public sealed interface ParameterValue {
 
   /** A value of the type that the client declared. */
   record Typed(Literal literal) implements ParameterValue {}
+
+  /** An array of the type that the client declared, with a text such as {@code {1,2}}. */
+  record TypedArray(PgType type, String text) implements ParameterValue {}
 }

@@ -18,12 +18,16 @@ import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.rewrite.PlanComplexityLimit;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -86,15 +90,15 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
     SqlStatement explained =
         statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
     if (!(explained instanceof SqlStatement.Planned planned)) {
-      return new StatementDescription(List.of(), Optional.empty());
+      return StatementDescription.NOTHING;
     }
     int count = Math.max(declared.size(), planned.parameters());
-    Map<Integer, DataType> types = new HashMap<>();
+    Map<Integer, PgType> types = new HashMap<>();
     List<BoundExpression> parameters = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       int index = i;
       Optional<DataType> type = i < declared.size() ? declared.get(i) : Optional.empty();
-      type.ifPresent(known -> types.put(index, known));
+      type.ifPresent(known -> types.put(index, PgType.of(known)));
       parameters.add(
           type.map(known -> BoundExpression.of(Literal.nullOf(known)))
               .orElse(
@@ -103,9 +107,11 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
     }
     LogicalOperator root = plan(planned, parameters).root().operator();
     return new StatementDescription(
-        IntStream.range(0, count).mapToObj(i -> types.getOrDefault(i, DataType.TEXT)).toList(),
+        IntStream.range(0, count)
+            .mapToObj(i -> types.getOrDefault(i, PgBaseType.TEXT.type()))
+            .toList(),
         root instanceof ResultSink result && statement instanceof SqlStatement.Select
-            ? Optional.of(result.fields())
+            ? Optional.of(ResultColumn.of(result.fields()))
             : Optional.empty());
   }
 
@@ -190,6 +196,8 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) -> BoundExpression.Untyped.of(text);
       case ParameterValue.Typed(Literal literal) -> BoundExpression.of(literal);
+      case ParameterValue.TypedArray(PgType type, String text) ->
+          ArrayTyping.cast(BoundExpression.text(text), type);
     };
   }
 }

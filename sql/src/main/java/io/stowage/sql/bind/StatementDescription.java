@@ -1,9 +1,18 @@
 package io.stowage.sql.bind;
 
 import io.stowage.model.table.Field;
-import io.stowage.model.type.DataType;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.ResultColumn;
 import java.util.List;
 import java.util.Optional;
 
-/** The types of a prepared statement's parameters, and its result's fields if it returns rows. */
-public record StatementDescription(List<DataType> parameters, Optional<List<Field>> result) {}
+/** The types of a prepared statement's parameters, and its result's columns if it returns rows. */
+public record StatementDescription(List<PgType> parameters, Optional<List<ResultColumn>> result) {
+  public static final StatementDescription NOTHING =
+      new StatementDescription(List.of(), Optional.empty());
+
+  /** Describes a statement without parameters that returns these fields. */
+  public static StatementDescription ofResult(List<Field> fields) {
+    return new StatementDescription(List.of(), Optional.of(ResultColumn.of(fields)));
+  }
+}

@@ -41,6 +41,7 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.PositionContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.PostfixCastContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.PrefixContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.PrimaryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QualifiedInfixContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.QualifiedNameContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.QuantifiedContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.QueryContext;
@@ -57,6 +58,7 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.TrimContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.TypeContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.TypedStringContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.WindowContext;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.ExpressionSyntax.FunctionCall;
 import io.stowage.sql.syntax.ExpressionSyntax.Operation;
@@ -81,7 +83,7 @@ record ExpressionAstBuilder(
     AntlrTokenAdapter tokens,
     SyntaxDepthLimit depth,
     Function<QueryContext, QueryExpression> queries) {
-  private static final String NO_ARRAYS = "an array outside ANY and ALL";
+
   private static final Map<String, String> OPPOSITES =
       Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
@@ -193,8 +195,12 @@ record ExpressionAstBuilder(
     boolean all = tokens.at(test.all).is("all");
     String operator =
         all ? Objects.requireNonNull(OPPOSITES.get(written.value())) : written.value();
+    if (test.array == null) {
+      return negatedIf(all, any(written, operator, test.expression(0), test.subquery(), null));
+    }
     return negatedIf(
-        all, any(written, operator, test.expression(), test.subquery(), test.expressions()));
+        all,
+        new ExpressionSyntax.AnyOfArray(written, operator, of(test.expression(0)), of(test.array)));
   }
 
   private ExpressionSyntax any(
@@ -226,16 +232,19 @@ record ExpressionAstBuilder(
             switch (operand) {
               case PlainPrimaryContext plain -> primary(plain.primary());
               case InfixContext infix -> infix(infix);
+              case QualifiedInfixContext infix -> qualifiedInfix(infix);
               case PrefixContext prefix -> prefix(tokens.at(prefix.operator), of(prefix.operand()));
               case PostfixCastContext cast ->
-                  new ExpressionSyntax.Cast(
-                      tokens.at(cast.operator), of(cast.operand()), type(cast.type()));
+                  cast(tokens.at(cast.operator), of(cast.operand()), cast.type());
               case CollatedContext collated -> {
                 ParsedTypeName.skipCollation(tokens.cursor(collated.qualifiedName()));
                 yield of(collated.operand());
               }
               case SubscriptContext subscript ->
-                  throw tokens.at(subscript.bracket).unsupported(NO_ARRAYS);
+                  new ExpressionSyntax.Subscript(
+                      tokens.at(subscript.bracket),
+                      of(subscript.operand()),
+                      of(subscript.expression()));
               default -> throw tokens.first(operand).syntaxError();
             });
   }
@@ -254,6 +263,20 @@ record ExpressionAstBuilder(
     operands.push(left);
     String function = operator.is("^") ? "power" : operator.value();
     return new Operation(operator, function, operands.stream().map(this::of).toList());
+  }
+
+  /** {@code a OPERATOR(pg_catalog.~) b} is {@code a ~ b}. */
+  private ExpressionSyntax qualifiedInfix(QualifiedInfixContext infix) {
+    SqlToken operator = tokens.at(infix.operator);
+    if (operator.kind() != SqlToken.Kind.SYMBOL) {
+      throw operator.syntaxError("an operator");
+    }
+    ExpressionSyntax left = of(infix.operand(0));
+    ExpressionSyntax right = of(infix.operand(1));
+    return OPPOSITES.containsKey(operator.value())
+        ? new ExpressionSyntax.Comparison(operator, operator.value(), left, right)
+        : new Operation(
+            operator, operator.is("^") ? "power" : operator.value(), List.of(left, right));
   }
 
   /**
@@ -279,7 +302,11 @@ record ExpressionAstBuilder(
       case CallContext call -> call(call);
       case ParenthesizedContext parenthesized -> {
         List<ExpressionSyntax> fields = list(parenthesized.expressions());
-        yield fields.size() == 1 ? fields.getFirst() : new ExpressionSyntax.Row(first, fields);
+        ExpressionSyntax value =
+            fields.size() == 1 ? fields.getFirst() : new ExpressionSyntax.Row(first, fields);
+        yield parenthesized.field == null
+            ? value
+            : new ExpressionSyntax.FieldSelection(label(parenthesized.field), value);
       }
       case ExplicitRowContext row -> row(row.row());
       case CaseContext choice ->
@@ -289,12 +316,10 @@ record ExpressionAstBuilder(
               all(choice.when),
               all(choice.then),
               optional(choice.otherwise));
-      case CastContext cast ->
-          new ExpressionSyntax.Cast(first, of(cast.expression()), type(cast.type()));
+      case CastContext cast -> cast(first, of(cast.expression()), cast.type());
       case TypedStringContext typed -> {
         SqlToken string = tokens.last(typed);
-        yield new ExpressionSyntax.Cast(
-            string, new ExpressionSyntax.Constant(string), type(typed.type()));
+        yield cast(string, new ExpressionSyntax.Constant(string), typed.type());
       }
       case IntervalContext interval ->
           new ExpressionSyntax.Cast(first, text(first, intervalText(interval)), Optional.empty());
@@ -314,19 +339,16 @@ record ExpressionAstBuilder(
           FunctionCall.scalar(
               first, concat(list(overlay.expressions()), all(overlay.expression())));
       case TrimContext trim -> trim(trim);
-      case ArrayContext _ -> throw first.unsupported(NO_ARRAYS);
+      case ArrayContext array ->
+          array.subquery() == null
+              ? new ExpressionSyntax.ArrayOfList(first, list(array.expressions()))
+              : new ExpressionSyntax.ArrayOfQuery(first, nested(array.subquery()));
       default -> throw first.syntaxError();
     };
   }
 
   private ExpressionSyntax call(CallContext call) {
     SqlToken name = tokens.last(call.functionName());
-    if (call.sorted != null) {
-      SqlToken order = tokens.first(call.sorted);
-      throw name.value().endsWith("_agg")
-          ? order.unsupported(name.value(), "no aggregate collects its values")
-          : order.unsupported("ORDER BY in an aggregate");
-    }
     Optional<WindowSpecification> named =
         Optional.ofNullable(call.name())
             .map(tokens::first)
@@ -339,6 +361,7 @@ record ExpressionAstBuilder(
         list(call.expressions()),
         call.star != null,
         call.quantifier() != null && tokens.first(call.quantifier()).is("distinct"),
+        orderBy(call.sorted),
         Optional.ofNullable(call.sortItem()).map(this::sortItem),
         optional(call.filter),
         Optional.ofNullable(call.window()).map(this::window).or(() -> named));
@@ -385,6 +408,12 @@ record ExpressionAstBuilder(
     return (unit.value().contains("second") ? amount : amount.replaceFirst("(\\d)\\.\\d*$", "$1"))
         + " "
         + unit.value();
+  }
+
+  private ExpressionSyntax cast(SqlToken at, ExpressionSyntax operand, TypeContext type) {
+    return type.array != null || PgType.acceptCatalogType(tokens.cursor(type)).isPresent()
+        ? new ExpressionSyntax.PgCast(at, operand, PgType.parse(tokens.cursor(type)))
+        : new ExpressionSyntax.Cast(at, operand, type(type));
   }
 
   private Optional<ParsedTypeName> type(TypeContext written) {

@@ -100,13 +100,13 @@ final class QueryAstBuilder {
   }
 
   List<WithQuery> with(WithContext with) {
-    if (with.recursive != null) {
-      throw tokens.at(with.recursive).unsupported("WITH RECURSIVE");
-    }
+    Optional<SqlToken> recursive = Optional.ofNullable(with.recursive).map(tokens::at);
     List<WithQuery> queries = new ArrayList<>();
     for (WithQueryContext item : with.withQuery()) {
       SqlToken name = tokens.first(item);
-      queries.add(new WithQuery(name, names(item.names()), query(item.subquery().query())));
+      recursive.ifPresent(_ -> withNames.add(name.value()));
+      queries.add(
+          new WithQuery(name, names(item.names()), query(item.subquery().query()), recursive));
       withNames.add(name.value());
     }
     return List.copyOf(queries);

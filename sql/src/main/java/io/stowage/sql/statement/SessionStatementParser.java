@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 
-/** Reads the statements that concern only a session: settings, transactions and DEALLOCATE. */
+/** Reads the statements that concern only a session: settings and transactions. */
 final class SessionStatementParser {
   private static final Set<String> TRANSACTION_WORDS =
       SqlToken.words(
@@ -27,9 +27,9 @@ final class SessionStatementParser {
     return Optional.ofNullable(
         switch (verb.value()) {
           case "set" -> set();
-          case "reset", "discard" -> new SqlStatement.ResetSetting(text, settingOrAll());
+          case "reset" -> new SqlStatement.ResetSetting(text, settingOrAll());
           case "show" -> new SqlStatement.ShowSetting(text, settingOrAll());
-          case "deallocate" -> deallocate();
+
           case "begin", "start" -> skippingModes(new SqlStatement.Begin(text));
           case "commit", "end" -> skippingModes(new SqlStatement.Commit(text));
           case "rollback", "abort" -> skippingModes(new SqlStatement.Rollback(text));
@@ -57,12 +57,6 @@ final class SessionStatementParser {
       values.add((tokens.accept("-") ? "-" : "") + tokens.take().value());
     } while (tokens.accept(","));
     return new SqlStatement.SetSetting(text, name, values.toString());
-  }
-
-  private SqlStatement deallocate() {
-    tokens.accept("prepare");
-    return new SqlStatement.Deallocate(
-        text, tokens.accept("all") ? Optional.empty() : Optional.of(tokens.name().value()));
   }
 
   private Optional<String> settingOrAll() {

@@ -139,14 +139,14 @@ public sealed interface SqlStatement {
   /** SET, with the name in lower case. Several values are joined by ", ". */
   record SetSetting(String text, String name, String value) implements SqlStatement {}
 
-  /** RESET or SET ... TO DEFAULT; without a name, RESET ALL or DISCARD ALL. */
+  /** RESET or SET ... TO DEFAULT; without a name, RESET ALL. */
   record ResetSetting(String text, Optional<String> name) implements SqlStatement {}
 
   /** SHOW; without a name, SHOW ALL. */
   record ShowSetting(String text, Optional<String> name) implements SqlStatement {}
 
-  /** DEALLOCATE, of a statement that was prepared through the protocol; without a name, of all. */
-  record Deallocate(String text, Optional<String> name) implements SqlStatement {}
+  /** A statement about prepared statements or cursors. */
+  record OnConnection(String text, ConnectionCommand command) implements SqlStatement {}
 
   /** BEGIN or START TRANSACTION. */
   record Begin(String text) implements SqlStatement {}
@@ -178,7 +178,7 @@ public sealed interface SqlStatement {
       case ChangeSecondLayout alter -> Optional.of(alter.table());
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
       case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
-      case Administer _, Begin _, Commit _, Rollback _, Deallocate _, Empty _ -> Optional.empty();
+      case Administer _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Optional.empty();
     };
   }
 
@@ -201,7 +201,7 @@ public sealed interface SqlStatement {
       case Explain explain -> explain.statement().reads();
       case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
       case Administer _, SetSetting _, ResetSetting _ -> Set.of();
-      case ShowSetting _, Begin _, Commit _, Rollback _, Deallocate _, Empty _ -> Set.of();
+      case ShowSetting _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Set.of();
     };
   }
 }

@@ -21,9 +21,7 @@ import java.util.Set;
 public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
-      SqlToken.words(
-          "prepare execute declare fetch"
-              + " savepoint release vacuum analyze call do listen lock comment");
+      SqlToken.words("savepoint release vacuum analyze call do listen lock comment");
 
   private final TokenCursor tokens;
   private final String text;
@@ -98,8 +96,17 @@ public final class StatementParser {
       case "alter" -> alter();
       case "explain" -> explain();
       default ->
-          new SessionStatementParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
+          new SessionStatementParser(tokens, text)
+              .statement(verb)
+              .or(() -> onConnection(verb))
+              .orElseThrow(verb::syntaxError);
     };
+  }
+
+  private Optional<SqlStatement> onConnection(SqlToken verb) {
+    return new ConnectionCommandParser(tokens, inner -> new StatementParser(inner).statement())
+        .command(verb)
+        .map(command -> new SqlStatement.OnConnection(text, command));
   }
 
   private SqlStatement create() {

@@ -2,6 +2,7 @@ package io.stowage.sql.syntax;
 
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.PgType;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,19 +33,28 @@ public sealed interface ExpressionSyntax {
    * A call of a scalar function, an aggregate or a window function.
    *
    * @param star whether the argument is {@code *}
+   * @param orderBy the order in which an aggregate is to see its rows
    */
   record FunctionCall(
       SqlToken token,
       List<ExpressionSyntax> arguments,
       boolean star,
       boolean distinct,
+      List<OrderByItem> orderBy,
       Optional<OrderByItem> withinGroup,
       Optional<ExpressionSyntax> filter,
       Optional<WindowSpecification> over)
       implements ExpressionSyntax {
     public static FunctionCall scalar(SqlToken name, List<ExpressionSyntax> arguments) {
       return new FunctionCall(
-          name, arguments, false, false, Optional.empty(), Optional.empty(), Optional.empty());
+          name,
+          arguments,
+          false,
+          false,
+          List.of(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty());
     }
 
     public String name() {
@@ -55,6 +65,23 @@ public sealed interface ExpressionSyntax {
   /** A cast. Without a type it is one to INTERVAL, which no column can have. */
   record Cast(SqlToken token, ExpressionSyntax operand, Optional<ParsedTypeName> type)
       implements ExpressionSyntax {}
+
+  /** A cast to an array, or to a type that only PostgreSQL's catalogs have. */
+  record PgCast(SqlToken token, ExpressionSyntax operand, PgType type)
+      implements ExpressionSyntax {}
+
+  /** {@code ARRAY[a, b]}. */
+  record ArrayOfList(SqlToken token, List<ExpressionSyntax> elements) implements ExpressionSyntax {}
+
+  /** {@code ARRAY(SELECT ...)}. */
+  record ArrayOfQuery(SqlToken token, NestedQuery query) implements ExpressionSyntax {}
+
+  /** {@code array[index]}. */
+  record Subscript(SqlToken token, ExpressionSyntax array, ExpressionSyntax index)
+      implements ExpressionSyntax {}
+
+  /** {@code (row).field}, whose token is the field's name. */
+  record FieldSelection(SqlToken token, ExpressionSyntax row) implements ExpressionSyntax {}
 
   /** CASE. With a subject, each {@code when} is a value to compare it with. */
   record Case(
@@ -88,6 +115,10 @@ public sealed interface ExpressionSyntax {
 
   /** Whether a comparison holds for any row of a subquery. IN and ALL are expressed through it. */
   record AnyOfQuery(SqlToken token, String operator, ExpressionSyntax left, NestedQuery query)
+      implements ExpressionSyntax {}
+
+  /** Whether a comparison holds for any element of an array. ALL is expressed through it. */
+  record AnyOfArray(SqlToken token, String operator, ExpressionSyntax left, ExpressionSyntax array)
       implements ExpressionSyntax {}
 
   /** EXISTS. */

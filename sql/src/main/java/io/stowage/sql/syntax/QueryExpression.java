@@ -13,8 +13,13 @@ public record QueryExpression(
     Optional<ExpressionSyntax> offset)
     implements QueryBody {
 
-  /** One query of a WITH clause, with new names for its first columns. */
-  public record WithQuery(SqlToken name, List<SqlToken> columns, QueryExpression query) {}
+  /**
+   * One query of a WITH clause, with new names for its first columns.
+   *
+   * @param recursive the word RECURSIVE, if the clause has it
+   */
+  public record WithQuery(
+      SqlToken name, List<SqlToken> columns, QueryExpression query, Optional<SqlToken> recursive) {}
 
   public static QueryExpression of(QueryBody body) {
     return new QueryExpression(List.of(), body, List.of(), Optional.empty(), Optional.empty());

@@ -9,6 +9,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.sql.pgtype.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * A SQL expression whose names are resolved. Besides an ordinary typed expression, it may be an
- * untyped constant or an interval. Those two exist only during binding, and never reach a plan.
+ * untyped constant, an interval or an array. Those exist only during binding, and never reach a
+ * plan.
  */
 public sealed interface BoundExpression {
 
@@ -30,7 +32,7 @@ public sealed interface BoundExpression {
    * @param onTyped is told that type, which is how the parameters of a prepared statement are
    *     described
    */
-  record Untyped(Optional<String> text, Optional<Consumer<DataType>> onTyped)
+  record Untyped(Optional<String> text, Optional<Consumer<PgType>> onTyped)
       implements BoundExpression {
     public static final Untyped NULL = of(Optional.empty());
 
@@ -39,7 +41,7 @@ public sealed interface BoundExpression {
     }
 
     Literal as(DataType type) {
-      onTyped.ifPresent(listener -> listener.accept(type));
+      onTyped.ifPresent(listener -> listener.accept(PgType.of(type)));
       return new Literal(text.map(t -> ValueTextFormat.parse(type, t)).orElse(Value.NULL), type);
     }
   }
@@ -56,6 +58,9 @@ public sealed interface BoundExpression {
       return !months.equals(ZERO);
     }
   }
+
+  /** An array whose length is known while binding, which is of use only to ANY and ALL. */
+  record ArrayElements(List<BoundExpression> elements) implements BoundExpression {}
 
   static BoundExpression of(Expr expr) {
     return new Typed(expr);
@@ -78,6 +83,9 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed typed -> typed.expr();
       case Untyped untyped -> untyped.as(DataType.TEXT);
+      case ArrayElements _ ->
+          throw new StowageException(
+              SqlState.FEATURE_NOT_SUPPORTED, "an array outside ANY and ALL is not supported");
       case Interval _ ->
           throw new StowageException(
               SqlState.FEATURE_NOT_SUPPORTED,
@@ -90,6 +98,8 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed(Expr expr) -> of(change.apply(expr));
       case Untyped untyped -> untyped;
+      case ArrayElements array ->
+          new ArrayElements(array.elements().stream().map(element -> element.map(change)).toList());
       case Interval interval ->
           new Interval(
               interval.hasMonths() ? change.apply(interval.months()) : interval.months(),
@@ -102,6 +112,8 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed typed -> List.of(typed.expr());
       case Untyped _ -> List.of();
+      case ArrayElements array ->
+          array.elements().stream().flatMap(element -> element.parts().stream()).toList();
       case Interval interval ->
           interval.hasMonths()
               ? List.of(interval.months(), interval.micros())
@@ -125,6 +137,7 @@ public sealed interface BoundExpression {
     return switch (this) {
       case Typed typed -> typed.expr().type().toString();
       case Untyped _ -> "unknown";
+      case ArrayElements _ -> "array";
       case Interval _ -> "INTERVAL";
     };
   }

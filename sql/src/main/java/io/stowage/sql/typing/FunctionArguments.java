@@ -93,7 +93,8 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
     return switch (get(index)) {
       case BoundExpression.Untyped untyped -> untyped.as(ifUntyped);
       case BoundExpression.Typed(Expr expr) when fits.test(expr.type()) -> expr;
-      case BoundExpression.Typed _, BoundExpression.Interval _ -> throw mismatch();
+      case BoundExpression.Typed _, BoundExpression.Interval _, BoundExpression.ArrayElements _ ->
+          throw mismatch();
     };
   }
 

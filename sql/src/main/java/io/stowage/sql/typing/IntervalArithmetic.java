@@ -37,6 +37,7 @@ public final class IntervalArithmetic {
       case BoundExpression.Typed(Literal(Value.Null _, DataType _)) ->
           Optional.of(Interval.ofMicros(Literal.nullOf(DataType.BIGINT)));
       case BoundExpression.Typed(Expr expr) -> counted(expr);
+      case BoundExpression.ArrayElements _ -> Optional.empty();
     };
   }
 

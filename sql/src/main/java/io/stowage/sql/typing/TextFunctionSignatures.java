@@ -85,9 +85,10 @@ final class TextFunctionSignatures {
     table.plain(ScalarFunction.REPLACE, "TTT", TEXT);
     table.plain(ScalarFunction.TRANSLATE, "TTT", TEXT);
     table.plain(ScalarFunction.SPLIT_PART, "TTI", TEXT);
-    table.expr("version", 0, 0, _ -> Literal.text("PostgreSQL 15 (Stowage)"));
+    table.expr("version", 0, 0, _ -> Literal.text("PostgreSQL 16.0 (Stowage)"));
     table.expr("current_schema", 0, 0, _ -> Literal.text("public"));
     table.expr("current_database", 0, 0, _ -> Literal.text("stowage"));
+    table.alias("current_catalog", "current_database");
   }
 
   private static void definePatterns(FunctionRegistry table) {

@@ -64,7 +64,8 @@ public final class TypeCoercion {
       case BoundExpression.Untyped untyped -> untyped.as(type);
       case BoundExpression.Interval interval when type.equals(DataType.TEXT) ->
           IntervalFormatter.text(interval);
-      case BoundExpression.Interval _, BoundExpression.Typed _ -> to(term.value(), type);
+      case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ ->
+          to(term.value(), type);
     };
   }
 

@@ -21,6 +21,8 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.SortDirection;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.LayoutClauses;
 import java.util.List;
 import java.util.Optional;
@@ -93,11 +95,15 @@ class StatementBinderTest {
         BINDER.describe(
             SampleTables.parse("SELECT $1 + 1 AS n, $2 FROM t WHERE day > $3 AND k = $4 LIMIT $5"),
             List.of(Optional.of(BIGINT)));
-    assertThat(description.parameters()).containsExactly(BIGINT, TEXT, DATE, INTEGER, BIGINT);
+    assertThat(description.parameters())
+        .map(PgType::dataType)
+        .containsExactly(BIGINT, TEXT, DATE, INTEGER, BIGINT);
     assertThat(description.result())
-        .contains(List.of(new Field("n", BIGINT), new Field("?column?", TEXT)));
+        .contains(ResultColumn.of(List.of(new Field("n", BIGINT), new Field("?column?", TEXT))));
     assertThat(BINDER.describe(SampleTables.parse("INSERT INTO t VALUES ($2, $1)"), List.of()))
-        .isEqualTo(new StatementDescription(List.of(DATE, INTEGER), Optional.empty()));
+        .isEqualTo(
+            new StatementDescription(
+                List.of(PgType.of(DATE), PgType.of(INTEGER)), Optional.empty()));
   }
 
   @Test

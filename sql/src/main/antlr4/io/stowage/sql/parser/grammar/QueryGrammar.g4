@@ -113,7 +113,7 @@ expression
   | expression not='not'? operator=('like' | 'ilike') operand ('escape' operand)?  # like
   | expression not='not'? operator='similar' 'to' operand                  # similar
   | expression comparator all=('any' | 'some' | 'all')
-    (subquery | '(' 'array' '[' expressions ']' ')')                       # quantified
+    (subquery | '(' array=expression ')')                                  # quantified
   | expression comparator expression                                       # comparison
   | expression operator='is' not='not'? 'distinct' 'from' expression       # distinctFrom
   | expression (operator='is' not='not'? test=('null' | 'true' | 'false' | 'unknown')
@@ -135,6 +135,7 @@ operand
   | operand operator=('*' | '/' | '%') operand                             # infix
   | operand operator=('+' | '-') operand                                   # infix
   | operand operator=(OPERATOR | '~') operand                              # infix
+  | operand 'operator' '(' ('pg_catalog' '.')? operator=~')' ')' operand   # qualifiedInfix
   | operator='~' operand                                                   # prefix
   ;
 
@@ -145,7 +146,7 @@ primary
   | type STRING                                                            # typedString
   | qualifiedName                                                          # column
   | ('current_date' | 'current_timestamp' | 'localtimestamp' | 'current_schema' | 'current_user'
-    | 'session_user') ('(' ')')?                                           # sessionValue
+    | 'session_user' | 'current_role' | 'current_catalog') ('(' ')')?      # sessionValue
   | functionName open (star='*' | quantifier? expressions sorted=orderBy?)? ')'
     ('within' 'group' '(' 'order' 'by' sortItem ')')?
     ('filter' '(' 'where' filter=expression ')')?
@@ -164,7 +165,7 @@ primary
   | subquery                                                               # scalarSubquery
   | 'array' ('[' expressions? ']' | subquery)                              # array
   | 'row' row                                                              # explicitRow
-  | '(' expressions ')'                                                    # parenthesized
+  | '(' expressions ')' ('.' field=label)?                                 # parenthesized
   ;
 
 row : open expressions ')' ;
@@ -192,14 +193,14 @@ frameBound : 'current' 'row' | ('unbounded' | operand) side=('preceding' | 'foll
 // TypeName reads these tokens again, since column definitions need it too.
 type
   : ('pg_catalog' '.')? (plainName ('precision' | 'varying')? | 'interval')
-    ('(' NUMBER (',' NUMBER)? ')')? (('with' | 'without') 'time' 'zone')?
+    ('(' NUMBER (',' NUMBER)? ')')? (('with' | 'without') 'time' 'zone')? (array='[' ']')?
   ;
 
 names : '(' name (',' name)* ')' ;
 
 qualifiedName : name ('.' label)* ;
 
-functionName : plainName | 'left' | 'right' | 'pg_catalog' '.' label ;
+functionName : plainName | 'left' | 'right' | ('pg_catalog' | 'information_schema') '.' label ;
 
 // Any word, even a reserved one.
 label : ~'*' ;
@@ -215,7 +216,7 @@ plainName
   | 'by' | 'current' | 'escape' | 'exclude' | 'filter' | 'first' | 'following' | 'grouping' | 'groups'
   | 'last' | 'materialized' | 'next' | 'no' | 'nulls' | 'others' | 'over' | 'partition' | 'pg_catalog'
   | 'preceding' | 'precision' | 'range' | 'recursive' | 'rows' | 'sets' | 'ties' | 'time' | 'unbounded'
-  | 'unknown' | 'varying' | 'within' | 'without' | 'zone'
+  | 'unknown' | 'varying' | 'within' | 'without' | 'zone' | 'information_schema' | 'operator'
   | 'delete' | 'insert' | 'matched' | 'merge' | 'nothing' | 'set' | 'update'
   ;
 

@@ -1,0 +1,179 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.reply.RowPageCodec;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.interpreter.QueryInterpreter;
+import io.stowage.sql.interpreter.VirtualTable;
+import io.stowage.sql.pgcatalog.CatalogSession;
+import io.stowage.sql.pgcatalog.PgCatalogDatabase;
+import io.stowage.sql.pgcatalog.SessionDirectory;
+import io.stowage.sql.pgtype.PgValues;
+import io.stowage.sql.pgtype.ResultColumn;
+import io.stowage.sql.statement.LazilyParsedQuery;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Answers one session's queries of pg_catalog and information_schema, on its coordinator. */
+final class PgCatalogQueries implements CatalogSession {
+  private final UserIdentity user;
+  private final SessionSettings settings;
+  private final StatementExecutor executor;
+  private SessionDirectory directory = SessionDirectory.NONE;
+
+  PgCatalogQueries(UserIdentity user, SessionSettings settings, StatementExecutor executor) {
+    this.user = user;
+    this.settings = settings;
+    this.executor = executor;
+  }
+
+  /** The statement's query, if it is one that is answered here. */
+  static Optional<LazilyParsedQuery> queryOf(SqlStatement statement) {
+    return statement instanceof SqlStatement.Select select
+            && PgCatalogDatabase.answers(select.query())
+        ? Optional.of(select.query())
+        : Optional.empty();
+  }
+
+  void join(SessionDirectory sessions) {
+    directory = sessions;
+  }
+
+  StatementDescription describe(
+      JobSettings jobSettings, LazilyParsedQuery query, List<Optional<DataType>> declared) {
+    List<Optional<DataType>> all =
+        Stream.concat(declared.stream(), Stream.generate(Optional::<DataType>empty))
+            .limit(Math.max(declared.size(), query.parameters()))
+            .toList();
+    return interpret(
+        jobSettings,
+        new StatementCancellation(),
+        interpreter -> interpreter.describe(query.syntax(), all));
+  }
+
+  ResultRowStream run(
+      JobSettings jobSettings,
+      LazilyParsedQuery query,
+      List<ParameterValue> parameters,
+      StatementCancellation cancellation) {
+    return interpret(
+        jobSettings,
+        cancellation,
+        interpreter -> {
+          VirtualTable result = interpreter.compile(query.syntax(), parameters);
+          return new EncodedResult(result.columns(), result.rows().get());
+        });
+  }
+
+  /** The texts of the values in the first row. */
+  List<Optional<String>> evaluate(JobSettings jobSettings, LazilyParsedQuery query) {
+    return interpret(
+        jobSettings,
+        new StatementCancellation(),
+        interpreter -> {
+          VirtualTable result = interpreter.compile(query.syntax(), List.of());
+          List<Value> row = result.rows().get().stream().findFirst().orElse(List.of());
+          return IntStream.range(0, row.size())
+              .mapToObj(i -> PgValues.text(result.columns().get(i).type(), row.get(i)))
+              .toList();
+        });
+  }
+
+  @Override
+  public String user() {
+    return user.name();
+  }
+
+  @Override
+  public List<String> searchPath() {
+    return List.of("public");
+  }
+
+  @Override
+  public Map<String, String> settings() {
+    return settings.all();
+  }
+
+  @Override
+  public String setting(String name) {
+    return settings.get(SettingDefinition.named(name));
+  }
+
+  @Override
+  public void set(String name, String value, boolean local) {
+    settings.set(name, value);
+  }
+
+  @Override
+  public SessionDirectory directory() {
+    return directory;
+  }
+
+  private <T> T interpret(
+      JobSettings jobSettings,
+      StatementCancellation cancellation,
+      Function<QueryInterpreter, T> work) {
+    var session =
+        new BindingEnvironment(TableLookup.of(List.of()), List.of(), Instant.now(), user.name());
+    return executor.withListing(
+        jobSettings,
+        cancellation,
+        listing -> work.apply(new QueryInterpreter(new PgCatalogDatabase(listing, this), session)));
+  }
+
+  /** The whole result is encoded at once, so that its session is charged for just what it keeps. */
+  private static final class EncodedResult implements ResultRowStream {
+    private final List<ResultColumn> columns;
+    private final Deque<EncodedResultRows> pages = new ArrayDeque<>();
+    private final long bytes;
+
+    EncodedResult(List<ResultColumn> columns, List<List<Value>> rows) {
+      this.columns = columns;
+      RowPageCodec.encode(fields(), rows, ResultRowFormat.VALUES).forEach(pages::add);
+      bytes = pages.stream().mapToLong(page -> page.values().shared().length).sum();
+    }
+
+    @Override
+    public List<Field> fields() {
+      return columns.stream().map(ResultColumn::field).toList();
+    }
+
+    @Override
+    public List<ResultColumn> columns() {
+      return columns;
+    }
+
+    @Override
+    public Optional<EncodedResultRows> next() {
+      return Optional.ofNullable(pages.poll());
+    }
+
+    @Override
+    public long bufferBytes() {
+      return bytes;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,67 @@
+package io.stowage.sql.interpreter;
+
+import com.google.common.base.Suppliers;
+import io.stowage.columns.expression.CompiledProjection;
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.PgValues;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ScalarFunctionResolver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Calls the ordinary functions, operators and casts, with the typing rules and the kernels that
+ * jobs use, on batches of one row.
+ */
+final class KernelCall {
+  private KernelCall() {}
+
+  static InterpretedExpression of(String function, List<InterpretedExpression> arguments) {
+    return of(arguments, bound -> ScalarFunctionResolver.apply(function, bound).value());
+  }
+
+  /** {@code binder} builds an expression from stand-ins for the arguments. */
+  static InterpretedExpression of(
+      List<InterpretedExpression> arguments, Function<List<BoundExpression>, Expr> binder) {
+    List<InterpretedExpression> varying = new ArrayList<>();
+    List<Column> inputs = new ArrayList<>();
+    List<BoundExpression> bound = new ArrayList<>();
+    for (InterpretedExpression argument : arguments) {
+      DataType type = argument.type().dataType();
+      if (argument.isUntyped()) {
+        bound.add(
+            new BoundExpression.Untyped(
+                PgValues.text(argument.type(), argument.value()), Optional.of(argument.onTyped())));
+      } else if (argument.isConstant()) {
+        bound.add(BoundExpression.of(new Literal(argument.value(), type)));
+      } else {
+        varying.add(argument);
+        inputs.add(new Column(inputs.size(), "argument", type));
+        bound.add(BoundExpression.of(inputs.getLast()));
+      }
+    }
+    Expr call = binder.apply(bound);
+    if (call instanceof Literal literal) {
+      return InterpretedExpression.of(literal);
+    }
+    List<DataType> types = inputs.stream().map(Column::type).toList();
+    Supplier<CompiledProjection> kernel =
+        Suppliers.memoize(() -> CompiledProjection.compile(List.of(call), inputs));
+    return new InterpretedExpression(
+        PgType.of(call.type()),
+        () ->
+            kernel
+                .get()
+                .apply(Batch.ofRows(types, List.of(InterpretedExpression.values(varying))))
+                .column(0)
+                .value(0, call.type()));
+  }
+}

@@ -1,0 +1,137 @@
+package io.stowage.sql.interpreter;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.PgValues;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Casts and common types, for arrays and the types of the catalogs as well as for the ordinary
+ * ones. A value of a type such as regclass is an OID, and its name is looked up in casts from and
+ * to text.
+ */
+record PgTypeCoercion(VirtualDatabase database) {
+  private static final PgType TEXT = PgBaseType.TEXT.type();
+
+  InterpretedExpression cast(InterpretedExpression value, PgType to) {
+    PgType from = value.type();
+    if (from.equals(to) || to.is(PgBaseType.UNKNOWN)) {
+      return value;
+    }
+
+    value.onTyped().accept(named(to));
+    if (to.isArray()) {
+      return toArray(value, to);
+    }
+    if (to.base().isOidAlias() && isText(from)) {
+      return value.map(to, name -> PgValues.of(oidOf(to.base(), PgValues.string(name))));
+    }
+    if (from.base().isOidAlias() && isText(to)) {
+      return from.isArray()
+          ? cast(cast(value, TEXT.array()), to)
+          : value.map(to, oid -> nameOf(from.base(), PgValues.whole(oid)));
+    }
+    InterpretedExpression cast =
+        from.dataType().equals(to.dataType()) && to.characterLength().isEmpty()
+            ? value
+            : KernelCall.of(
+                List.of(value), bound -> TypeCoercion.explicit(bound.getFirst(), to.castTarget()));
+    return new InterpretedExpression(
+        to.is(PgBaseType.NUMERIC) ? cast.type() : to, cast.evaluator(), cast.isConstant(), _ -> {});
+  }
+
+  InterpretedExpression condition(InterpretedExpression value) {
+    if (!value.isUntyped() && !value.type().is(PgBaseType.BOOL)) {
+      throw new StowageException(
+          SqlState.DATATYPE_MISMATCH, "a condition must be BOOLEAN, not " + value.type());
+    }
+    return cast(value, PgBaseType.BOOL.type());
+  }
+
+  /** The value as text if nothing has given it a type. */
+  InterpretedExpression typed(InterpretedExpression value) {
+    return value.isUntyped() ? cast(value, TEXT) : value;
+  }
+
+  /** The values, each as the one type that holds them all. */
+  List<InterpretedExpression> unify(List<InterpretedExpression> values) {
+    PgType common = common(values.stream().map(InterpretedExpression::type).toList());
+    return values.stream().map(value -> cast(value, common)).toList();
+  }
+
+  /** Text in place of a type such as regclass, whose values are shown by their names. */
+  static PgType named(PgType type) {
+    return type.base().isOidAlias()
+        ? new PgType(PgBaseType.TEXT, type.isArray(), PgType.NO_MODIFIER)
+        : type;
+  }
+
+  static PgType common(List<PgType> types) {
+    return types.stream()
+        .filter(type -> !type.is(PgBaseType.UNKNOWN))
+        .reduce(PgTypeCoercion::common)
+        .orElse(TEXT);
+  }
+
+  private static PgType common(PgType a, PgType b) {
+    if (a.equals(b)) {
+      return a;
+    }
+    if (a.isArray() && b.isArray()) {
+      return common(a.element(), b.element()).array();
+    }
+    if (a.isArray() || b.isArray()) {
+      throw new StowageException(
+          SqlState.DATATYPE_MISMATCH, "types %s and %s cannot be matched".formatted(a, b));
+    }
+    if ((isOid(a) && b.dataType().isInteger()) || (isOid(b) && a.dataType().isInteger())) {
+      return PgBaseType.OID.type();
+    }
+    List<BoundExpression> nulls =
+        Stream.of(a, b).map(type -> BoundExpression.of(Literal.nullOf(type.dataType()))).toList();
+    return PgType.of(TypeCoercion.unify(nulls).getFirst().type());
+  }
+
+  private InterpretedExpression toArray(InterpretedExpression value, PgType to) {
+    PgType from = value.type().isArray() ? value.type() : TEXT.array();
+    RowVariable element = new RowVariable(0);
+    InterpretedExpression cast =
+        cast(new InterpretedExpression(from.element(), () -> element.get(0)), to.element());
+    PgType result = cast.type().array();
+    return value.map(
+        result,
+        array -> {
+          List<Value> elements = new ArrayList<>();
+          for (Value each : PgValues.elements(from, array)) {
+            element.set(List.of(each));
+            elements.add(cast.value());
+          }
+          return PgValues.array(result, elements);
+        });
+  }
+
+  private long oidOf(PgBaseType alias, String name) {
+    return name.matches("\\d{1,10}") ? Long.parseLong(name) : database.oidOf(alias, name);
+  }
+
+  private Value nameOf(PgBaseType alias, long oid) {
+    return PgValues.of(oid == 0 ? "-" : database.nameOf(alias, oid).orElse(Long.toString(oid)));
+  }
+
+  private static boolean isText(PgType type) {
+    return type.dataType().equals(DataType.TEXT);
+  }
+
+  private static boolean isOid(PgType type) {
+    return type.is(PgBaseType.OID) || type.base().isOidAlias();
+  }
+}

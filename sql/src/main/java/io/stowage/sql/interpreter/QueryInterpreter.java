@@ -1,0 +1,81 @@
+package io.stowage.sql.interpreter;
+
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.PgValues;
+import io.stowage.sql.pgtype.ResultColumn;
+import io.stowage.sql.syntax.QueryExpression;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Answers a query of a {@link VirtualDatabase} on the calling thread.
+ *
+ * <p>Clients ask about the catalogs with arrays, OID types, recursive queries and functions that
+ * look things up, none of which a job's plan can hold. So the query's syntax tree is compiled into
+ * closures here, over tables that are small enough for nested loops ({@link JoinTree}). Ordinary
+ * functions and casts are not defined again: they are those of jobs ({@link KernelCall}).
+ *
+ * @param session gives the time and the user
+ */
+public record QueryInterpreter(VirtualDatabase database, BindingEnvironment session) {
+  /** Nothing is read from the database until the result's rows are asked for. */
+  public VirtualTable compile(QueryExpression query, List<ParameterValue> parameters) {
+    PgTypeCoercion types = new PgTypeCoercion(database);
+    return forClient(query, parameters.stream().map(value -> parameter(value, types)).toList());
+  }
+
+  /** Infers the types of the parameters that the client has not declared, and of the result. */
+  public StatementDescription describe(QueryExpression query, List<Optional<DataType>> declared) {
+    Map<Integer, PgType> inferred = new HashMap<>();
+    List<InterpretedExpression> parameters = new ArrayList<>();
+    for (Optional<DataType> type : declared) {
+      int index = parameters.size();
+      type.ifPresent(known -> inferred.put(index, PgType.of(known)));
+      parameters.add(
+          new InterpretedExpression(
+              type.map(PgType::of).orElse(PgBaseType.UNKNOWN.type()),
+              () -> Value.NULL,
+              true,
+              found -> inferred.putIfAbsent(index, found)));
+    }
+    List<ResultColumn> result = forClient(query, parameters).columns();
+    return new StatementDescription(
+        IntStream.range(0, declared.size())
+            .mapToObj(i -> inferred.getOrDefault(i, PgBaseType.TEXT.type()))
+            .toList(),
+        Optional.of(result));
+  }
+
+  /** Values of types such as regclass are sent as text, by their names. */
+  private VirtualTable forClient(QueryExpression query, List<InterpretedExpression> parameters) {
+    var queries =
+        new QueryExpressionInterpreter(new InterpreterContext(database, session, parameters));
+    VirtualTable result = queries.compile(query, ColumnScope.EMPTY);
+    return queries.cast(
+        result,
+        result.columns().stream()
+            .map(column -> new ResultColumn(column.name(), PgTypeCoercion.named(column.type())))
+            .toList());
+  }
+
+  private static InterpretedExpression parameter(ParameterValue value, PgTypeCoercion types) {
+    return switch (value) {
+      case ParameterValue.Typed(Literal literal) -> InterpretedExpression.of(literal);
+      case ParameterValue.Untyped(Optional<String> text) ->
+          InterpretedExpression.constant(PgBaseType.UNKNOWN.type(), PgValues.of(text));
+      case ParameterValue.TypedArray(PgType type, String text) ->
+          types.cast(InterpretedExpression.of(Literal.text(text)), type);
+    };
+  }
+}

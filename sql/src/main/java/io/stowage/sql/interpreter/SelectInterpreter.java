@@ -1,0 +1,155 @@
+package io.stowage.sql.interpreter;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.type.Value;
+import io.stowage.sql.analyzer.OutputColumnNames;
+import io.stowage.sql.interpreter.ColumnScope.VisibleColumn;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.ResultColumn;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.GroupByClause;
+import io.stowage.sql.syntax.OrderByItem;
+import io.stowage.sql.syntax.QueryBody;
+import io.stowage.sql.syntax.SelectItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Compiles one SELECT, together with the ORDER BY that follows it. */
+final class SelectInterpreter {
+  private final QueryBody.Select select;
+  private final InterpreterContext context;
+  private final Optional<FromClauseInterpreter.CompiledFrom> from;
+  private final ExpressionInterpreter ofRows;
+  private final DeferredCalls deferred;
+  private final ExpressionInterpreter ofOutput;
+  private final List<String> names = new ArrayList<>();
+  private final List<InterpretedExpression> outputs = new ArrayList<>();
+
+  SelectInterpreter(QueryBody.Select select, ExpressionInterpreter outside) {
+    this.select = select;
+    context = outside.context();
+    from = select.from().map(item -> new FromClauseInterpreter(outside).compile(item, List.of()));
+    ofRows =
+        outside.in(outside.scope().nested(from.map(known -> known.columns()).orElse(List.of())));
+    deferred =
+        new DeferredCalls(context, from.map(known -> known.tree().variables()).orElse(List.of()));
+    ofOutput = ofRows.deferringTo(deferred);
+  }
+
+  /** Columns that are quoted strings or NULL keep their unknown type, which a UNION may decide. */
+  VirtualTable compile(List<OrderByItem> orderBy) {
+    select.items().forEach(this::addOutput);
+    List<InterpretedExpression> sortKeys = orderBy.stream().map(item -> key(item.key())).toList();
+    List<InterpretedExpression> distinctOn = select.distinctOn().stream().map(this::key).toList();
+    RowLoop loop = deferred.rankedAndExpanded(grouped(filtered()));
+
+    int width = outputs.size();
+    List<InterpretedExpression> all =
+        Stream.of(outputs, sortKeys, distinctOn).flatMap(List::stream).toList();
+    Comparator<List<Value>> order = RowOrder.of(orderBy, width, RowOrder.typesOf(sortKeys));
+    InterpreterContext.MemoryAccount memory = context.newAccount();
+    return new VirtualTable(
+        IntStream.range(0, width)
+            .mapToObj(i -> new ResultColumn(names.get(i), outputs.get(i).type()))
+            .toList(),
+        () -> {
+          memory.reset();
+          List<List<Value>> rows = new ArrayList<>();
+          loop.forEach(() -> rows.add(memory.hold(InterpretedExpression.values(all))));
+          rows.sort(order);
+          if (select.distinct()) {
+            return firstOfEach(rows, 0, width).map(row -> row.subList(0, width)).toList();
+          }
+          return (distinctOn.isEmpty()
+                  ? rows.stream()
+                  : firstOfEach(rows, width + sortKeys.size(), all.size()))
+              .map(row -> row.subList(0, width))
+              .toList();
+        });
+  }
+
+  /** The first row for each combination of values in a range of columns. */
+  private static Stream<List<Value>> firstOfEach(List<List<Value>> rows, int from, int to) {
+    Map<List<Value>, List<Value>> firsts = new LinkedHashMap<>();
+    rows.forEach(row -> firsts.putIfAbsent(row.subList(from, to), row));
+    return firsts.values().stream();
+  }
+
+  private void addOutput(SelectItem item) {
+    switch (item) {
+      case SelectItem.OneColumn one -> {
+        names.add(OutputColumnNames.of(one));
+        outputs.add(ofOutput.compile(one.value()));
+      }
+      case SelectItem.AllColumns all -> {
+        List<VisibleColumn> columns = ofRows.scope().all(all.qualifier());
+        if (columns.isEmpty()) {
+          throw all.token().error(SqlState.UNDEFINED_TABLE, "FROM has no table for this *");
+        }
+        for (VisibleColumn column : columns) {
+          names.add(column.name());
+          outputs.add(column.read(context));
+        }
+      }
+    }
+  }
+
+  private RowLoop filtered() {
+    List<JoinCondition> where =
+        select.where().map(written -> JoinCondition.conjunctsOf(written, ofRows)).orElse(List.of());
+    return from.map(known -> known.tree().loop(where))
+        .orElseGet(() -> RowLoop.ONCE.filter(JoinCondition.tests(where)));
+  }
+
+  private RowLoop grouped(RowLoop rows) {
+    List<InterpretedExpression> having = select.having().stream().map(ofOutput::condition).toList();
+    if (select.groupBy().isEmpty()) {
+      boolean isOneGroup = deferred.hasAggregates() || !having.isEmpty();
+      return isOneGroup ? deferred.grouped(rows, List.of()).filter(having) : rows;
+    }
+    GroupByClause groupBy = select.groupBy().get();
+    if (groupBy.sets().size() > 1) {
+      throw select.token().unsupported("a query of the catalogs with grouping sets");
+    }
+    return deferred
+        .grouped(rows, groupBy.keys().stream().map(key -> groupingKey(key.value())).toList())
+        .filter(having);
+  }
+
+  /** Unlike in ORDER BY, a column of FROM comes before an output of the same name. */
+  private InterpretedExpression groupingKey(ExpressionSyntax key) {
+    boolean isInput =
+        key instanceof ExpressionSyntax.ColumnName column
+            && !ofRows.scope().matching(column.parts()).isEmpty();
+    return (isInput ? Optional.<InterpretedExpression>empty() : output(key))
+        .orElseGet(() -> ofRows.compile(key));
+  }
+
+  private InterpretedExpression key(ExpressionSyntax key) {
+    return output(key).orElseGet(() -> ofOutput.compile(key));
+  }
+
+  /** The output that a key names, or gives the position of. */
+  private Optional<InterpretedExpression> output(ExpressionSyntax key) {
+    SqlToken token = key.token();
+    if (key instanceof ExpressionSyntax.Constant && token.kind() == SqlToken.Kind.NUMBER) {
+      int position = token.value().matches("\\d{1,9}") ? Integer.parseInt(token.value()) : 0;
+      if (position < 1 || position > outputs.size()) {
+        throw token.error(
+            SqlState.INVALID_COLUMN_REFERENCE, "the select list has no position " + token);
+      }
+      return Optional.of(outputs.get(position - 1));
+    }
+    boolean isBareName =
+        key instanceof ExpressionSyntax.ColumnName name && name.parts().size() == 1;
+    return isBareName && names.contains(token.value())
+        ? Optional.of(outputs.get(names.indexOf(token.value())))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,182 @@
+package io.stowage.sql.pgcatalog;
+
+import com.google.common.base.Suppliers;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
+import io.stowage.sql.pgcatalog.DatabaseListing.ListedUser;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The objects that one query of the catalogs sees, with their OIDs. */
+final class CatalogObjects {
+  static final String DATABASE = "stowage";
+  static final String TEMPORARY_SCHEMA = "pg_temp";
+  static final int DATABASE_OID = 16_383;
+  static final int ADMIN_OID = 10;
+  static final int PG_CATALOG_OID = 11;
+  static final int PG_CLASS_OID = 1259;
+  static final int PG_NAMESPACE_OID = 2615;
+  static final int PG_REWRITE_OID = 2618;
+
+  private final CatalogSession session;
+  private final Supplier<OidIndex<ListedRelation>> relations;
+  private final Supplier<OidIndex<ListedSchema>> schemas;
+  private final Supplier<OidIndex<ListedUser>> users;
+  private final Supplier<CatalogPrivileges> privileges;
+
+  /** A column of a relation, numbered from 1. */
+  record Attribute(ListedRelation relation, int number) {
+    ListedRelation.ListedColumn column() {
+      return relation.columns().get(number - 1);
+    }
+
+    PgType type() {
+      return column().type();
+    }
+  }
+
+  CatalogObjects(DatabaseListing listing, CatalogSession session) {
+    this.session = session;
+    relations = Suppliers.memoize(() -> relationsOf(listing));
+    schemas = Suppliers.memoize(() -> schemasOf(listing));
+    users =
+        Suppliers.memoize(
+            () ->
+                new OidIndex<>(
+                    "user",
+                    listing.users().stream(),
+                    ListedUser::name,
+                    Map.of(BuiltInUsers.ADMIN, ADMIN_OID)));
+    privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
+  }
+
+  CatalogSession session() {
+    return session;
+  }
+
+  OidIndex<ListedRelation> relations() {
+    return relations.get();
+  }
+
+  OidIndex<ListedSchema> schemas() {
+    return schemas.get();
+  }
+
+  OidIndex<ListedUser> users() {
+    return users.get();
+  }
+
+  CatalogPrivileges privileges() {
+    return privileges.get();
+  }
+
+  long oidOf(ListedRelation relation) {
+    return relations().oidOf(relation.qualifiedName());
+  }
+
+  Stream<Attribute> attributes() {
+    return relations().all().stream()
+        .flatMap(
+            relation ->
+                IntStream.rangeClosed(1, relation.columns().size())
+                    .mapToObj(number -> new Attribute(relation, number)));
+  }
+
+  /** The schemas of the search path that exist. */
+  List<String> searchPath() {
+    return session.searchPath().stream().filter(name -> schemas().named(name).isPresent()).toList();
+  }
+
+  /** Whether its name alone means this relation. */
+  boolean isVisible(ListedRelation relation) {
+    return findRelation(List.of(relation.name()))
+        .map(ListedRelation::schema)
+        .equals(Optional.of(relation.schema()));
+  }
+
+  /** The OID of the object that a text names, or 0 if there is none. */
+  long find(PgBaseType alias, String text) {
+    TokenCursor tokens = TokenCursor.of(text);
+    if (alias == PgBaseType.REGTYPE) {
+      return findType(tokens);
+    }
+    List<String> name = new ArrayList<>();
+    do {
+      name.add(tokens.name().value());
+    } while (tokens.accept("."));
+    tokens.expectEnd();
+    return switch (alias) {
+      case REGCLASS -> findRelation(name).map(this::oidOf).orElse(0L);
+      case REGNAMESPACE -> schemas().oidOf(name.getLast());
+      case REGROLE -> users().oidOf(name.getLast());
+      default -> PgTypeCatalog.functionOid(name.getLast());
+    };
+  }
+
+  Optional<String> nameOf(PgBaseType alias, long oid) {
+    return switch (alias) {
+      case REGCLASS -> relations().withOid(oid).map(this::shortestName);
+      case REGTYPE -> PgType.withOid(oid).map(PgType::toString);
+      case REGNAMESPACE -> schemas().withOid(oid).map(schema -> PgQuoting.name(schema.name()));
+      case REGROLE -> users().withOid(oid).map(user -> PgQuoting.name(user.name()));
+      default -> PgTypeCatalog.functionName(oid);
+    };
+  }
+
+  private String shortestName(ListedRelation relation) {
+    return (isVisible(relation) ? "" : PgQuoting.name(relation.schema()) + ".")
+        + PgQuoting.name(relation.name());
+  }
+
+  private Optional<ListedRelation> findRelation(List<String> name) {
+    Stream<String> candidates =
+        name.size() > 1
+            ? Stream.of(name.get(name.size() - 2))
+            : Stream.concat(
+                Stream.of(TEMPORARY_SCHEMA, CatalogDefinitions.PG_CATALOG),
+                session.searchPath().stream());
+    return candidates
+        .flatMap(schema -> relations().named(schema + "." + name.getLast()).stream())
+        .findFirst();
+  }
+
+  private static long findType(TokenCursor name) {
+    try {
+      PgType type = PgType.parse(name);
+      return name.atEnd() ? type.oid() : 0;
+    } catch (SqlTextException _) {
+      return 0;
+    }
+  }
+
+  private static OidIndex<ListedRelation> relationsOf(DatabaseListing listing) {
+    return new OidIndex<>(
+        "relation",
+        Stream.concat(CatalogDefinitions.all().stream(), listing.relations().stream()),
+        ListedRelation::qualifiedName,
+        Map.of(
+            "pg_catalog.pg_class", PG_CLASS_OID,
+            "pg_catalog.pg_namespace", PG_NAMESPACE_OID,
+            "pg_catalog.pg_rewrite", PG_REWRITE_OID));
+  }
+
+  private static OidIndex<ListedSchema> schemasOf(DatabaseListing listing) {
+    Stream<ListedSchema> builtIn =
+        Stream.of(CatalogDefinitions.PG_CATALOG, CatalogDefinitions.INFORMATION_SCHEMA)
+            .map(name -> new ListedSchema(name, BuiltInUsers.ADMIN, Optional.empty()));
+    return new OidIndex<>(
+        "schema",
+        Stream.concat(builtIn, listing.schemas().stream()),
+        ListedSchema::name,
+        Map.of(CatalogDefinitions.PG_CATALOG, PG_CATALOG_OID, "public", 2200));
+  }
+}

@@ -1,0 +1,110 @@
+package io.stowage.sql.pgcatalog;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import io.stowage.sql.pgcatalog.DatabaseListing.ListedGrant;
+import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
+import io.stowage.sql.pgcatalog.DatabaseListing.ListedUser;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reports who holds which privilege. It enforces nothing: the catalog does that. */
+final class CatalogPrivileges {
+  /** What an owner may do with a table, with PostgreSQL's letters for it. */
+  private static final Map<String, String> LETTERS =
+      ImmutableMap.of("INSERT", "a", "SELECT", "r", "UPDATE", "w", "DELETE", "d", "TRUNCATE", "D");
+
+  private static final String PUBLIC = "public";
+
+  private final Map<Optional<String>, List<ListedGrant>> byObject;
+
+  /** A privilege on a relation, by a grant or by ownership. */
+  record Holding(ListedRelation relation, String grantee, String privilege) {
+    boolean isPublic() {
+      return grantee.equals(PUBLIC);
+    }
+
+    boolean isOwners() {
+      return grantee.equals(relation.owner());
+    }
+  }
+
+  CatalogPrivileges(List<ListedGrant> grants) {
+    byObject = grants.stream().collect(Collectors.groupingBy(ListedGrant::object));
+  }
+
+  Stream<Holding> on(ListedRelation relation) {
+    if (relation.contents().equals(ListedRelation.Computed.BUILT_IN)) {
+      return Stream.of(new Holding(relation, PUBLIC, "SELECT"));
+    }
+    return Stream.concat(
+            LETTERS.keySet().stream().map(each -> new Holding(relation, relation.owner(), each)),
+            Stream.concat(
+                    grantsOn(Optional.of(relation.qualifiedName())), grantsOn(Optional.empty()))
+                .map(grant -> new Holding(relation, grant.grantee(), grant.privilege())))
+        .distinct();
+  }
+
+  /** Whether the user has any of the privileges in a list such as {@code select, insert}. */
+  boolean has(ListedUser user, ListedRelation relation, String privileges) {
+    return user.superuser()
+        || on(relation)
+            .anyMatch(held -> covers(held.grantee(), user) && names(privileges, held.privilege()));
+  }
+
+  /** Everybody may use every schema, and create tables in {@code public}. */
+  boolean has(ListedUser user, ListedSchema schema, String privileges) {
+    return user.superuser()
+        || names(privileges, "USAGE")
+        || schema.owner().equals(user.name())
+        || schema.name().equals(PUBLIC)
+        || grantsOn(Optional.of(schema.name() + "."))
+            .anyMatch(
+                grant -> covers(grant.grantee(), user) && names(privileges, grant.privilege()));
+  }
+
+  /**
+   * The list in {@code pg_class.relacl}, such as {@code {ann=arwdD/ann,bob=r/ann}}, if anything is
+   * granted.
+   */
+  Optional<List<String>> accessControlList(ListedRelation relation) {
+    Map<String, Set<String>> byGrantee = new LinkedHashMap<>();
+    on(relation)
+        .forEach(
+            held ->
+                byGrantee
+                    .computeIfAbsent(
+                        held.isPublic() ? "" : PgQuoting.name(held.grantee()), _ -> new HashSet<>())
+                    .add(held.privilege()));
+    List<String> items = new ArrayList<>();
+    byGrantee.forEach(
+        (grantee, held) ->
+            items.add(
+                LETTERS.keySet().stream()
+                    .filter(held::contains)
+                    .map(LETTERS::get)
+                    .collect(
+                        Collectors.joining(
+                            "", grantee + "=", "/" + PgQuoting.name(relation.owner())))));
+    return Optional.of(items).filter(_ -> !on(relation).allMatch(Holding::isOwners));
+  }
+
+  private Stream<ListedGrant> grantsOn(Optional<String> object) {
+    return byObject.getOrDefault(object, List.of()).stream();
+  }
+
+  private static boolean covers(String grantee, ListedUser user) {
+    return grantee.equals(user.name()) || grantee.equals(PUBLIC);
+  }
+
+  private static boolean names(String list, String privilege) {
+    return Splitter.on(',').trimResults().splitToStream(list).anyMatch(privilege::equalsIgnoreCase);
+  }
+}

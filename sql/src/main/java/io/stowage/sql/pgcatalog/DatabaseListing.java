@@ -1,0 +1,35 @@
+package io.stowage.sql.pgcatalog;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one user may know of the database. Each list is read at most once for a query, and only if
+ * the query needs it.
+ */
+public interface DatabaseListing {
+  /** The tables and views that the user owns or has a privilege on. */
+  List<ListedRelation> relations();
+
+  List<ListedSchema> schemas();
+
+  List<ListedUser> users();
+
+  List<ListedGrant> grants();
+
+  /** Waits until the query may keep so many bytes, which are many. */
+  void reserve(long bytes);
+
+  /** A schema. */
+  record ListedSchema(String name, String owner, Optional<String> comment) {}
+
+  /** A user, whose {@code maxSessions} is -1 if there is no limit. */
+  record ListedUser(String name, boolean superuser, boolean canLogin, long maxSessions) {}
+
+  /**
+   * A privilege of a user, or of {@code public}.
+   *
+   * @param object {@code schema.relation}, or {@code schema.} for a schema, or empty for all tables
+   */
+  record ListedGrant(Optional<String> object, String grantee, String privilege) {}
+}

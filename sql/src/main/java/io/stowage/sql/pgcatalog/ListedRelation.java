@@ -1,0 +1,94 @@
+package io.stowage.sql.pgcatalog;
+
+import com.google.common.collect.Lists;
+import io.stowage.model.table.Field;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.PgValues;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * A table or a view.
+ *
+ * @param comments by column, and under "" that on the relation itself
+ */
+public record ListedRelation(
+    String schema,
+    String name,
+    String owner,
+    List<ListedColumn> columns,
+    Contents contents,
+    Map<String, String> comments) {
+  /** A column, with its default as SQL. */
+  public record ListedColumn(
+      String name, PgType type, boolean notNull, Optional<String> byDefault) {
+    /** A view of the fields, so that a query which reads no columns pays nothing for them. */
+    public static List<ListedColumn> of(List<Field> fields) {
+      return Lists.transform(fields, ListedColumn::of);
+    }
+
+    private static ListedColumn of(Field field) {
+      PgType type = PgType.of(field);
+      return new ListedColumn(
+          field.name(),
+          type,
+          field.rules().required(),
+          PgValues.text(type, field.rules().fallback()).map(text -> asSql(type, text)));
+    }
+
+    /** Writes a constant as PostgreSQL would. */
+    private static String asSql(PgType type, String text) {
+      if (type.is(PgBaseType.BOOL)) {
+        return Boolean.toString(text.equals("t"));
+      }
+      return type.base().category() == 'N' && text.matches("[\\d.]+")
+          ? text
+          : PgQuoting.literal(text) + "::" + type.base().sqlName();
+    }
+  }
+
+  /** Where a relation's rows come from. */
+  public sealed interface Contents {}
+
+  /** The size of a table, and the clauses of its layout. */
+  public record Stored(long rows, long bytes, Supplier<String> layout) implements Contents {}
+
+  /**
+   * A view's query, if it has one in SQL, and the qualified names of the relations that it reads.
+   */
+  public record Computed(Optional<String> query, List<String> inputs) implements Contents {
+    public static final Computed BUILT_IN = new Computed(Optional.empty(), List.of());
+  }
+
+  public String qualifiedName() {
+    return schema + "." + name;
+  }
+
+  Optional<Stored> stored() {
+    return contents instanceof Stored table ? Optional.of(table) : Optional.empty();
+  }
+
+  Optional<String> query() {
+    return contents instanceof Computed view ? view.query() : Optional.empty();
+  }
+
+  /** The comment on the column with this number, or for 0 that on the relation. */
+  Optional<String> comment(long column) {
+    if (column < 0 || column > columns.size()) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(
+        comments.get(column == 0 ? "" : columns.get((int) column - 1).name()));
+  }
+
+  boolean isView() {
+    return contents instanceof Computed;
+  }
+
+  boolean isTemporary() {
+    return schema.equals(CatalogObjects.TEMPORARY_SCHEMA);
+  }
+}

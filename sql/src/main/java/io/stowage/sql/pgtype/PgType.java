@@ -1,0 +1,150 @@
+package io.stowage.sql.pgtype;
+
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/**
+ * A type as a client sees it. The value of an array is held as its text, such as {@code {1,2}}.
+ *
+ * @param modifier PostgreSQL's packing of a precision and scale, or of a length
+ */
+public record PgType(PgBaseType base, boolean isArray, int modifier) {
+  public static final int NO_MODIFIER = -1;
+
+  private static final int MODIFIER_OFFSET = 4;
+
+  public static PgType of(DataType type) {
+    return new PgType(
+        PgBaseType.of(type),
+        false,
+        type.kind() == DataType.Kind.DECIMAL
+            ? ((type.precision() << 16) | type.scale()) + MODIFIER_OFFSET
+            : NO_MODIFIER);
+  }
+
+  /** The type of a table's column, as it was declared. */
+  public static PgType of(Field field) {
+    return of(new ParsedTypeName(field.type(), false, field.rules().length()));
+  }
+
+  public static PgType of(ParsedTypeName name) {
+    if (name.length().isPresent()) {
+      return new PgType(PgBaseType.VARCHAR, false, name.length().getAsInt() + MODIFIER_OFFSET);
+    }
+    return name.bare() ? PgBaseType.NUMERIC.type() : of(name.type());
+  }
+
+  /** Reads a type's name, which may be that of an array or of a type that only catalogs have. */
+  public static PgType parse(TokenCursor tokens) {
+    PgType element = acceptCatalogType(tokens).orElseGet(() -> parseOrdinaryType(tokens));
+    return tokens.accept("[", "]") ? element.array() : element;
+  }
+
+  /** Takes the name of a type that only catalogs have, such as {@code oid}, if one comes next. */
+  public static Optional<PgType> acceptCatalogType(TokenCursor tokens) {
+    tokens.accept("pg_catalog", ".");
+    SqlToken name = tokens.peek();
+    // Without quotes, CHAR is SQL's type of that name.
+    Optional<PgType> type =
+        Stream.of(PgBaseType.values())
+            .filter(base -> base.compareTo(PgBaseType.OID) >= 0 && !name.is("char"))
+            .filter(base -> base.internalName().equals(name.value()))
+            .map(PgBaseType::type)
+            .findFirst();
+    type.ifPresent(_ -> tokens.take());
+    return type;
+  }
+
+  private static PgType parseOrdinaryType(TokenCursor tokens) {
+    boolean isVarchar = tokens.peek().is("varchar") || tokens.peek(1).is("varying");
+    PgType type = of(ParsedTypeName.parse(tokens));
+    return isVarchar ? new PgType(PgBaseType.VARCHAR, false, type.modifier) : type;
+  }
+
+  /** Every type, without modifiers. */
+  public static Stream<PgType> all() {
+    return Stream.of(PgBaseType.values())
+        .flatMap(base -> Stream.of(base.type(), base.array()))
+        .filter(type -> type.oid() != 0);
+  }
+
+  public static Optional<PgType> withOid(long oid) {
+    return all().filter(type -> type.oid() == oid).findFirst();
+  }
+
+  public int oid() {
+    return isArray ? base.arrayOid() : base.oid();
+  }
+
+  /** In bytes, or negative if it varies. */
+  public int size() {
+    return isArray ? -1 : base.size();
+  }
+
+  public boolean is(PgBaseType other) {
+    return !isArray && base == other;
+  }
+
+  public PgType array() {
+    return new PgType(base, true, modifier);
+  }
+
+  public PgType element() {
+    return new PgType(base, false, modifier);
+  }
+
+  public PgType withModifier(int other) {
+    return new PgType(base, isArray, other);
+  }
+
+  /** The type that holds its values here. */
+  public DataType dataType() {
+    if (isArray) {
+      return DataType.TEXT;
+    }
+    return base == PgBaseType.NUMERIC && hasModifier()
+        ? DataType.decimal(precision(), scale())
+        : base.dataType();
+  }
+
+  /** The target of a cast to this type, which must not be an array. */
+  public ParsedTypeName castTarget() {
+    return new ParsedTypeName(
+        dataType(), base == PgBaseType.NUMERIC && !hasModifier(), characterLength());
+  }
+
+  /** The n of a VARCHAR(n). */
+  public OptionalInt characterLength() {
+    return base.category() == 'S' && hasModifier()
+        ? OptionalInt.of(modifier - MODIFIER_OFFSET)
+        : OptionalInt.empty();
+  }
+
+  /** The name that {@code format_type} gives, such as {@code numeric(9,2)[]}. */
+  @Override
+  public String toString() {
+    String size = characterLength().stream().mapToObj("(%d)"::formatted).findAny().orElse("");
+    if (base == PgBaseType.NUMERIC && hasModifier()) {
+      size = "(%d,%d)".formatted(precision(), scale());
+    }
+    return base.sqlName() + size + (isArray ? "[]" : "");
+  }
+
+  private boolean hasModifier() {
+    return modifier >= MODIFIER_OFFSET;
+  }
+
+  private int precision() {
+    return (modifier - MODIFIER_OFFSET) >> 16;
+  }
+
+  private int scale() {
+    return (modifier - MODIFIER_OFFSET) & 0xffff;
+  }
+}

@@ -29,6 +29,10 @@
       <artifactId>stowage-sql</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.stowage</groupId>
       <artifactId>stowage-worker</artifactId>
       <scope>test</scope>

@@ -18,12 +18,4 @@ public record CheckedPlan(
     List<String> transformations,
     double cost,
     long alternativesTried,
-    boolean budgetExhausted) {
-
-  /** A line for EXPLAIN that names the transformations, or nothing if there are none. */
-  public String describeTransformations() {
-    return transformations.isEmpty()
-        ? ""
-        : "Transformed by " + String.join(", ", transformations) + ".\n";
-  }
-}
+    boolean budgetExhausted) {}

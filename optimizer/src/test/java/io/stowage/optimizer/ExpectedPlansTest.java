@@ -87,7 +87,7 @@ final class ExpectedPlansTest {
     }
     CheckedPlan checked = optimizer.plan(PlannerTestTables.bind(statements.getLast()));
     return PlanPrinter.tree(checked.plan())
-        + checked.describeTransformations()
+        + PlanExplanation.describeTransformations(checked.transformations())
         + checked.assumptions().stream()
             .filter(assumption -> assumption.dataVersion().isPresent())
             .map(assumption -> "relies on the contents of " + assumption.table() + "\n")

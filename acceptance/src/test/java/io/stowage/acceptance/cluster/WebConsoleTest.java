@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,7 +16,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -55,7 +59,15 @@ final class WebConsoleTest {
   @AutoClose
   private static final MultiProcessTestCluster CLUSTER =
       new MultiProcessTestCluster(
-          "--catalogs", "1", "--workers", "3", "--layout-budget", "0", "--no-tls");
+          "--catalogs",
+          "1",
+          "--coordinators",
+          "2",
+          "--workers",
+          "3",
+          "--layout-budget",
+          "0",
+          "--no-tls");
 
   private static final String ADMIN = CLUSTER.urls().getFirst().getUserInfo();
   private static final String ANA = "ana:pässword";
@@ -114,14 +126,75 @@ final class WebConsoleTest {
     Map<String, Object> insert =
         Map.of("sql", "INSERT INTO depots VALUES ($1)", "parameters", List.of("7"), "key", "once");
 
-    assertThat(run(ADMIN, insert).path("tag").asText()).isEqualTo("INSERT 0 1");
-    assertThat(run(ADMIN, insert).path("tag").asText()).isEqualTo("INSERT 0 1");
+    for (JsonNode job : List.of(run(ADMIN, insert), run(ADMIN, insert))) {
+      assertThat(job.path("tag").asText()).isEqualTo("INSERT 0 1");
+      assertThat(job.path("id").asText()).isEqualTo(awaitJob("once"));
+    }
     assertThat(CLUSTER.rows("SELECT id FROM depots")).containsExactly("7");
     assertThat(
             run(ADMIN, Map.of("sql", "SELECT $2 + 1", "parameters", List.of("1")))
                 .at("/error/code")
                 .asText())
         .isEqualTo("42P02");
+  }
+
+  @Test
+  void anotherCoordinatorShowsARunningJobsFiguresAndItsPlan() throws SQLException {
+    JsonNode job =
+        call(
+            ADMIN,
+            "POST",
+            "/api/jobs",
+            Map.of(
+                "sql",
+                "SELECT max(md5((id + i)::text)) FROM shipments, generate_series(1, 1000000) g(i)",
+                "key",
+                "watched"));
+    String id = awaitJob("watched");
+    try (Connection other = MultiProcessTestCluster.connect(CLUSTER.urls().getLast())) {
+      await(
+          () ->
+              value(
+                  other,
+                  "SELECT state = 'running' AND scanned_rows > 0 AND running_ms > 0 AND waiting_for IS NULL FROM system.jobs WHERE id = "
+                      + id),
+          "t");
+      assertThat(value(other, "SELECT plan FROM system.plans WHERE job_id = " + id))
+          .contains("shipments");
+      await(
+          () ->
+              value(
+                  other,
+                  "SELECT busy_cores > 0 FROM system.worker_load ORDER BY busy_cores DESC LIMIT 1"),
+          "t");
+      assertThat(rows(ANA, "SELECT plan FROM system.plans WHERE job_id = " + id)).isEqualTo("[]");
+    } finally {
+      call(ADMIN, "POST", pathOf(job) + "/cancel?wait=30", Map.of());
+    }
+  }
+
+  @Test
+  void metricsCountJobsAndTheLogSaysWhyOneFailed() throws IOException {
+    String id =
+        run(ADMIN, Map.of("sql", "SELECT 1 / (id - id) FROM shipments")).path("id").asText();
+
+    try (InputStream metrics = CONSOLE.resolve("/metrics").toURL().openStream()) {
+      assertThat(new String(metrics.readAllBytes(), UTF_8))
+          .containsPattern("stowage_jobs_total\\{state=\"failed\"} [1-9]")
+          .contains("stowage_workers_up 3\n");
+    }
+    assertThat(CLUSTER.folder().resolve("logs/coordinator-0.log"))
+        .content()
+        .contains("job %s of admin ended as failed (22012): division by zero".formatted(id));
+  }
+
+  private static String value(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      return result.next() ? result.getString(1) : "";
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** It runs last, because it kills the workers. */
@@ -141,7 +214,7 @@ final class WebConsoleTest {
       logIn(browser, ADMIN);
       awaitText(browser, "CREATE TABLE endless");
       visit(browser, "night/15 minutes", "last 15 minutes");
-      assertThat(browser.findElements(By.tagName("canvas"))).hasSize(2);
+      assertThat(browser.findElements(By.tagName("canvas"))).hasSize(4);
       browser.executeScript("document.querySelector('button.cancel').click()");
       assertThat(browser.switchTo().alert().getText()).contains("job " + endless);
       browser.switchTo().alert().accept();
@@ -150,11 +223,16 @@ final class WebConsoleTest {
           .containsExactly("cancelled");
 
       visit(browser, "jobs", HOSTILE_NAME);
+      visit(browser, "job/" + jobThatWrote("<img%"), "Its row", "final stage", HOSTILE_TEXT);
       visit(
           browser,
-          "job/" + CLUSTER.rows("SELECT id FROM system.jobs WHERE target LIKE '<img%'").getFirst(),
-          "Its row",
-          HOSTILE_TEXT);
+          "job/" + jobThatWrote("ranks"),
+          "exchange kept",
+          "sort kept",
+          "estimated 200,000",
+          "skew");
+      assertThat(browser.findElements(By.cssSelector(".plan path.moved"))).hasSize(1);
+      visit(browser, "job/" + jobThatWrote("routes"), "exchange skipped", "shipments@");
       visit(browser, "tables", "by_depot", HOSTILE_NAME);
       browser.executeScript(
           "[...document.links].find(link => link.text === arguments[0]).click()", HOSTILE_NAME);
@@ -198,6 +276,12 @@ final class WebConsoleTest {
     } finally {
       browser.quit();
     }
+  }
+
+  private static String jobThatWrote(String pattern) throws SQLException {
+    return CLUSTER
+        .rows("SELECT max(id) FROM system.jobs WHERE target LIKE '%s'".formatted(pattern))
+        .getFirst();
   }
 
   private static ChromeDriver openBrowser() {

@@ -24,6 +24,14 @@ public record SystemTableVisibility(
     return allJobs || user.submitted(job);
   }
 
+  /**
+   * An executed plan holds values from its tables, such as the bounds of a run-time filter. So the
+   * right to see other users' jobs does not extend to their plans.
+   */
+  public boolean seesPlanOf(JobRecord job) {
+    return user.submitted(job) || (allJobs && readable.isEmpty());
+  }
+
   public boolean includes(String table) {
     return tables.map(names -> names.contains(table)).orElse(true);
   }

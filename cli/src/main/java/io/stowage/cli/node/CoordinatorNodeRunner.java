@@ -3,20 +3,24 @@ package io.stowage.cli.node;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.stowage.coordinator.activity.EndedJobTotals;
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.coordinator.node.CoordinatorStatistics;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.gateway.login.LoginAccounts;
 import io.stowage.gateway.server.ConnectionLimits;
 import io.stowage.gateway.server.PostgresProtocolServer;
+import io.stowage.model.stage.TaskCounters;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs a coordinator, and the gateway in front of it. */
@@ -68,7 +72,7 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
 
   /** A coordinator serves the console and the job API beside its health and metrics. */
   @Override
-  public void serveHttp(NodeAddress address) {
+  public void serveHttp(NodeAddress address, Supplier<String> metrics) {
     var _ =
         new WebConsoleServer(
             address,
@@ -77,8 +81,40 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
                 "/health",
                 this::health,
                 "/metrics",
-                () -> WebResponse.text(HTTP_OK, PrometheusMetrics.text())),
+                () -> WebResponse.text(HTTP_OK, metrics.get())),
             InstantSource.system());
+  }
+
+  @Override
+  public void addMetrics(PrometheusMetrics metrics) {
+    coordinator.statistics().ifPresent(statistics -> addMetrics(metrics, statistics));
+  }
+
+  private static void addMetrics(PrometheusMetrics metrics, CoordinatorStatistics now) {
+    EndedJobTotals ended = now.ended();
+    TaskCounters counters = ended.counters();
+    metrics.gauge("stowage_jobs_running", "Jobs that have been admitted.", now.runningJobs());
+    metrics.gauge("stowage_jobs_queued", "Jobs that wait for admission.", now.queuedJobs());
+    metrics.counter("stowage_jobs_total", "Jobs that have ended.", "state", ended.jobs());
+    metrics.counter(
+        "stowage_job_queued_seconds_total", "Time in the queue.", ended.queuedMs() / 1e3);
+    metrics.counter(
+        "stowage_job_planning_seconds_total", "Time spent planning.", ended.planningMs() / 1e3);
+    metrics.counter(
+        "stowage_job_running_seconds_total", "Time spent running.", ended.runningMs() / 1e3);
+    metrics.counter("stowage_job_retries_total", "Repeated tasks and attempts.", ended.retries());
+    metrics.counter(
+        "stowage_shuffled_bytes_total", "Bytes through exchanges.", counters.shuffledBytes());
+    metrics.counter(
+        "stowage_naive_bytes_total", "What the naive plans would shuffle.", ended.naiveBytes());
+    metrics.counter("stowage_replica_bytes_total", "Copies of outputs.", counters.replicaBytes());
+    metrics.counter(
+        "stowage_spilled_bytes_total", "Bytes spilled to disk.", counters.spilledBytes());
+    metrics.gauge(
+        "stowage_workers_registered", "Workers in any state.", now.topology().workers().size());
+    metrics.gauge("stowage_workers_up", "Workers that take tasks.", now.topology().up().size());
+    metrics.gauge(
+        "stowage_repairs_running", "Copies that repair has started.", now.repairsUnderWay());
   }
 
   private WebResponse health() {

@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /**
  * The HTTP endpoint at which a node reports its own health, and the client for it. It involves no
@@ -25,15 +26,14 @@ public final class HealthCheckEndpoint {
    * Answers 200 while the node is up, and 503 while it is not; and {@link PrometheusMetrics} at
    * /metrics.
    */
-  static void serve(NodeAddress address, RunningNode node) {
+  static void serve(NodeAddress address, RunningNode node, Supplier<String> metrics) {
     System.setProperty("jdk.httpserver.maxConnections", "256");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     try {
       HttpServer server = HttpServer.create(address.resolve(), 0);
       server.createContext("/", exchange -> answer(exchange, node.isUp()));
       server.createContext(
-          "/metrics",
-          exchange -> answer(exchange, HttpURLConnection.HTTP_OK, PrometheusMetrics.text()));
+          "/metrics", exchange -> answer(exchange, HttpURLConnection.HTTP_OK, metrics.get()));
       server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.start();
     } catch (IOException e) {

@@ -29,7 +29,10 @@ public final class NodeMain {
     NodeLaunchSpec node = NodeLaunchSpec.fromArguments(List.of(args));
     try {
       RunningNode service = start(node, ClusterSecrets.watch(node.secrets()));
-      node.http().ifPresent(service::serveHttp);
+      node.http()
+          .ifPresent(
+              address ->
+                  service.serveHttp(address, () -> PrometheusMetrics.of(service, node.data())));
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
       System.getLogger(NodeMain.class.getName())
           .log(

@@ -3,15 +3,19 @@ package io.stowage.cli.node;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A started node, of any role. */
 interface RunningNode extends AutoCloseable {
   boolean isUp();
 
   /** Listens for HTTP until the process ends. */
-  default void serveHttp(NodeAddress address) {
-    HealthCheckEndpoint.serve(address, this);
+  default void serveHttp(NodeAddress address, Supplier<String> metrics) {
+    HealthCheckEndpoint.serve(address, this, metrics);
   }
+
+  /** Adds the metrics that only this role has. */
+  default void addMetrics(PrometheusMetrics metrics) {}
 
   /** Completes if the node meets an error that it cannot recover from. */
   default CompletableFuture<StowageException> fatalError() {

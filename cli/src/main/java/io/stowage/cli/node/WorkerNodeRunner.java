@@ -1,5 +1,6 @@
 package io.stowage.cli.node;
 
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.remote.CoordinatorDiscovery;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -36,6 +37,18 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
   @Override
   public boolean isUp() {
     return worker.isUp();
+  }
+
+  @Override
+  public void addMetrics(PrometheusMetrics metrics) {
+    WorkerLoad load = worker.load();
+    metrics.gauge(
+        "stowage_busy_cores", "Cores that are running a task.", load.activity().busyCores());
+    metrics.gauge("stowage_tasks_per_core", "Unfinished tasks for each core.", load.tasksPerCore());
+    metrics.gauge(
+        "stowage_link_pressure",
+        "The share of time in which transfers wait for the link.",
+        load.link().pressure());
   }
 
   @Override

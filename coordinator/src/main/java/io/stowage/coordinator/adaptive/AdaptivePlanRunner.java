@@ -6,6 +6,7 @@ import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
+import io.stowage.coordinator.progress.PlanProgress;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.TaskPlanner;
 import io.stowage.coordinator.taskplanning.TaskPlanningResult;
@@ -59,6 +60,7 @@ public final class AdaptivePlanRunner {
   private final TaskDispatcher dispatcher;
   private final ShuffleBudget budget;
   private final MidQueryReplanner replanner;
+  private final PlanProgress progress;
   private TaskCounters counters = TaskCounters.ZERO;
   private long excessBytes;
   private int nextCountId = FIRST_COUNT_ID;
@@ -78,14 +80,15 @@ public final class AdaptivePlanRunner {
       DispatchClock clock,
       int firstTask) {}
 
-  private AdaptivePlanRunner(JobPlan plan, Context context) {
+  private AdaptivePlanRunner(JobPlan plan, Context context, PlanProgress progress) {
+    this.progress = progress;
     attempt = context.attempt();
     data = context.data();
     settings = context.settings();
     thresholds = context.thresholds();
     dispatcher =
         new TaskDispatcher(
-            attempt, context.execution(), data, context.clock(), context.firstTask());
+            attempt, context.execution(), data, context.clock(), context.firstTask(), progress);
     budget = new ShuffleBudget(data);
     ClusterShape cluster = data.topology().cluster(1);
     replanner =
@@ -103,14 +106,19 @@ public final class AdaptivePlanRunner {
    * @throws WorkersUnavailableException if another attempt may succeed where this one could not
    * @throws InterruptedException if the thread is interrupted, which is how a job is cancelled
    */
-  public static ExecutedPlan run(JobPlan plan, Context context) throws InterruptedException {
-    return run(plan, context, FinishedStageListener.NONE);
+  public static ExecutedPlan run(
+      JobPlan plan, Context context, FinishedStageListener listener, PlanProgress progress)
+      throws InterruptedException {
+    return new AdaptivePlanRunner(plan, context, progress).run(listener);
   }
 
-  /** Likewise, and tells the listener of each stage of the plan. */
-  public static ExecutedPlan run(JobPlan plan, Context context, FinishedStageListener listener)
-      throws InterruptedException {
-    return new AdaptivePlanRunner(plan, context).run(listener);
+  /** Runs a plan whose progress nobody follows. */
+  public static ExecutedPlan run(JobPlan plan, Context context) throws InterruptedException {
+    return run(
+        plan,
+        context,
+        FinishedStageListener.NONE,
+        new PlanProgress(plan, context.data().tables(), _ -> {}));
   }
 
   private ExecutedPlan run(FinishedStageListener listener) throws InterruptedException {
@@ -119,12 +127,18 @@ public final class AdaptivePlanRunner {
       if (wave.isEmpty()) {
         continue;
       }
+      progress.waveStarted(replanner.plan(), wave.size());
       dispatcher.run(wave, thresholds.maxExchangePeers());
       excessBytes += budget.charge(wave);
       for (StageExecution stage : wave) {
         count(stage);
         listener.finished(stage, dispatcher, data, thresholds);
       }
+      progress.waveFinished(
+          wave,
+          budget.measured(),
+          counters.withShuffledBytes(budget.shuffledBytes()),
+          budget.naiveBytes());
       if (ReadyFragmentFinder.isSame(wave.getLast().plan(), replanner.plan().root())) {
         return finish(wave.getLast());
       }

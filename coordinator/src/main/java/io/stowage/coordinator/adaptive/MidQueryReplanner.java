@@ -13,7 +13,6 @@ import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.table.TableLookup;
-import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.DataSize;
 import io.stowage.optimizer.HotKeySplit;
 import io.stowage.optimizer.Optimizer;
@@ -153,7 +152,7 @@ final class MidQueryReplanner {
   }
 
   private TableLookup tables() {
-    return TableLookup.of(data.manifests().stream().map(TableManifest::table).toList());
+    return data.tables();
   }
 
   private static List<Object> outline(JobPlan plan) {

@@ -87,6 +87,15 @@ public final class AdmissionQueue {
       }
     }
 
+    /** Says why the job has not started, as the end of "it is waiting for". */
+    public String describeWait() {
+      synchronized (AdmissionQueue.this) {
+        return "its turn: the coordinator runs %d jobs at a time, and %s has %d running and %d of the %d in the queue"
+            .formatted(
+                capacity, userQueue.user, userQueue.running, userQueue.waiting.size(), queued);
+      }
+    }
+
     /** Returns when the job may run. Throws SQLSTATE 53000 if it is pushed out of the queue. */
     public Ticket await() throws InterruptedException {
       decided.await();
@@ -132,6 +141,14 @@ public final class AdmissionQueue {
 
   public synchronized boolean isIdle() {
     return userQueues.isEmpty();
+  }
+
+  public synchronized int runningJobs() {
+    return running;
+  }
+
+  public synchronized int queuedJobs() {
+    return queued;
   }
 
   private boolean isFull() {

@@ -36,6 +36,14 @@ public final class MemoryAdmissionController {
       return granted.getCount() == 0;
     }
 
+    /** Says why it is not granted, as the end of "it is waiting for". */
+    public String describeWait() {
+      synchronized (MemoryAdmissionController.this) {
+        return "memory: it claims %,d MB at each worker, running jobs have claimed %,d of %,d MB, and %d large jobs are waiting"
+            .formatted(bytes >> 20, taken >> 20, capacity.memory() >> 20, waiting.size());
+      }
+    }
+
     public MemoryClaim await() throws InterruptedException {
       granted.await();
       return this;

@@ -38,6 +38,7 @@ public final class JobCatalogClient {
   private JobSubmission submission;
   private CoordinatorId owner;
   private volatile OptionalLong id = OptionalLong.empty();
+  private volatile OptionalLong firstUnderKey = OptionalLong.empty();
   private boolean sent;
   private int turn;
   private boolean suspect;
@@ -67,6 +68,14 @@ public final class JobCatalogClient {
   /** The job's id, known once the job is recorded. Safe to call from any thread. */
   public OptionalLong id() {
     return id;
+  }
+
+  /**
+   * The id of the job whose outcome the client gets: this one's, or that of an earlier job with its
+   * key.
+   */
+  public OptionalLong answeringId() {
+    return id.isPresent() ? id : firstUnderKey;
   }
 
   /** Whether the catalog may know of the job. */
@@ -239,7 +248,10 @@ public final class JobCatalogClient {
         id = OptionalLong.of(job.id());
         yield Optional.of(job).filter(JobRecord::ended);
       }
-      case SubmitReply.Repeated(JobRecord first) -> Optional.of(first);
+      case SubmitReply.Repeated(JobRecord first) -> {
+        firstUnderKey = OptionalLong.of(first.id());
+        yield Optional.of(first);
+      }
       case SubmitReply.CoordinatorFenced _ ->
           throw new CatalogUnreachableException(
               SqlState.ADMIN_SHUTDOWN, "the cluster keeps declaring this coordinator dead");

@@ -9,6 +9,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
@@ -54,6 +55,11 @@ public final class AttemptDataTracker implements DataLocations {
   @Override
   public TableManifest manifest(String table) {
     return Objects.requireNonNull(manifests.get(table), () -> "table " + table + " is not pinned");
+  }
+
+  /** The pinned tables, without their lists of files. */
+  public TableLookup tables() {
+    return TableLookup.of(manifests.values().stream().map(TableManifest::table).toList());
   }
 
   public Collection<TableManifest> manifests() {

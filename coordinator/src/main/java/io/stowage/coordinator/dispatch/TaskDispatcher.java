@@ -54,6 +54,7 @@ public final class TaskDispatcher {
   private final AttemptExecution execution;
   private final AttemptDataTracker data;
   private final DispatchClock clock;
+  private final DispatchListener listener;
   private final TaskMessageBuilder messages;
   private final StragglerDetector stragglers = new StragglerDetector();
   private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
@@ -62,6 +63,7 @@ public final class TaskDispatcher {
   private final BlockingQueue<WorkerTaskBatch> ended = new LinkedBlockingQueue<>();
 
   private WorkersUnavailableException lastRefusal = WorkersUnavailableException.noWorker();
+  private List<StageExecution> wave = List.of();
   private int nextRelayId = FIRST_RELAY_ID;
   private TaskCounters relayed = TaskCounters.ZERO;
   private final Set<WorkerId> usedWorkers = new HashSet<>();
@@ -77,11 +79,13 @@ public final class TaskDispatcher {
       AttemptExecution execution,
       AttemptDataTracker data,
       DispatchClock clock,
-      int firstTask) {
+      int firstTask,
+      DispatchListener listener) {
     this.attempt = attempt;
     this.execution = execution;
     this.data = data;
     this.clock = clock;
+    this.listener = listener;
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
   }
 
@@ -91,6 +95,7 @@ public final class TaskDispatcher {
    * @param maxExchangePeers see {@link ExchangeRelayPlan#of}
    */
   public void run(List<StageExecution> stages, int maxExchangePeers) throws InterruptedException {
+    wave = stages;
     List<StageExecution> relays =
         stages.stream().flatMap(stage -> relaysFor(stage, maxExchangePeers).stream()).toList();
     run(relays);
@@ -100,6 +105,7 @@ public final class TaskDispatcher {
             .map(TaskReport::counters)
             .reduce(relayed, TaskCounters::plus);
     run(stages);
+    wave = List.of();
   }
 
   private void run(List<StageExecution> stages) throws InterruptedException {
@@ -203,6 +209,7 @@ public final class TaskDispatcher {
       throws InterruptedException {
     try {
       boolean nothingNewToStart = false;
+      long progressAt = clock.nanos();
       while (!targets.stream().allMatch(isDone)) {
         if (!nothingNewToStart || running.isEmpty()) {
           launch(startable(targets.stream().filter(isDone.negate()).toList()), true);
@@ -210,6 +217,10 @@ public final class TaskDispatcher {
         Optional<WorkerTaskBatch> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
         stragglers.sample(running, execution.clusterLoad(), clock.nanos());
         nothingNewToStart = call.isPresent() ? receive(call.get()) : checkRunningTasks();
+        if (clock.nanos() - progressAt >= StragglerDetector.SAMPLE_INTERVAL.toNanos()) {
+          progressAt = clock.nanos();
+          listener.tasksAdvanced(TaskProgress.of(attempt, wave, running, execution.clusterLoad()));
+        }
       }
     } finally {
       for (WorkerTaskBatch batch : running) {
@@ -349,13 +360,19 @@ public final class TaskDispatcher {
 
   private void handleFault(TaskFault fault, TaskExecution run, WorkerId worker) {
     switch (fault) {
-      case TaskFault.WorkerLost(WorkerId culprit) -> data.markLost(culprit);
+      case TaskFault.WorkerLost(WorkerId culprit) -> {
+        data.markLost(culprit);
+        listener.tasksRepeated(
+            "%s did not answer, or has lost its task outputs".formatted(culprit));
+      }
       case TaskFault.BadReplica(FileId file, String reason) -> {
         data.markDamaged(file, worker);
+        listener.tasksRepeated("%s has a bad copy of a file: %s".formatted(worker, reason));
         lastRefusal = new WorkersUnavailableException(SqlState.DATA_CORRUPTED, reason);
       }
       case TaskFault.Declined(SqlState state, String reason) -> {
         run.declinedBy(worker);
+        listener.tasksRepeated("%s declined them: %s".formatted(worker, reason));
         lastRefusal = new WorkersUnavailableException(state, reason);
       }
       case TaskFault.JobError(SqlState state, String message) ->
@@ -372,13 +389,19 @@ public final class TaskDispatcher {
     for (WorkerTaskBatch batch : List.copyOf(running)) {
       if (!data.isUsable(batch.worker())) {
         running.remove(batch);
+        listener.tasksRepeated("%s is down, or has restarted".formatted(batch.worker()));
         batch.outcomes().cancel(true);
         batch.tasks().forEach(run -> run.ended(batch.worker()));
       }
     }
     Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
+    List<WorkerTaskBatch> slow = stragglers.findStragglers(running);
+    slow.forEach(
+        batch ->
+            listener.tasksRepeated(
+                "%s is much slower than the other workers".formatted(batch.worker())));
     launch(
-        stragglers.findStragglers(running).stream()
+        slow.stream()
             .flatMap(batch -> batch.tasks().stream())
             .filter(
                 run ->

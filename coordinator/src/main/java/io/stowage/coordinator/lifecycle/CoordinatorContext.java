@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.BatchedJobRequests;
 import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
@@ -45,6 +46,8 @@ record CoordinatorContext(
     ReplicaReporter replicaReporter,
     CancelledJobWatcher cancelledJobs,
     WorkloadProfileUpdater workload,
+    ClusterActivity activity,
+    JobEventLog log,
     BooleanSupplier hasUserJobs,
     Duration patience) {
   JobCatalogClient newJobClient(JobSubmission submission) {
@@ -68,6 +71,7 @@ record CoordinatorContext(
         new StatementPlanner(
             metrics.excludedFromPlanningTime(catalog),
             workload,
+            activity,
             snapshot(request.statement(), request.jobSettings().user(), now),
             settings,
             reader);

@@ -42,6 +42,7 @@ final class JobLifecycle {
   private final StatementCancellation cancellation;
   private final Instant now;
   private final Runnable onDoubt;
+  private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
   private final PoisonJobDetector poisonDetector = new PoisonJobDetector();
 
@@ -64,7 +65,8 @@ final class JobLifecycle {
     this.jobClient = jobClient;
     this.cancellation = cancellation;
     this.now = now;
-    this.metrics = new JobMetricsCollector(System::nanoTime, request.parsing());
+    this.monitor = new JobMonitor(request, jobClient::id, context.log());
+    this.metrics = monitor.metrics();
   }
 
   /**
@@ -72,6 +74,7 @@ final class JobLifecycle {
    */
   AttemptOutcome.Final runWhenAdmitted(AdmissionQueue.Ticket ticket) {
     context.cancelledJobs().watch(jobClient, cancellation);
+    context.activity().local().watch(monitor);
     try (ticket) {
       if (!ticket.mayRun()) {
         Optional<JobRecord> first =
@@ -79,11 +82,15 @@ final class JobLifecycle {
         if (first.isPresent()) {
           return new AttemptOutcome.Recorded(first.get());
         }
-        cancellation.during(ticket::await);
+        monitor.waiting(ticket::describeWait, () -> cancellation.during(ticket::await));
       }
       metrics.admitted();
-      return new JobRetryLoop(request, context.patience(), metrics, cancellation)
-          .run(this::attempt);
+      AttemptOutcome.Final outcome =
+          new JobRetryLoop(request, context.patience(), monitor, cancellation).run(this::attempt);
+      if (outcome instanceof AttemptOutcome.Recorded recorded) {
+        count(recorded.job());
+      }
+      return outcome;
     } catch (CatalogUnreachableException e) {
       onDoubt.run();
       throw e;
@@ -91,7 +98,7 @@ final class JobLifecycle {
       return fail(e);
     } finally {
       if (!delivering) {
-        context.cancelledJobs().forget(jobClient);
+        stopWatching();
       }
     }
   }
@@ -102,7 +109,11 @@ final class JobLifecycle {
   AttemptOutcome.Final fail(StowageException error) {
     StowageException definite = asDefiniteFailure(error);
     JobRecord job = end(() -> jobClient.abort(definite, metrics.total(0, 0)));
+    count(job);
     if (job.failure().equals(Optional.of(JobFailure.of(definite)))) {
+      monitor.log(
+          "ended as %s (%s): %s"
+              .formatted(job.state(), definite.state().code(), definite.getMessage()));
       throw definite;
     }
     return new AttemptOutcome.Recorded(job);
@@ -128,7 +139,10 @@ final class JobLifecycle {
 
   private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
     if (poisonDetector.needIsolation() || jobClient.isSuspect()) {
-      Optional<JobRecord> ended = jobClient.awaitIsolation(cancellation);
+      Optional<JobRecord> ended =
+          monitor.waiting(
+              () -> "its turn to run as the only job that is suspected of crashing workers",
+              () -> jobClient.awaitIsolation(cancellation));
       if (ended.isPresent()) {
         return new AttemptOutcome.Recorded(ended.get());
       }
@@ -155,7 +169,8 @@ final class JobLifecycle {
         if (first.isPresent()) {
           return new AttemptOutcome.Recorded(first.get());
         }
-        metrics.queueing(() -> cancellation.during(memory::await));
+        metrics.queueing(
+            () -> monitor.waiting(memory::describeWait, () -> cancellation.during(memory::await)));
       }
       return begin(planned);
     }
@@ -191,6 +206,7 @@ final class JobLifecycle {
         return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));
       }
       delivering = true;
+      monitor.waitForClient();
       return new AttemptOutcome.Delivering(
           new QueryResultStreamer(
               request.statement(), result.answer(), attemptContext, cancellation, this::delivered));
@@ -219,15 +235,32 @@ final class JobLifecycle {
     }
   }
 
-  private void delivered(QueryResultStreamer.DeliveryOutcome sent) {
+  /** The record may be that of an earlier job with the same key, which has been counted already. */
+  private void count(JobRecord job) {
+    if (job.ended() && jobClient.id().isPresent()) {
+      context.activity().local().count(job);
+    }
+  }
+
+  private void stopWatching() {
     context.cancelledJobs().forget(jobClient);
+    context.activity().local().retire(monitor);
+  }
+
+  private void delivered(QueryResultStreamer.DeliveryOutcome sent) {
     JobMetrics jobMetrics = metrics.total(sent.rows(), sent.bytes());
-    JobRecord job =
-        end(
-            () ->
-                sent.failure()
-                    .map(error -> jobClient.abort(error, jobMetrics))
-                    .orElseGet(() -> jobClient.finish(jobMetrics)));
+    JobRecord job;
+    try {
+      job =
+          end(
+              () ->
+                  sent.failure()
+                      .map(error -> jobClient.abort(error, jobMetrics))
+                      .orElseGet(() -> jobClient.finish(jobMetrics)));
+    } finally {
+      stopWatching();
+    }
+    count(job);
     // The rows are right even if the job was taken over while they were sent.
     job.failure()
         .filter(failure -> failure.state() == SqlState.QUERY_CANCELED)

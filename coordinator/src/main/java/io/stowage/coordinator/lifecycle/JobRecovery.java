@@ -136,6 +136,12 @@ final class JobRecovery implements AutoCloseable {
           JobMetrics.NONE);
       return;
     }
+    context
+        .log()
+        .write(
+            jobClient.id(),
+            submission.user(),
+            "is resumed without its client, after its coordinator or the catalog was lost");
     resuming.acquireUninterruptibly();
     try {
       JobLifecycle lifecycle =

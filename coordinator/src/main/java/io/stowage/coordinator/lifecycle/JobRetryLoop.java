@@ -27,6 +27,7 @@ final class JobRetryLoop {
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
 
   private final StatementRequest request;
+  private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
   private final StatementCancellation cancellation;
   private final RetryBackoff outage;
@@ -37,10 +38,11 @@ final class JobRetryLoop {
   JobRetryLoop(
       StatementRequest request,
       Duration patience,
-      JobMetricsCollector metrics,
+      JobMonitor monitor,
       StatementCancellation cancellation) {
     this.request = request;
-    this.metrics = metrics;
+    this.monitor = monitor;
+    this.metrics = monitor.metrics();
     this.cancellation = cancellation;
     this.outage = new RetryBackoff(FIRST_PAUSE, LONGEST_PAUSE, patience);
     this.settings = request.jobSettings().optimizerSettings();
@@ -56,16 +58,21 @@ final class JobRetryLoop {
             return last;
           }
           case AttemptOutcome.StalePlan(List<String> tables) -> replan(tables);
-          case AttemptOutcome.NeedsIsolation _ -> metrics.retried();
+          case AttemptOutcome.NeedsIsolation _ -> {
+            monitor.log("is tried again in isolation, because workers crashed while it ran");
+            metrics.retried();
+          }
           case AttemptOutcome.WriteConflict(String reason) -> {
             loseRace(reason);
             metrics.retried();
           }
         }
       } catch (WorkersUnavailableException e) {
-        if (!outage.pauseUnlessExhausted(cancellation)) {
+        if (!monitor.waiting(
+            () -> "workers: " + e.getMessage(), () -> outage.pauseUnlessExhausted(cancellation))) {
           throw e;
         }
+        monitor.log("is tried again: " + e.getMessage());
         // What is missing may be a file of a second layout, and no job waits for one of those.
         settings = settings.withSecondLayouts(false);
         metrics.retried();
@@ -109,6 +116,7 @@ final class JobRetryLoop {
           "%s, and the job has now lost %d races with other writers; send it again when its tables change less often"
               .formatted(reason, MOST_LOST_RACES));
     }
+    monitor.log("is tried again: " + reason);
   }
 
   /**
@@ -124,6 +132,8 @@ final class JobRetryLoop {
       throw fault;
     }
     settings = settings.with(PlannerMode.NAIVE);
+    monitor.log(
+        "is tried again with the naive plan, after an internal error: " + fault.getMessage());
     metrics.fellBack("the naive plan was run after an internal error: " + fault.getMessage());
   }
 }

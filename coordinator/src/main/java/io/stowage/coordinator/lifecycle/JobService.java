@@ -6,6 +6,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.ClusterJobCounts;
@@ -25,7 +26,6 @@ import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
-import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
@@ -50,6 +50,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
@@ -82,7 +83,16 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       ClusterView view,
       Map<String, ExecutionEngine> engines,
       JobServiceOptions options) {
-    RetryingClusterView clusterView = new RetryingClusterView(view);
+    this(catalog, ClusterActivity.withoutPeers(view), engines, options);
+  }
+
+  /** Likewise, for a coordinator that shares its activity with others. */
+  public JobService(
+      Catalog catalog,
+      ClusterActivity activity,
+      Map<String, ExecutionEngine> engines,
+      JobServiceOptions options) {
+    RetryingClusterView clusterView = new RetryingClusterView(activity.view());
     AdmissionCapacity capacity = AdmissionCapacity.of(clusterView.topology());
     this.catalog = new RetryingCatalog(catalog);
     this.context =
@@ -96,6 +106,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
             new WorkloadProfileUpdater(this.catalog),
+            activity,
+            JobEventLog.toSystemLog(),
             this::hasUserJobs,
             options.patience());
     this.spools = options.spools();
@@ -174,7 +186,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                     request,
                     cancellation,
                     Instant.now(),
-                    new JobMetricsCollector(System::nanoTime, request.parsing()))
+                    new JobMonitor(request, OptionalLong::empty, context.log()))
                 .run());
       }
     }
@@ -195,6 +207,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       return cancellation.polled(
           () -> work.apply(new CatalogDatabaseListing(catalog, jobSettings.user(), reader)));
     }
+  }
+
+  public AdmissionQueue queue() {
+    return queue;
   }
 
   /** What past jobs of all coordinators wanted from layouts. */
@@ -221,6 +237,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     JobCatalogClient jobClient =
         context.newJobClient(JobSubmissionCodec.of(request, context.clusterView().self()));
     AccessCommand known = PrivilegesByVersion.restrict(command, context.clusterView());
+    cancellation.belongsTo(jobClient::answeringId);
     return ReplyBuilder.of(
         request.statement(),
         new AttemptOutcome.Recorded(
@@ -258,6 +275,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         JobSubmissionCodec.of(
             request, input.flatMap(CopyInputSpool::digest), context.clusterView().self());
     JobCatalogClient jobClient = context.newJobClient(submission);
+    cancellation.belongsTo(jobClient::answeringId);
     AttemptOutcome.Final last =
         runJob.apply(
             new JobLifecycle(

@@ -8,7 +8,6 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
-import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.model.error.StowageException;
@@ -31,10 +30,10 @@ record SystemTableQuery(
     StatementRequest request,
     StatementCancellation cancellation,
     Instant now,
-    JobMetricsCollector metrics) {
+    JobMonitor monitor) {
   AttemptOutcome.Final run() {
     try {
-      return new JobRetryLoop(request, context.patience(), metrics, cancellation)
+      return new JobRetryLoop(request, context.patience(), monitor, cancellation)
           .run(this::attempt);
     } catch (CatalogUnreachableException e) {
       throw e;
@@ -52,7 +51,9 @@ record SystemTableQuery(
   private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
     PlannedStatement planned =
         cancellation.polled(
-            () -> context.prepare(request, Optional.empty(), now, settings, metrics, reader));
+            () ->
+                context.prepare(
+                    request, Optional.empty(), now, settings, monitor.metrics(), reader));
     Map<String, TableManifest> inputs = new HashMap<>();
     for (TableVersionAssumption assumption : planned.readWriteSet().assumptions()) {
       Optional<TableManifest> input =
@@ -72,7 +73,7 @@ record SystemTableQuery(
                 Suppliers.memoize(() -> context.tempQuotaOf(request.jobSettings().user()))),
             AttemptContext.unlistedAttempt(),
             inputs,
-            metrics);
+            monitor.metrics());
     try {
       return new AttemptOutcome.Delivering(
           new QueryResultStreamer(

@@ -3,6 +3,8 @@ package io.stowage.coordinator.membership;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
+import io.stowage.protocol.engine.WorkerActivity;
+import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
 import java.util.Map;
@@ -20,7 +22,14 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
   private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
 
+  private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
+
   public void report(WorkerId worker, WorkerLoad load) {
+    if (loads.containsKey(worker)) {
+      // The counter starts again from zero when the worker restarts.
+      long sent = Math.max(0, load.activity().sentBytes() - activity(worker).sentBytes());
+      averageSentBytes.merge(worker, (double) sent, (average, latest) -> (average + latest) / 2);
+    }
     double before = tasksPerCore(worker);
     averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
     loads.put(worker, load);
@@ -30,6 +39,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   void retain(ClusterTopology topology) {
     loads.keySet().removeIf(worker -> !topology.serves(worker));
     averageTasks.keySet().removeIf(worker -> !topology.serves(worker));
+    averageSentBytes.keySet().removeIf(worker -> !topology.serves(worker));
   }
 
   public NetworkLinkLoad link(WorkerId worker) {
@@ -60,6 +70,16 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   @Override
   public boolean isTransferring(WorkerId worker) {
     return loads.getOrDefault(worker, WorkerLoad.IDLE).transferring();
+  }
+
+  @Override
+  public WorkerActivity activity(WorkerId worker) {
+    return loads.getOrDefault(worker, WorkerLoad.IDLE).activity();
+  }
+
+  /** What the worker has sent to other nodes, averaged over its last few heartbeats. */
+  public double sentBytesPerSecond(WorkerId worker) {
+    return averageSentBytes.getOrDefault(worker, 0.0) / CoordinatorApi.HEARTBEAT.toSeconds();
   }
 
   /** The attempts whose files some writer is still copying. */

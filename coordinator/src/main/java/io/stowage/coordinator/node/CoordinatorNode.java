@@ -2,6 +2,10 @@ package io.stowage.coordinator.node;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.coordinator.activity.ClusterActivity;
+import io.stowage.coordinator.activity.ClusterLoadHistory;
+import io.stowage.coordinator.activity.LocalActivity;
+import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
 import io.stowage.coordinator.maintenance.CompactionJobGenerator;
@@ -20,11 +24,14 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.dispatch.NativeEngine;
 import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.PeriodicTask;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import io.stowage.protocol.remote.CoordinatorActivityRpc;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,11 +46,15 @@ public final class CoordinatorNode implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration HISTORY_INTERVAL = Duration.ofSeconds(2);
 
+  /** Describing the plans of finished jobs may take at most a tenth of one core. */
+  private static final Duration PLAN_TIME_PER_TICK = TICK.dividedBy(10);
+
   private final RpcTransport transport;
   private final Catalog catalog;
   private final LoginAccountLookup logins;
   private final ClusterMembership membership;
   private final NativeEngine engine;
+  private final LocalActivity localActivity = new LocalActivity();
   private final NodeAddress address;
   private final CompletableFuture<RunningServices> running = new CompletableFuture<>();
 
@@ -68,7 +79,9 @@ public final class CoordinatorNode implements AutoCloseable {
         new ClusterMembership(
             catalog, transport, config.name(), config.machine(), joined::remember);
     try {
-      address = transport.serve(config.listen(), membership.service());
+      address =
+          transport.serve(
+              config.listen(), membership.service(), CoordinatorActivityRpc.serve(localActivity));
     } catch (StowageException e) {
       transport.close();
       throw e;
@@ -122,6 +135,21 @@ public final class CoordinatorNode implements AutoCloseable {
     }
   }
 
+  /** Empty until it {@link #isUp()}. */
+  public Optional<CoordinatorStatistics> statistics() {
+    if (!isUp()) {
+      return Optional.empty();
+    }
+    AdmissionQueue queue = running.resultNow().jobs().queue();
+    return Optional.of(
+        new CoordinatorStatistics(
+            queue.runningJobs(),
+            queue.queuedJobs(),
+            localActivity.totals(),
+            membership.topology(),
+            localActivity.repairs().size()));
+  }
+
   public Catalog catalog() {
     return catalog;
   }
@@ -139,16 +167,23 @@ public final class CoordinatorNode implements AutoCloseable {
     }
     Map<String, ExecutionEngine> engines = new HashMap<>(otherEngines);
     engines.put(JobSettings.NATIVE, engine);
+    ClusterActivity activity =
+        new ClusterActivity(
+            membership.view(),
+            localActivity,
+            peer -> new CoordinatorActivityRpc(transport, peer),
+            membership.loadMonitor(),
+            new ClusterLoadHistory());
     JobService jobs =
         new JobService(
             new WorkerConfirmedCatalog(catalog, membership.view()),
-            membership.view(),
+            activity,
             engines,
             new JobServiceOptions(
                 config.maxQueued(),
                 config.data().resolve("spools"),
                 JobServiceOptions.DEFAULT_PATIENCE));
-    List<PeriodicTask> tasks = new ArrayList<>();
+    List<PeriodicTask> tasks = new ArrayList<>(activityTasks(activity));
     tasks.add(
         new PeriodicTask(
             "taking over jobs",
@@ -174,11 +209,30 @@ public final class CoordinatorNode implements AutoCloseable {
             jobs,
             tasks,
             new ReplicaMaintenance(catalog, membership, RepairSettings.of(config.copyDeadline())));
+    localActivity.watchRepairs(started.replicaMaintenance()::repairsUnderWay);
     tasks.forEach(PeriodicTask::start);
     warm.join();
     if (!running.complete(started)) {
       started.close();
     }
+  }
+
+  private static List<PeriodicTask> activityTasks(ClusterActivity activity) {
+    return List.of(
+        new PeriodicTask(
+            "keeping recent plans",
+            () -> {
+              activity.local().compressPlans(PLAN_TIME_PER_TICK);
+              return TICK;
+            }),
+        new PeriodicTask(
+            "recording the workers' load",
+            () -> {
+              activity
+                  .loadHistory()
+                  .read(Instant.now(), activity.view().topology(), activity.workerLoad());
+              return CoordinatorApi.HEARTBEAT;
+            }));
   }
 
   /** The kinds of background work, by the names that the log uses for them. */

@@ -8,6 +8,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
@@ -32,6 +33,7 @@ final class RepairTransfer {
   private final List<FileId> made = new CopyOnWriteArrayList<>();
   private final List<FileId> damaged = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> ended;
+  private final Duration startedAt;
   private Duration patienceFrom;
 
   /** Starts at once. The topology and {@code asOf} are those that the files were listed under. */
@@ -48,6 +50,7 @@ final class RepairTransfer {
     this.priority = priority;
     this.topology = topology;
     this.asOf = asOf;
+    this.startedAt = now;
     this.patienceFrom = now;
     this.ended = copy(workers.link(route.from()), files).exceptionally(_ -> null);
   }
@@ -95,6 +98,16 @@ final class RepairTransfer {
 
   long bytes() {
     return files.stream().mapToLong(DataFile::size).sum();
+  }
+
+  CoordinatorActivityApi.RepairActivity activity(Duration now) {
+    return new CoordinatorActivityApi.RepairActivity(
+        route.from(),
+        route.to(),
+        files.size(),
+        bytes(),
+        priority == TransferPriority.FOREGROUND,
+        now.minus(startedAt).toMillis());
   }
 
   CompletableFuture<Void> ended() {

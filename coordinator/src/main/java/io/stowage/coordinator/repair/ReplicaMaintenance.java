@@ -3,9 +3,11 @@ package io.stowage.coordinator.repair;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.membership.ClusterMembership;
+import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.PeriodicTask;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -17,6 +19,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
   private static final Duration OFF_DUTY = Duration.ofSeconds(1);
 
   private final ClusterMembership membership;
+  private final ReplicaRepairer repairer;
   private final PeriodicTask repairing;
   private final PeriodicTask scrubbing;
 
@@ -24,7 +27,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
   public ReplicaMaintenance(
       Catalog catalog, ClusterMembership membership, RepairSettings settings) {
     this.membership = membership;
-    ReplicaRepairer repairer =
+    repairer =
         new ReplicaRepairer(
             catalog,
             membership.workers(),
@@ -37,6 +40,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
     scrubbing = onDuty("the scrub", scrubber::step, () -> {});
     repairing.start();
     scrubbing.start();
+  }
+
+  public List<CoordinatorActivityApi.RepairActivity> repairsUnderWay() {
+    return repairer.underWay();
   }
 
   /** The time that a step takes counts towards the pause that it asks for. */

@@ -12,6 +12,7 @@ import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApiProvider;
@@ -54,6 +55,7 @@ public final class ReplicaRepairer {
   private final ReplicaDeadlineTracker deadline;
   private final List<RepairTransfer> transfers = new ArrayList<>();
   private final Deque<LiveAttempts> recentlyLive = new ArrayDeque<>();
+  private volatile List<RepairTransfer> published = List.of();
   private int round;
 
   /** The clock must be monotonic, and may have any origin. */
@@ -95,11 +97,20 @@ public final class ReplicaRepairer {
       heaviestLoad = Math.max(heaviestLoad, plan.heaviestLoad());
     }
     round++;
+    published = List.copyOf(transfers);
     awaitBriefly(transfers.subList(earlier, transfers.size()));
     reportEndedTransfers();
     return Collections.max(
         List.of(
             SHORTEST_ROUND, RepairSettings.timeFor(heaviestLoad, settings.repairBytesPerSecond())));
+  }
+
+  /** The copies that have not ended. Unlike the rest of this class, any thread may ask. */
+  public List<CoordinatorActivityApi.RepairActivity> underWay() {
+    return published.stream()
+        .filter(transfer -> !transfer.ended().isDone())
+        .map(transfer -> transfer.activity(clock.get()))
+        .toList();
   }
 
   /**

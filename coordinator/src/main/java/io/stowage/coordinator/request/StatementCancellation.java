@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class StatementCancellation {
   private @Nullable Thread waiting;
   private @Nullable Runnable release;
   private volatile boolean clientGone;
+  private volatile Supplier<OptionalLong> job = OptionalLong::empty;
 
   /** Work that stops when its thread is interrupted. */
   public interface Interruptible<T> {
@@ -52,6 +54,15 @@ public final class StatementCancellation {
     if (release != null) {
       Thread.startVirtualThread(release);
     }
+  }
+
+  /** Says which job would be cancelled. Its id is known only once the catalog has recorded it. */
+  public void belongsTo(Supplier<OptionalLong> jobId) {
+    job = jobId;
+  }
+
+  public OptionalLong jobId() {
+    return job.get();
   }
 
   /** Notes that the client has disconnected from a job that keeps running without it. */

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The server side of one client connection. Its calls block, and must come from one thread at a
@@ -172,6 +173,14 @@ public final class ClientSession implements AutoCloseable {
   /** The texts of the values in a select list without FROM, such as the arguments of EXECUTE. */
   public List<Optional<String>> evaluate(LazilyParsedQuery selectList) {
     return catalogQueries.evaluate(settings.take(user, false), selectList);
+  }
+
+  /**
+   * The id in {@code system.jobs} of the latest statement, if it is a job and is recorded. Any
+   * thread may ask.
+   */
+  public OptionalLong latestJobId() {
+    return openStatements.latestJobId();
   }
 
   /** Cancels the statement that is running, if one is. It may succeed all the same. */

@@ -6,6 +6,7 @@ import io.stowage.model.error.StowageException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -110,6 +111,10 @@ final class OpenStatements {
     entries.add(entry);
     active = entry;
     return entry;
+  }
+
+  synchronized OptionalLong latestJobId() {
+    return active == null ? OptionalLong.empty() : active.cancellation.jobId();
   }
 
   synchronized void cancel() {

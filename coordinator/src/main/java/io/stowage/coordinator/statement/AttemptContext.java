@@ -12,20 +12,25 @@ import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
+import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import io.stowage.optimizer.CheckedPlan;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.engine.ResultRowFormat;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,6 +99,11 @@ public final class AttemptContext implements AutoCloseable {
     return metrics;
   }
 
+  /** What was measured of the plan that ran last, which was planned as {@code checked}. */
+  PlanReport report(CheckedPlan checked, TableLookup tables) {
+    return metrics.latestRun().orElseThrow().report().plannedAs(checked, tables);
+  }
+
   CopyInputLoader load(CopyInputSpool spool, List<Field> fields) {
     return new CopyInputLoader(spool, fields, attempt, execution, topologies);
   }
@@ -151,7 +161,14 @@ public final class AttemptContext implements AutoCloseable {
       throws InterruptedException {
     AttemptDataTracker data =
         new AttemptDataTracker(Map.of(input.table().name(), input), topologies);
-    TaskDispatcher dispatcher = new TaskDispatcher(attempt, execution, data, DispatchClock.REAL, 0);
+    TaskDispatcher dispatcher =
+        new TaskDispatcher(
+            attempt,
+            execution,
+            data,
+            DispatchClock.REAL,
+            0,
+            metrics.startRun(new JobPlan(new LinkedHashMap<>(), plan), data.tables()));
     StageExecution stage = new StageExecution(0, plan, Optional.empty(), tasks);
     try {
       dispatcher.run(List.of(stage), Integer.MAX_VALUE);
@@ -190,7 +207,8 @@ public final class AttemptContext implements AutoCloseable {
                   plan.thresholds(),
                   DispatchClock.REAL,
                   firstTask),
-              listener);
+              listener,
+              metrics.startRun(plan.checked().plan(), data.tables()));
       metrics.ran(executed.metrics());
       return executed;
     } catch (WorkersUnavailableException e) {

@@ -6,16 +6,22 @@ import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.coordinator.progress.PlanProgress;
+import io.stowage.model.plan.JobPlan;
 import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.table.TableLookup;
+import io.stowage.protocol.link.CoordinatorActivityApi.JobActivity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Adds up a job's metrics over all its attempts. */
+/** Adds up a job's metrics over all its attempts. Other threads may read them as they grow. */
 public final class JobMetricsCollector {
   /** The catalog keeps the reason for a fallback, and the coordinator's log has all of it. */
   private static final int LONGEST_REASON = 500;
@@ -23,6 +29,15 @@ public final class JobMetricsCollector {
   private final LongSupplier nanoClock;
   private final long arrivedAt;
   private final Duration parsing;
+  private final Consumer<String> log;
+  private @Nullable PlanProgress latestRun;
+
+  /** Whether the figures of the latest run are not yet among {@link #runs}. */
+  private boolean running;
+
+  /** When the wait for memory began, if the job is in one. */
+  private OptionalLong queueingSince = OptionalLong.empty();
+
   private OptionalLong admittedAt = OptionalLong.empty();
   private long planningNanos;
   private long catalogNanos;
@@ -40,22 +55,34 @@ public final class JobMetricsCollector {
 
   /** The job arrives now, after {@code parsing} was spent on its text. */
   public JobMetricsCollector(LongSupplier nanoClock, Duration parsing) {
+    this(nanoClock, parsing, _ -> {});
+  }
+
+  /** Likewise, for a job whose {@code log} is told why tasks are run again. */
+  public JobMetricsCollector(LongSupplier nanoClock, Duration parsing, Consumer<String> log) {
+    this.log = log;
     this.parsing = parsing;
     this.nanoClock = nanoClock;
     this.arrivedAt = nanoClock.getAsLong();
   }
 
-  public void admitted() {
+  public synchronized void admitted() {
     admittedAt = OptionalLong.of(nanoClock.getAsLong());
   }
 
   /** Runs a wait that comes after admission, but still counts as time in the queue. */
   public void queueing(Runnable wait) {
     long start = nanoClock.getAsLong();
+    synchronized (this) {
+      queueingSince = OptionalLong.of(start);
+    }
     try {
       wait.run();
     } finally {
-      admittedAt = OptionalLong.of(admittedAt.orElse(start) + nanoClock.getAsLong() - start);
+      synchronized (this) {
+        admittedAt = OptionalLong.of(admittedAt.orElse(start) + nanoClock.getAsLong() - start);
+        queueingSince = OptionalLong.empty();
+      }
     }
   }
 
@@ -65,7 +92,9 @@ public final class JobMetricsCollector {
     try {
       return planning.get();
     } finally {
-      planningNanos += nanoClock.getAsLong() - start - (catalogNanos - waitedBefore);
+      synchronized (this) {
+        planningNanos += nanoClock.getAsLong() - start - (catalogNanos - waitedBefore);
+      }
     }
   }
 
@@ -112,7 +141,38 @@ public final class JobMetricsCollector {
     };
   }
 
-  void ran(JobMetrics run) {
+  /** Starts to follow a plan that is about to run. */
+  synchronized PlanProgress startRun(JobPlan plan, TableLookup tables) {
+    latestRun = new PlanProgress(plan, tables, log);
+    running = true;
+    return latestRun;
+  }
+
+  /** The plan that is running, or that ran last. */
+  public synchronized Optional<PlanProgress> latestRun() {
+    return Optional.ofNullable(latestRun);
+  }
+
+  /** The job's figures so far, with those of the plan that is running. */
+  public synchronized JobActivity activity(long job, Optional<String> waitingFor) {
+    JobMetrics finished = total();
+    Optional<PlanProgress> unfinished = latestRun().filter(_ -> running);
+    long stillQueued = millis(nanoClock.getAsLong() - queueingSince.orElseGet(nanoClock));
+    long waited = Math.clamp(stillQueued, 0, finished.runningMs());
+    return new JobActivity(
+        job,
+        waitingFor,
+        latestRun().map(PlanProgress::percentDone).orElse(0),
+        finished.queuedMs() + waited,
+        finished.planningMs(),
+        finished.runningMs() - waited,
+        finished.counters().plus(unfinished.map(PlanProgress::counters).orElse(TaskCounters.ZERO)),
+        finished.naiveBytes() + unfinished.map(PlanProgress::naiveBytes).orElse(0L),
+        retries);
+  }
+
+  synchronized void ran(JobMetrics run) {
+    running = false;
     planningNanos += Duration.ofMillis(run.planningMs()).toNanos();
     retryBytes += run.retryBytes();
     replans += run.replans();
@@ -135,7 +195,8 @@ public final class JobMetricsCollector {
   }
 
   /** Records that an attempt failed and the job is tried again. */
-  public void retried() {
+  public synchronized void retried() {
+    running = false;
     retries++;
     retryBytes += counters().shuffledBytes();
     runs.clear();
@@ -149,11 +210,11 @@ public final class JobMetricsCollector {
   }
 
   /** The metrics of a job that sends no rows to its client. */
-  public JobMetrics total() {
+  public synchronized JobMetrics total() {
     return total(runs.isEmpty() ? 0 : runs.getLast().outputRows(), 0);
   }
 
-  public JobMetrics total(long outputRows, long resultBytes) {
+  public synchronized JobMetrics total(long outputRows, long resultBytes) {
     long now = nanoClock.getAsLong();
     long start = admittedAt.orElse(now);
     return new JobMetrics(

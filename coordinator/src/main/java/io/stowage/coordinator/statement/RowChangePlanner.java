@@ -63,7 +63,7 @@ final class RowChangePlanner {
         : "";
   }
 
-  PlannedStatement planStatement(Function<ExecutedPlan, StatementRows> answer) {
+  PlannedStatement planStatement(Function<AttemptContext, StatementRows> answer) {
     snapshot.requireTwoMachines(statement.table());
     return new PlannedStatement(
         new JobReadWriteSet(assumptions(), statement.writes()),
@@ -82,7 +82,7 @@ final class RowChangePlanner {
     return assumptions;
   }
 
-  private AttemptResult run(AttemptContext context, Function<ExecutedPlan, StatementRows> answer)
+  private AttemptResult run(AttemptContext context, Function<AttemptContext, StatementRows> answer)
       throws InterruptedException {
     TableManifest target = context.input(statement.table());
     DeletionVectorStages deleting = new DeletionVectorStages(query, target, statement.syntax());
@@ -104,6 +104,6 @@ final class RowChangePlanner {
             statement.syntax().privileges());
     boolean changesNothing = change.files().isEmpty() && change.dropped().isEmpty();
     return new AttemptResult(
-        changesNothing ? Optional.empty() : Optional.of(change), answer.apply(executed));
+        changesNothing ? Optional.empty() : Optional.of(change), answer.apply(context));
   }
 }

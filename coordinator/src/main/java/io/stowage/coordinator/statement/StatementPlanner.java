@@ -2,10 +2,12 @@ package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobMemoryEstimator;
 import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.systemtables.ConstantQueryEvaluator;
@@ -21,17 +23,18 @@ import io.stowage.model.plan.ResultSink;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
-import io.stowage.optimizer.explain.PlanExplanation;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
 public final class StatementPlanner {
   private final Catalog catalog;
   private final WorkloadProfileUpdater workload;
+  private final ClusterActivity activity;
   private final PlanningSnapshot snapshot;
   private final OptimizerSettings settings;
   private final TableChangeBuilder targets;
@@ -40,12 +43,14 @@ public final class StatementPlanner {
   public StatementPlanner(
       Catalog catalog,
       WorkloadProfileUpdater workload,
+      ClusterActivity activity,
       PlanningSnapshot snapshot,
       OptimizerSettings settings,
       SystemTableReadLimiter.Reader reader) {
     this.reader = reader;
     this.catalog = catalog;
     this.workload = workload;
+    this.activity = activity;
     this.snapshot = snapshot;
     this.settings = settings;
     this.targets = new TableChangeBuilder(catalog, snapshot);
@@ -102,7 +107,7 @@ public final class StatementPlanner {
             statement,
             SystemTableScanInliner.inline(
                 snapshot.binder().bind(statement, request.parameters()),
-                new SystemTableSources(catalog, workload, snapshot.cluster()),
+                new SystemTableSources(catalog, workload, snapshot.cluster(), activity),
                 snapshot.user(),
                 reader));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
@@ -134,7 +139,7 @@ public final class StatementPlanner {
                 run(
                     statement,
                     query,
-                    (_, executed) ->
+                    (executed, _) ->
                         executed.output() instanceof ExecutedPlanOutput.Rows rows
                             ? new StatementRows.OnWorkers(rows.fields(), rows.taskOutputs())
                             : StatementRows.NONE));
@@ -142,17 +147,12 @@ public final class StatementPlanner {
 
   private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery query) {
     if (explain.analyze()) {
-      return run(
-          explain.statement(),
-          query,
-          (checked, executed) ->
-              explained(ExplainAnalyzeText.of(executed, snapshot.tables()), checked));
+      return run(explain.statement(), query, (_, report) -> explained(explain, report.get(), ""));
     }
     CheckedPlan checked = snapshot.plan(query, settings).checked();
     return PlannedStatement.withKnownResult(
         Optional.empty(),
-        AttemptResult.of(
-            explained(new PlanExplanation(checked.plan(), snapshot.tables()).text(), checked)));
+        AttemptResult.of(explained(explain, PlanReport.estimated(checked, snapshot.tables()), "")));
   }
 
   private RowChangePlanner changePlanner(SqlStatement.ChangeRows change, StatementRequest request) {
@@ -160,27 +160,26 @@ public final class StatementPlanner {
   }
 
   private PlannedStatement explain(SqlStatement.Explain explain, RowChangePlanner change) {
-    Function<String, StatementRows> answer =
-        text ->
-            explained(text.stripTrailing() + "\n" + change.describeDeletions(), change.checked());
+    Function<PlanReport, StatementRows> answer =
+        report -> explained(explain, report, change.describeDeletions());
     return explain.analyze()
         ? change.planStatement(
-            executed -> answer.apply(ExplainAnalyzeText.of(executed, snapshot.tables())))
+            context -> answer.apply(context.report(change.checked(), snapshot.tables())))
         : PlannedStatement.withKnownResult(
             Optional.empty(),
             AttemptResult.of(
-                answer.apply(
-                    new PlanExplanation(change.checked().plan(), snapshot.tables()).text())));
+                answer.apply(PlanReport.estimated(change.checked(), snapshot.tables()))));
   }
 
-  private static StatementRows explained(String text, CheckedPlan checked) {
-    return StatementRows.plan(text.stripTrailing() + "\n" + checked.describeTransformations());
+  private static StatementRows explained(
+      SqlStatement.Explain explain, PlanReport report, String footer) {
+    return StatementRows.plan(explain.json() ? report.json() : report.text() + footer);
   }
 
   private PlannedStatement run(
       SqlStatement.Planned statement,
       LogicalQuery query,
-      BiFunction<CheckedPlan, ExecutedPlan, StatementRows> answer) {
+      BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
     PlanWithReplanSettings plan = snapshot.plan(query, settings);
@@ -189,6 +188,7 @@ public final class StatementPlanner {
         new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
         attemptContext -> {
           ExecutedPlan executed = attemptContext.run(plan);
+
           if (couldReadSecondLayouts(statement)) {
             attemptContext
                 .metrics()
@@ -198,7 +198,8 @@ public final class StatementPlanner {
           }
           return new AttemptResult(
               targets.change(statement, query, executed, attemptContext),
-              answer.apply(plan.checked(), executed));
+              answer.apply(
+                  executed, () -> attemptContext.report(plan.checked(), snapshot.tables())));
         });
   }
 

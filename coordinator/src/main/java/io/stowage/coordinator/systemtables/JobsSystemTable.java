@@ -10,17 +10,21 @@ import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.table.Field;
-import io.stowage.model.type.DataType;
-import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import io.stowage.protocol.link.CoordinatorActivityApi;
+import io.stowage.protocol.link.CoordinatorActivityApi.JobActivity;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,30 +33,37 @@ final class JobsSystemTable {
   private static final int SHORTEST_PAGE = 16;
   private static final long MICROS_PER_MILLI = 1000;
 
-  static final SystemTable<JobRecord> TABLE =
+  /** The columns whose values for an unfinished job come from its coordinator. */
+  private static final Pattern GROWING_COLUMNS =
+      Pattern.compile(".*_(ms|bytes|rows)|retries|waiting_for|percent_done");
+
+  /** A job, and what its coordinator says of it if it is unfinished. */
+  record JobRow(JobRecord job, Optional<JobActivity> activity) {}
+
+  static final SystemTable<JobRow> TABLE =
       new SystemTable<>(
           "system.jobs",
           List.of(
-              bigint("id", JobRecord::id),
-              nullableText("job_key", job -> job.submission().key()),
-              text("user_name", job -> job.submission().user()),
-              nullableText("target", JobRecord::target),
-              text("sql_text", job -> job.submission().text()),
+              bigint("id", row -> row.job().id()),
+              nullableText("job_key", row -> row.job().submission().key()),
+              text("user_name", row -> row.job().submission().user()),
+              nullableText("target", row -> row.job().target()),
+              text("sql_text", row -> row.job().submission().text()),
               setting(JobSubmissionCodec.PLANNER),
               setting(JobSubmissionCodec.ENGINE),
-              nullableText("error", job -> job.failure().map(JobFailure::message)),
-              text("state", JobRecord::state),
+              nullableText("error", row -> row.job().failure().map(JobFailure::message)),
+              text("state", row -> row.job().state()),
               text(
                   "inputs",
-                  job ->
-                      job.inputs().stream()
+                  row ->
+                      row.job().inputs().stream()
                           .map(Object::toString)
                           .collect(Collectors.joining(", "))),
-              figure("queued_ms", JobMetrics::queuedMs),
-              figure("planning_ms", JobMetrics::planningMs),
-              figure("running_ms", JobMetrics::runningMs),
+              growing("queued_ms", JobMetrics::queuedMs, JobActivity::queuedMs),
+              growing("planning_ms", JobMetrics::planningMs, JobActivity::planningMs),
+              growing("running_ms", JobMetrics::runningMs, JobActivity::runningMs),
               counter("shuffled_bytes", TaskCounters::shuffledBytes),
-              figure("naive_bytes", JobMetrics::naiveBytes),
+              growing("naive_bytes", JobMetrics::naiveBytes, JobActivity::naiveBytes),
               counter("wire_bytes", TaskCounters::wireBytes),
               counter("replica_bytes", TaskCounters::replicaBytes),
               figure("retry_bytes", JobMetrics::retryBytes),
@@ -64,20 +75,61 @@ final class JobsSystemTable {
               figure("output_rows", JobMetrics::outputRows),
               counter("spilled_bytes", TaskCounters::spilledBytes),
               figure("replans", JobMetrics::replans),
-              figure("retries", JobMetrics::retries),
+              growing("retries", JobMetrics::retries, JobActivity::retries),
               figure("workers", JobMetrics::workers),
               counter("local_wire_bytes", TaskCounters::localWireBytes),
               nullableText(
-                  "error_code", job -> job.failure().map(failure -> failure.state().code())),
-              text("coordinator", job -> job.owner().name()),
-              new SystemTable.Attribute<>(
-                  new Field("submitted_at", DataType.TIMESTAMP),
-                  job -> new Value.Whole(job.submittedAt() * MICROS_PER_MILLI)),
-              nullableText("fallback", job -> job.metrics().fallback())),
-          JobsSystemTable::jobs,
+                  "error_code", row -> row.job().failure().map(failure -> failure.state().code())),
+              text("coordinator", row -> row.job().owner().name()),
+              SystemTable.timestamp("submitted_at", row -> row.job().submittedAt()),
+              nullableText("fallback", row -> row.job().metrics().fallback()),
+              nullableText("waiting_for", JobsSystemTable::waitingFor),
+              SystemTable.nullableBigint("percent_done", JobsSystemTable::percentDone)),
+          JobsSystemTable::rows,
           Optional.of("id"));
 
   private JobsSystemTable() {}
+
+  /** Each coordinator is asked at most once, and only if the query reads what it would say. */
+  private static Stream<JobRow> rows(SystemTableSources sources, SystemTablePushdown pushdown) {
+    boolean needsActivity =
+        pushdown.fields().stream()
+            .map(Field::name)
+            .anyMatch(name -> GROWING_COLUMNS.matcher(name).matches() && pushdown.reads(name));
+    Map<CoordinatorId, Optional<Map<Long, JobActivity>>> answers = new HashMap<>();
+    return jobs(sources, pushdown)
+        .map(
+            job ->
+                job.ended() || !needsActivity
+                    ? new JobRow(job, Optional.empty())
+                    : answers
+                        .computeIfAbsent(job.owner(), owner -> activities(sources, owner))
+                        .map(answer -> withActivity(job, answer, sources.catalog()))
+                        .orElseGet(() -> new JobRow(job, Optional.empty())));
+  }
+
+  private static Optional<Map<Long, JobActivity>> activities(
+      SystemTableSources sources, CoordinatorId owner) {
+    return sources
+        .activity()
+        .ask(owner, CoordinatorActivityApi::jobs)
+        .map(
+            jobs ->
+                jobs.stream()
+                    .collect(
+                        Collectors.toMap(
+                            JobActivity::job, activity -> activity, (first, _) -> first)));
+  }
+
+  /** A job that its coordinator does not mention has usually ended since it was listed. */
+  private static JobRow withActivity(
+      JobRecord job, Map<Long, JobActivity> activities, Catalog catalog) {
+    JobActivity activity = activities.get(job.id());
+    return activity != null
+        ? new JobRow(job, Optional.of(activity))
+        : new JobRow(
+            catalog.call(new CatalogQuery.ReadJob(job.id())).orElse(job), Optional.empty());
+  }
 
   private static Stream<JobRecord> jobs(SystemTableSources sources, SystemTablePushdown pushdown) {
     Catalog catalog = sources.catalog();
@@ -87,7 +139,7 @@ final class JobsSystemTable {
             ids ->
                 ids.map(Value.Whole::value)
                     .sorted(
-                        isNewestFirst(pushdown)
+                        pushdown.isDescending("id")
                             ? Comparator.reverseOrder()
                             : Comparator.naturalOrder())
                     .flatMap(id -> catalog.call(new CatalogQuery.ReadJob(id)).stream()))
@@ -96,14 +148,10 @@ final class JobsSystemTable {
                 catalog.jobs(
                     new CatalogQuery.ListJobs(
                         filter(pushdown),
-                        isNewestFirst(pushdown),
+                        pushdown.isDescending("id"),
                         pushdown.reads("sql_text"),
                         Math.clamp(pushdown.limit().end(), SHORTEST_PAGE, CatalogQuery.MAX_PAGE))))
         .filter(pushdown.visibility()::includes);
-  }
-
-  private static boolean isNewestFirst(SystemTablePushdown pushdown) {
-    return pushdown.leadingDirection("id").filter(SortDirection::descending).isPresent();
   }
 
   private static JobFilter filter(SystemTablePushdown pushdown) {
@@ -121,17 +169,47 @@ final class JobsSystemTable {
         Stream.of(JobState.values()).filter(state -> states.contains(state.toString())).toList());
   }
 
-  private static SystemTable.Attribute<JobRecord> setting(String name) {
-    return nullableText(name, job -> Optional.ofNullable(job.submission().settings().get(name)));
+  private static Optional<String> waitingFor(JobRow row) {
+    if (row.job().ended()) {
+      return Optional.empty();
+    }
+    return row.activity()
+        .map(JobActivity::waitingFor)
+        .orElseGet(() -> Optional.of("its coordinator, which gave no news of it"));
   }
 
-  private static SystemTable.Attribute<JobRecord> figure(
+  private static Optional<Long> percentDone(JobRow row) {
+    return row.job().state() == JobState.DONE
+        ? Optional.of(100L)
+        : row.activity().map(activity -> (long) activity.percentDone());
+  }
+
+  private static SystemTable.Attribute<JobRow> setting(String name) {
+    return nullableText(
+        name, row -> Optional.ofNullable(row.job().submission().settings().get(name)));
+  }
+
+  /** A figure that is zero until the job has ended. */
+  private static SystemTable.Attribute<JobRow> figure(
       String name, ToLongFunction<JobMetrics> figure) {
-    return bigint(name, job -> figure.applyAsLong(job.metrics()));
+    return bigint(name, row -> figure.applyAsLong(row.job().metrics()));
   }
 
-  private static SystemTable.Attribute<JobRecord> counter(
+  private static SystemTable.Attribute<JobRow> growing(
+      String name, ToLongFunction<JobMetrics> atEnd, ToLongFunction<JobActivity> soFar) {
+    return bigint(
+        name,
+        row ->
+            row.activity()
+                .map(soFar::applyAsLong)
+                .orElseGet(() -> atEnd.applyAsLong(row.job().metrics())));
+  }
+
+  private static SystemTable.Attribute<JobRow> counter(
       String name, ToLongFunction<TaskCounters> counter) {
-    return figure(name, jobMetrics -> counter.applyAsLong(jobMetrics.counters()));
+    return growing(
+        name,
+        atEnd -> counter.applyAsLong(atEnd.counters()),
+        soFar -> counter.applyAsLong(soFar.counters()));
   }
 }

@@ -9,9 +9,11 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -65,6 +67,25 @@ record SystemTable<T>(
   static <T> Attribute<T> bigint(String name, ToLongFunction<T> value) {
     return new Attribute<>(
         new Field(name, DataType.BIGINT), thing -> new Value.Whole(value.applyAsLong(thing)));
+  }
+
+  static <T> Attribute<T> nullableBigint(String name, Function<T, Optional<Long>> value) {
+    return new Attribute<>(
+        new Field(name, DataType.BIGINT),
+        thing -> value.apply(thing).<Value>map(Value.Whole::new).orElse(Value.NULL));
+  }
+
+  /** A measurement, rounded to three decimal places. */
+  static <T> Attribute<T> measurement(String name, ToDoubleFunction<T> value) {
+    return new Attribute<>(
+        new Field(name, DataType.DOUBLE),
+        thing -> new Value.Real(Math.round(1000 * value.applyAsDouble(thing)) / 1000.0));
+  }
+
+  static <T> Attribute<T> timestamp(String name, ToLongFunction<T> epochMillis) {
+    return new Attribute<>(
+        new Field(name, DataType.TIMESTAMP),
+        thing -> new Value.Whole(TimeUnit.MILLISECONDS.toMicros(epochMillis.applyAsLong(thing))));
   }
 
   static <T> Attribute<T> truth(String name, Predicate<T> value) {

@@ -70,6 +70,10 @@ record SystemTablePushdown(
         .map(SortKey::direction);
   }
 
+  boolean isDescending(String field) {
+    return leadingDirection(field).filter(SortDirection::descending).isPresent();
+  }
+
   private LongStream bounds(String field, ScalarFunction... comparisons) {
     return constantsIn(field, Set.of(comparisons))
         .flatMapToLong(

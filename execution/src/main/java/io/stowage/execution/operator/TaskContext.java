@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Gives one task's operators their memory, spill folder, counters and cancellation. Only the task's
@@ -26,7 +27,7 @@ public final class TaskContext implements CloseableResource {
   private final List<MemoryReservation> reservations = new ArrayList<>();
   private final Set<CloseableResource> resources =
       Collections.newSetFromMap(new IdentityHashMap<>());
-  private long scannedRows;
+  private final AtomicLong scannedRows = new AtomicLong();
   private long sortedRows;
   private long spilledBytes;
 
@@ -97,7 +98,12 @@ public final class TaskContext implements CloseableResource {
   }
 
   public void countScanned(long rows) {
-    scannedRows += rows;
+    scannedRows.addAndGet(rows);
+  }
+
+  /** The rows scanned so far. Unlike the rest of this class, any thread may ask. */
+  public long scannedRows() {
+    return scannedRows.get();
   }
 
   public void countSorted(long rows) {
@@ -108,11 +114,15 @@ public final class TaskContext implements CloseableResource {
     spilledBytes += bytes;
   }
 
+  public long spilledBytes() {
+    return spilledBytes;
+  }
+
   /**
    * The work done so far. Deliveries and copies of output files are counted by whoever makes them.
    */
   public TaskCounters counters() {
-    return new TaskCounters(scannedRows, sortedRows, spilledBytes, 0, 0, 0, 0);
+    return new TaskCounters(scannedRows(), sortedRows, spilledBytes, 0, 0, 0, 0);
   }
 
   @Override
@@ -122,6 +132,7 @@ public final class TaskContext implements CloseableResource {
     } finally {
       resources.clear();
       reservations.forEach(MemoryReservation::close);
+      reservations.clear();
     }
   }
 }

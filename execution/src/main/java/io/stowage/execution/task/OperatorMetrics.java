@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the rows and bytes that each plan node of one task returns. The same wrapper also cuts
- * oversized batches and checks for cancellation between operators.
+ * Counts the rows and bytes that each plan node of one task returns, and times it. The same wrapper
+ * also cuts oversized batches and checks for cancellation between operators.
  */
 final class OperatorMetrics {
   /** A row is read, computed, copied and encoded, and no operator reserves memory for that. */
@@ -24,6 +24,7 @@ final class OperatorMetrics {
   private final MemoryReservation wideRowMemory;
   private final DataSize[] measures;
   private final TaskInputOutput links;
+  private final OperatorTimer timer;
 
   /**
    * {@code wideRowMemory} accounts for the copies of very wide rows that are passed between
@@ -33,6 +34,7 @@ final class OperatorMetrics {
     this.wideRowMemory = wideRowMemory;
     this.measures = new DataSize[nodes];
     this.links = links;
+    this.timer = new OperatorTimer(nodes);
     Arrays.fill(measures, DataSize.ZERO);
   }
 
@@ -42,6 +44,7 @@ final class OperatorMetrics {
       @Override
       public @Nullable Batch next() {
         links.cancellation().check();
+        int caller = timer.switchTo(node.number());
         Batch batch = input.next();
         if (batch != null) {
           if (batch.rows() == 1) {
@@ -56,9 +59,14 @@ final class OperatorMetrics {
           }
           links.observer().observe(node.number(), node.plan(), batch);
         }
+        timer.switchTo(caller);
         return batch;
       }
     };
+  }
+
+  OperatorTimer timer() {
+    return timer;
   }
 
   CancellationToken cancellation() {

@@ -80,6 +80,7 @@ final class OperatorTreeBuilder {
     this.leaves = leaves;
     this.metrics = metrics;
     this.builds = builds;
+    metrics.timer().watch(context);
   }
 
   BatchOperator build(NumberedPlanNode node) {

@@ -20,6 +20,8 @@ import io.stowage.storage.write.TableWriter;
 import io.stowage.storage.write.WrittenFile;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /**
@@ -31,6 +33,9 @@ public final class StageTaskRunner implements CloseableResource {
   private final SharedWorkerResources resources;
   private final NumberedPlanNode root;
   private final SharedJoinBuildCache builds;
+
+  /** The contexts of the tasks that have started. A closed one keeps only its counters. */
+  private final Queue<TaskContext> contexts = new ConcurrentLinkedQueue<>();
 
   public StageTaskRunner(Stage stage, SharedWorkerResources resources) {
     this.stage = stage;
@@ -54,6 +59,7 @@ public final class StageTaskRunner implements CloseableResource {
         BatchOperator rows =
             new CoalesceBatchesOperator(
                 new OperatorTreeBuilder(context, leaves, metrics, builds).build(root))) {
+      contexts.add(context);
       Output output =
           switch (stage.plan().operator()) {
             case TableWrite write -> write(write, task, rows, context);
@@ -69,9 +75,15 @@ public final class StageTaskRunner implements CloseableResource {
               output.fingerprint(),
               output.sample(),
               files.stream().map(WrittenFile::file).toList(),
-              output.written().summaries());
+              output.written().summaries(),
+              metrics.timer().work());
       return new TaskResult(report, files);
     }
+  }
+
+  /** The rows that its tasks, finished or not, have scanned so far. */
+  public long scannedRows() {
+    return contexts.stream().mapToLong(TaskContext::scannedRows).sum();
   }
 
   @Override

@@ -27,6 +27,7 @@ public record TaskResult(TaskReport report, List<WrittenFile> written) {
         report.fingerprint(),
         report.sample(),
         held,
-        report.summaries());
+        report.summaries(),
+        report.work());
   }
 }

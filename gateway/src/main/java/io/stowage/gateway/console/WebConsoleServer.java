@@ -30,17 +30,19 @@ public final class WebConsoleServer implements AutoCloseable {
 
   /** Only these resources are served, so no path can reach the rest of the class path. */
   private static final Map<String, String> FILES =
-      Map.of(
-          "/", "index.html",
-          "/console.css", "console.css",
-          "/console.js", "console.js",
-          "/api.js", "api.js",
-          "/pages.js", "pages.js",
-          "/widgets.js", "widgets.js",
-          "/icon.svg", "icon.svg",
-          "/api/openapi.json", "openapi.json",
-          "/uplot.js", UPLOT + "uPlot.esm.js",
-          "/uplot.css", UPLOT + "uPlot.min.css");
+      Map.ofEntries(
+          Map.entry("/", "index.html"),
+          Map.entry("/console.css", "console.css"),
+          Map.entry("/console.js", "console.js"),
+          Map.entry("/api.js", "api.js"),
+          Map.entry("/pages.js", "pages.js"),
+          Map.entry("/widgets.js", "widgets.js"),
+          Map.entry("/icon.svg", "icon.svg"),
+          Map.entry("/api/openapi.json", "openapi.json"),
+          Map.entry("/uplot.js", UPLOT + "uPlot.esm.js"),
+          Map.entry("/uplot.css", UPLOT + "uPlot.min.css"),
+          Map.entry("/plan.js", "plan.js"),
+          Map.entry("/d3.js", "/META-INF/resources/webjars/d3/7.9.0/dist/d3.min.js"));
 
   private static final Map<String, String> CONTENT_TYPES =
       Map.of(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,10 @@ final class HttpJob {
 
   UserIdentity owner() {
     return owner;
+  }
+
+  OptionalLong id() {
+    return session.latestJobId();
   }
 
   HttpJobState state() {

@@ -75,7 +75,7 @@ public final class JobApiEndpoints {
       case "DELETE /" -> jobs.discard(handle);
       default -> throw noSuchOperation();
     }
-    return WebResponse.json(200, JobApiJson.job(handle, job.await(waitOf(request))));
+    return WebResponse.json(200, JobApiJson.job(handle, job.await(waitOf(request)), job.id()));
   }
 
   private WebResponse submit(WebRequest request, LoginAccount account) {
@@ -96,7 +96,7 @@ public final class JobApiEndpoints {
             submitted.parameters().size()
                 + submitted.settings().size()
                 + submitted.sql().chars().filter(letter -> letter == ';').count()));
-    return WebResponse.json(202, JobApiJson.job(handle, job.await(wait)));
+    return WebResponse.json(202, JobApiJson.job(handle, job.await(wait), job.id()));
   }
 
   private static boolean isPostTo(String path, WebRequest request) {

@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Reads and writes the JSON that openapi.json describes. */
 final class JobApiJson {
@@ -43,8 +44,9 @@ final class JobApiJson {
     return bytes(withError(MAPPER.createObjectNode(), error));
   }
 
-  static byte[] job(String handle, HttpJobState state) {
+  static byte[] job(String handle, HttpJobState state, OptionalLong id) {
     ObjectNode job = MAPPER.createObjectNode().put("handle", handle);
+    id.ifPresent(known -> job.put("id", known));
     return bytes(
         switch (state) {
           case HttpJobState.Running _ -> job.put("state", "running");

@@ -26,15 +26,15 @@ async function load() {
   const started = performance.now();
   clearTimeout(timer);
   if (!showLoginState()) return;
-  const [name, argument = ''] = location.hash.slice(1).split('/');
+  const [name, argument = '', position = ''] = location.hash.slice(1).split('/');
   const page = Object.hasOwn(pages, name) ? pages[name] : pages.night;
   for (const link of document.querySelectorAll('nav a')) link.ariaCurrent = link.hash === page.section ? 'page' : null;
-  const [outcome] = await Promise.allSettled([(async () => page.render(decodeURIComponent(argument), act))()]);
+  const [outcome] = await Promise.allSettled([(async () => page.render(decodeURIComponent(argument), act, position))()]);
   if (thisLoad !== latestLoad) return;
   if (outcome.value) find('main').replaceChildren(...outcome.value);
   report(outcome.reason?.message);
   // A page that is slow to read is read less often, so that open consoles stay a small part of a cluster's load.
-  if (showLoginState() && page.refreshes) refreshAfter(Math.max(REFRESH_MS, 5 * (performance.now() - started)));
+  if (showLoginState() && page.refreshes && !find('main .final')) refreshAfter(Math.max(REFRESH_MS, 5 * (performance.now() - started)));
 }
 
 /** A hidden tab is not refreshed, and neither is a page from which its user is copying text. */

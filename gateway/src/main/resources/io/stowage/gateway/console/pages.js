@@ -1,12 +1,13 @@
 // The console's pages. Each reads system tables as the logged-in user, and returns the elements to show.
 // Queries only filter, sort and limit, which a coordinator does by itself. So the pages work while every worker is busy or down.
 import { query } from './api.js';
+import { planGraph } from './plan.js';
 import {
-  badge, barChart, bytes, card, choices, code, count, dateOf, duration, element, facts, heading, link, list, note, pair,
-  tiles, time,
+  badge, barChart, bytes, card, choices, code, count, dateOf, duration, element, facts, heading, link, list, meter, note,
+  pair, tiles, time,
 } from './widgets.js';
 
-const [TEAL, GREY, ORANGE, RED] = ['#14a39a', '#aab7c7', '#e8913a', '#dd5560'];
+const [TEAL, GREY, ORANGE, RED, BLUE, FAINT] = ['#14a39a', '#aab7c7', '#e8913a', '#dd5560', '#4a86e0', '#aab7c740'];
 const TONES = { done: 'good', up: 'good', running: 'busy', queued: 'warn', joining: 'warn', failed: 'bad', refused: 'bad', down: 'bad' };
 const PERIOD_SECONDS = { '15 minutes': 900, '1 hour': 3600, '12 hours': 43_200 };
 const BARS = 60;
@@ -16,6 +17,8 @@ const UNFINISHED = "state IN ('queued', 'running')";
 
 const sum = (rows, column) => rows.reduce((total, row) => total + row[column], 0);
 const percent = (part, whole) => `${whole > 0 ? Math.floor((100 * part) / whole) : 0}%`;
+const mean = (rows, column) => (rows.length > 0 ? sum(rows, column) / rows.length : 0);
+const perSecond = (n) => `${bytes(n)}/s`;
 const stateOf = ({ state }) => badge(state, TONES[state]);
 const copies = (wanted) => [
   'Copies',
@@ -32,7 +35,8 @@ function cancelButton(job, act) {
 }
 
 const jobsWhere = (condition, order, ...parameters) =>
-  query(`SELECT id, state, user_name, sql_text, submitted_at, running_ms, shuffled_bytes, naive_bytes
+  query(`SELECT id, state, user_name, sql_text, submitted_at, queued_ms, running_ms, shuffled_bytes, naive_bytes,
+           scanned_rows, percent_done, waiting_for
          FROM system.jobs WHERE ${condition} ORDER BY id ${order} LIMIT ${MAX_JOBS}`, ...parameters);
 
 function jobList(jobs, whenEmpty, act) {
@@ -50,28 +54,45 @@ function jobList(jobs, whenEmpty, act) {
     ['', (job) => cancelButton(job, act), 'number']);
 }
 
+const progressOf = (job) =>
+  job.waiting_for === null ? meter(job.percent_done / 100, `${job.percent_done}%, ${count(job.scanned_rows)} rows scanned`)
+    : `Waiting for ${job.waiting_for}`;
+
+const queueList = (jobs, act) =>
+  list(jobs, 'No job is running or waiting.',
+    ['Job', (job) => link('job', job.id)],
+    ['State', stateOf],
+    ['User', (job) => job.user_name],
+    ['Statement', (job) => code(job.sql_text.slice(0, 200)), 'wide'],
+    ['Progress', progressOf],
+    ['Time', (job) => duration(job.queued_ms + job.running_ms), 'number'],
+    ['', (job) => cancelButton(job, act), 'number']);
+
 async function night(chosen, act) {
   const period = Object.hasOwn(PERIOD_SECONDS, chosen) ? chosen : '1 hour';
   const step = PERIOD_SECONDS[period] / BARS;
   const first = Math.floor(Date.now() / 1000 / step) - BARS + 1;
   const since = new Date(first * step * 1000).toISOString().slice(0, 19).replace('T', ' ');
-  const [submitted, open, unfinished] = await Promise.all([
+  const [submitted, open, unfinished, load] = await Promise.all([
     query(`SELECT submitted_at, state, shuffled_bytes, naive_bytes, replica_bytes
            FROM system.jobs WHERE submitted_at >= TIMESTAMP '${since}'`),
     query(`SELECT state FROM system.jobs WHERE ${UNFINISHED}`),
     jobsWhere(UNFINISHED, 'ASC'),
+    query(`SELECT * FROM system.load_history WHERE sampled_at >= TIMESTAMP '${since}'`),
   ]);
   const inState = (...states) => submitted.filter((job) => states.includes(job.state));
   const [done, failed] = [inState('done'), inState('failed', 'refused')];
   const bars = Array.from({ length: BARS }, (_, i) => first + i);
   const perBar = (rows, total) => {
-    const byBar = Map.groupBy(rows, (job) => Math.floor(dateOf(job.submitted_at) / 1000 / step));
+    const byBar = Map.groupBy(rows, (row) => Math.floor(dateOf(row.submitted_at ?? row.sampled_at) / 1000 / step));
     return bars.map((bar) => total(byBar.get(bar) ?? []));
   };
   const number = (rows) => rows.length;
   const shuffled = (rows) => sum(rows, 'shuffled_bytes');
   const saved = (rows) => sum(rows, 'naive_bytes') - shuffled(rows);
-  const overTime = { x: bars.map((bar) => bar * step), xLabel: 'Submitted', overTime: true };
+  const overTime = { x: bars.map((bar) => bar * step), xLabel: 'Time', overTime: true, height: 160 };
+  const meanPerBar = (column) => perBar(load, (rows) => mean(rows, column));
+  const now = load.at(-1);
   const ended = submitted.length - inState('queued', 'running').length;
   const queued = open.filter((job) => job.state === 'queued').length;
   return [
@@ -91,24 +112,53 @@ async function night(chosen, act) {
         ['Failed', RED, perBar(failed, number)], ['Done', TEAL, perBar(done, number)])),
       card('Bytes shuffled and saved', barChart({ ...overTime, format: bytes },
         ['Saved', TEAL, perBar(done, saved)], ['Shuffled', ORANGE, perBar(done, shuffled)]))),
-    card('Running and queued, oldest first', jobList(unfinished, 'No job is running or waiting.', act)),
+    pair(
+      card(['Cores', now && element('small', {}, `${count(now.busy_cores)} of ${count(now.cores)} are busy`)],
+        barChart({ ...overTime, format: count },
+          ['Idle', FAINT, perBar(load, (rows) => Math.max(0, mean(rows, 'cores') - mean(rows, 'busy_cores')))],
+          ['Running tasks', BLUE, meanPerBar('busy_cores')])),
+      card(['Links', now && element('small', {}, `${perSecond(now.sent_bytes_per_second)}, and transfers wait ${percent(now.link_pressure, 1)} of the time`)],
+        barChart({ ...overTime, format: perSecond }, ['Sent by all workers', ORANGE, meanPerBar('sent_bytes_per_second')]))),
+    card('Running and queued, oldest first', queueList(unfinished, act),
+      open.length > MAX_JOBS && note(`And ${count(open.length - MAX_JOBS)} more.`)),
   ];
 }
 
-async function jobs(chosen, act) {
+async function jobs(chosen, act, before) {
   const states = ['all', 'queued', 'running', 'done', 'failed', 'refused', 'cancelled'];
   const state = states.includes(chosen) ? chosen : 'all';
-  const found = await jobsWhere(state === 'all' ? 'true' : `state = '${state}'`, 'DESC');
+  const older = /^\d{1,15}$/.test(before) ? `id < ${before}` : 'true';
+  const found = await jobsWhere(state === 'all' ? older : `state = '${state}' AND ${older}`, 'DESC');
   return [
-    heading('Jobs', `The newest ${MAX_JOBS} that you may see`, choices('jobs', states, state)),
-    card(null, jobList(found, 'There are no such jobs.', act)),
+    heading('Jobs', 'Those that you may see, newest first', choices('jobs', states, state)),
+    card(null, jobList(found, 'There are no such jobs.', act),
+      found.length === MAX_JOBS && element('a', { href: `#jobs/${state}/${found.at(-1).id}`, className: 'more' }, 'Older jobs')),
   ];
+}
+
+const NO_PLAN = 'There is no plan to show. A job has one once it runs a query, and its coordinator keeps it in memory for a while. '
+  + 'It is shown to the job\'s user and to superusers.';
+
+function planTiles(job, plan) {
+  const notes = plan.operators.flatMap((operator) => operator.notes);
+  const tile = (label, subject) => {
+    const number = (kept) => notes.filter((each) => each.subject === subject && each.kept === kept).length;
+    return [label, `${number(false)} skipped`, `and ${number(true)} kept`];
+  };
+  return tiles(
+    ['Ran for', duration(job.running_ms), `after ${duration(job.queued_ms)} in the queue`],
+    ['Shuffled', bytes(plan.shuffled_bytes), `where naive would shuffle ${bytes(plan.naive_bytes)}`],
+    tile('Exchanges', 'exchange'), tile('Sorts', 'sort'),
+    ['Spilled', bytes(plan.spilled_bytes), `of ${count(plan.scanned_rows)} rows scanned`]);
 }
 
 async function job(id, act) {
   const [found] = await query('SELECT * FROM system.jobs WHERE id = $1', id);
+  // It is read second, so that a job that has ended is shown with its final plan.
+  const [stored] = await query('SELECT plan FROM system.plans WHERE job_id = $1', id);
   if (!found) return [heading(`Job ${id}`, 'There is no such job, or you may not see it.')];
-  const { sql_text: sql, error, state, id: _, ...columns } = found;
+  const { sql_text: sql, error, state, id: _, percent_done: _percent, waiting_for: _reason, ...columns } = found;
+  const plan = stored && JSON.parse(stored.plan);
   const formatted = (name, value) => {
     if (name === 'target') return link('table', value);
     if (name === 'submitted_at') return time(value);
@@ -119,9 +169,14 @@ async function job(id, act) {
   const known = Object.entries(columns).filter(([, value]) => value !== null && value !== '');
   return [
     heading([`Job ${id} `, stateOf(found)], `Submitted by ${found.user_name}`, cancelButton(found, act)),
+    ...(isUnfinished(found) ? [card('Progress', progressOf(found))] : []),
     ...(error ? [card('Error', element('pre', {}, error))] : []),
     card('Statement', element('pre', {}, sql)),
-    card('Its row in system.jobs', facts(known.map(([name, value]) => [name, formatted(name, value)]))),
+    ...(plan ? [planTiles(found, plan)] : []),
+    card('Plan', plan ? await planGraph(plan) : note(NO_PLAN)),
+    // The class tells the console to stop refreshing, which would scroll the plan back.
+    element('div', { className: isUnfinished(found) ? '' : 'final' },
+      card('Its row in system.jobs', facts(known.map(([name, value]) => [name, formatted(name, value)])))),
   ];
 }
 
@@ -193,10 +248,14 @@ async function advice() {
 }
 
 async function nodes() {
-  const [found, pending] = await Promise.all([
+  const [found, pending, loads, repairs] = await Promise.all([
     query("SELECT * FROM system.nodes ORDER BY state = 'up', role, name LIMIT 10000"),
     query('SELECT pending_copy_bytes FROM system.tables'),
+    query('SELECT * FROM system.worker_load'),
+    query(`SELECT * FROM system.repairs ORDER BY urgent DESC, running_ms DESC LIMIT ${MAX_ROWS}`),
   ]);
+  const loadByName = new Map(loads.map((load) => [load.name, load]));
+  const ofLoad = (title, cell) => [title, (node) => (loadByName.has(node.name) ? cell(loadByName.get(node.name)) : '–')];
   const roleTile = (label, role) => {
     const all = found.filter((node) => node.role === role);
     return [label, `${all.filter((node) => node.state === 'up').length} of ${all.length}`, 'are up'];
@@ -205,10 +264,17 @@ async function nodes() {
     heading('Nodes', 'Those that are not up come first'),
     tiles(roleTile('Workers', 'worker'), roleTile('Coordinators', 'coordinator'), roleTile('Catalog members', 'catalog'),
       ['Still to copy', bytes(sum(pending, 'pending_copy_bytes')), 'of the tables that you may see']),
-    card(null, list(found, '',
+    card('Repairs under way', list(repairs, 'No file is being copied to repair or move it.',
+      ['From', (repair) => repair.source], ['To', (repair) => repair.target],
+      ['Priority', (repair) => (repair.urgent === 't' ? badge('urgent', 'bad') : badge('spare capacity'))],
+      figure('Files', 'files', count), figure('Size', 'bytes', bytes), figure('Time', 'running_ms', duration)), cutOff(repairs)),
+    card('All nodes', list(found, '',
       ['Node', (node) => node.name], ['State', stateOf], ['Role', (node) => node.role], ['Machine', (node) => node.machine],
       ['Rack', (node) => node.rack || '–'], ['Address', (node) => code(node.address)], ['Build', (node) => code(node.build)],
-      figure('Cores', 'cores', (n) => n || '–'), figure('Memory', 'memory_bytes', (n) => (n ? bytes(n) : '–')))),
+      ofLoad('Busy cores', (load) => meter(load.busy_cores / load.cores, `${load.busy_cores} of ${load.cores}`)),
+      ofLoad('Link is full', (load) => meter(load.link_pressure, percent(load.link_pressure, 1))),
+      [...ofLoad('Sends', (load) => perSecond(load.sent_bytes_per_second)), 'number'],
+      figure('Memory', 'memory_bytes', (n) => (n ? bytes(n) : '–')))),
   ];
 }
 

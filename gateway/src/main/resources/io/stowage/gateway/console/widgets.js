@@ -1,13 +1,15 @@
 // The parts that pages are built from. Strings only ever become text nodes, never HTML.
 import uPlot from './uplot.js';
 
+const LEGEND_HEIGHT = 32;
+
 export function element(tag, properties, ...children) {
   const node = Object.assign(document.createElement(tag), properties);
   node.append(...children.flat().filter((child) => child !== null && child !== undefined && child !== false));
   return node;
 }
 
-export const count = (n) => n.toLocaleString('en-US');
+export const count = (n) => n.toLocaleString('en-US', { maximumFractionDigits: 1 });
 
 export function bytes(n) {
   const units = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
@@ -62,13 +64,16 @@ export function list(rows, whenEmpty, ...columns) {
     element('tbody', {}, rows.map((row) => line('td', ([, cell]) => cell(row)))));
 }
 
+/** A small bar for a share from 0 to 1, beside its text. */
+export const meter = (share, text) => element('span', { className: 'meter' }, element('progress', { value: share }), text);
+
 /** A chart of stacked bars. Each series is [label, colour, values], from the top down. */
-export function barChart({ x, xLabel, overTime, format }, ...series) {
+export function barChart({ x, xLabel, overTime, format, height = 220 }, ...series) {
   const axis = { stroke: '#7c8da3', font: '12px Inter, system-ui, sans-serif', ticks: { show: false } };
   const wholeSteps = Array.from({ length: 48 }, (_, i) => [1, 2, 5][i % 3] * 10 ** Math.floor(i / 3));
   const margin = x.length > 1 ? (x[1] - x[0]) / 2 : 0.5;
   const options = {
-    height: 220,
+    height,
     cursor: { y: false, drag: { x: false }, points: { show: false } },
     scales: {
       x: { time: overTime, range: () => [x[0] - margin, x.at(-1) + margin] },
@@ -88,6 +93,7 @@ export function barChart({ x, xLabel, overTime, format }, ...series) {
   };
   const tops = series.map((_, level) => x.map((_x, i) => series.slice(level).reduce((top, [, , values]) => top + values[i], 0)));
   const box = element('div', { className: 'chart' });
+  box.style.height = `${height + LEGEND_HEIGHT}px`;
   let plot;
   const sizes = new ResizeObserver(() => {
     plot?.destroy();

@@ -10,6 +10,10 @@ import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.protocol.security.TlsKeyring;
 import io.stowage.sql.lexer.PasswordHashing;
+import io.swagger.v3.oas.models.media.Schema;
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import io.swagger.v3.parser.core.models.ParseOptions;
+import io.swagger.v3.parser.core.models.SwaggerParseResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -23,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import javax.net.ssl.SSLContext;
@@ -79,6 +84,46 @@ final class HttpJobApiTest {
     assertThat(get(job.job() + "/rows").body().at("/rows/0"))
         .isEqualTo(JSON.createArrayNode().add(value).addNull());
     assertThat(get(job.job()).at("/tag")).isEqualTo("SELECT 1");
+  }
+
+  @Test
+  void theOpenApiDescriptionIsValidAndDescribesWhatIsServed() {
+    SwaggerParseResult parsed =
+        new OpenAPIV3Parser()
+            .readContents(get("/api/openapi.json").body().toString(), null, new ParseOptions());
+    assertThat(parsed.getMessages()).isEmpty();
+    Schema<?> jobSchema =
+        Objects.requireNonNull(parsed.getOpenAPI().getComponents().getSchemas().get("Job"));
+    Schema<?> stateSchema = Objects.requireNonNull(jobSchema.getProperties().get("state"));
+
+    parsed
+        .getOpenAPI()
+        .getPaths()
+        .forEach(
+            (path, item) ->
+                item.readOperationsMap()
+                    .forEach(
+                        (method, operation) -> {
+                          String job = submit("SELECT * FROM numbers").job();
+                          Answer answer =
+                              call(
+                                  method.name(),
+                                  path.replace("/api/jobs/{handle}", job) + "?wait=30",
+                                  ADMIN,
+                                  "{\"sql\": \"DROP TABLE t\"}");
+                          assertThat(operation.getResponses())
+                              .as(operation.getOperationId())
+                              .containsKey(Integer.toString(answer.status()));
+                          if (answer.body().has("handle")) {
+                            assertThat(answer.body().fieldNames())
+                                .toIterable()
+                                .containsAll(jobSchema.getRequired())
+                                .isSubsetOf(jobSchema.getProperties().keySet());
+                            assertThat(stateSchema.getEnum().toString())
+                                .contains(answer.at("/state"));
+                          }
+                          call("DELETE", job + "?wait=30", ADMIN, "");
+                        }));
   }
 
   @Test

@@ -20,6 +20,11 @@ public record TaskCounters(
     long replicaBytes) {
   public static final TaskCounters ZERO = new TaskCounters(0, 0, 0, 0, 0, 0, 0);
 
+  public TaskCounters withShuffledBytes(long bytes) {
+    return new TaskCounters(
+        scannedRows, sortedRows, spilledBytes, bytes, wireBytes, localWireBytes, replicaBytes);
+  }
+
   public TaskCounters plus(TaskCounters other) {
     return new TaskCounters(
         scannedRows + other.scannedRows,

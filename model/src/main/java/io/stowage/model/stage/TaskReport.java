@@ -16,6 +16,8 @@ import java.util.List;
  * @param sample the sampled keys that the stage asked for
  * @param files the files written, with the workers that have synced them
  * @param summaries statistics for each field written
+ * @param work an entry for each operator that the task ran; none from a worker of a release before
+ *     cluster version 4
  */
 public record TaskReport(
     int task,
@@ -24,16 +26,31 @@ public record TaskReport(
     long fingerprint,
     List<List<Value>> sample,
     List<DataFile> files,
-    List<WrittenFieldStatistics> summaries) {
+    List<WrittenFieldStatistics> summaries,
+    List<OperatorWork> work) {
   public TaskReport {
     nodes = OperatorOutputSizes.copyOf(nodes);
     sample = List.copyOf(sample);
     files = List.copyOf(files);
     summaries = List.copyOf(summaries);
+    work = List.copyOf(work);
+  }
+
+  /** The report of a task whose operators were not timed. */
+  public TaskReport(
+      int task,
+      List<DataSize> nodes,
+      TaskCounters counters,
+      long fingerprint,
+      List<List<Value>> sample,
+      List<DataFile> files,
+      List<WrittenFieldStatistics> summaries) {
+    this(task, nodes, counters, fingerprint, sample, files, summaries, List.of());
   }
 
   public TaskReport plus(TaskCounters more) {
-    return new TaskReport(task, nodes, counters.plus(more), fingerprint, sample, files, summaries);
+    return new TaskReport(
+        task, nodes, counters.plus(more), fingerprint, sample, files, summaries, work);
   }
 
   /** All that the task produced. */

@@ -36,13 +36,18 @@ public final class PlanExplanation {
   private final PlanPrinter printer;
   private final PropertyOriginTracer origins;
   private final IdentityHashMap<PhysicalPlan, List<ExplainNote>> notes = new IdentityHashMap<>();
-  private final IdentityHashMap<PhysicalPlan, Set<String>> suggestions = new IdentityHashMap<>();
+  private final IdentityHashMap<PhysicalPlan, Set<String>> hints = new IdentityHashMap<>();
 
   public PlanExplanation(JobPlan plan, TableLookup tables) {
     this.plan = plan;
     this.printer = PlanPrinter.of(plan);
     this.origins = new PropertyOriginTracer(plan, tables, printer);
     plan.nodes().forEach(this::explainInputs);
+    plan.nodes()
+        .forEach(
+            node ->
+                HiddenKeyFinder.hints(node, plan, tables, printer)
+                    .forEach(text -> hint(node, text)));
     SecondLayoutCandidateFinder.of(plan, tables).forEach(candidate -> suggest(candidate, tables));
   }
 
@@ -52,6 +57,19 @@ public final class PlanExplanation {
    */
   public List<ExplainNote> notes(PhysicalPlan node) {
     return List.copyOf(notes.getOrDefault(node, List.of()));
+  }
+
+  /**
+   * What else may be said of an exchange or a sort: a cast that causes it, or a layout that would
+   * remove it.
+   */
+  public List<String> hints(PhysicalPlan node) {
+    return List.copyOf(hints.getOrDefault(node, Set.of()));
+  }
+
+  /** The printer that gives columns the names that the notes use. */
+  public PlanPrinter printer() {
+    return printer;
   }
 
   /** The plan as a tree, with its estimates. */
@@ -73,12 +91,17 @@ public final class PlanExplanation {
                       printer.delivered(node.delivered()),
                       figures.apply(node));
           return line.strip()
-              + Stream.concat(
-                      notes(node).stream().map(ExplainNote::toString),
-                      suggestions.getOrDefault(node, Set.of()).stream())
+              + Stream.concat(notes(node).stream().map(ExplainNote::toString), hints(node).stream())
                   .map(note -> "\n  -- " + note)
                   .collect(Collectors.joining());
         });
+  }
+
+  /**
+   * A line that names the transformation rules that changed a plan, or nothing if there are none.
+   */
+  public static String describeTransformations(List<String> rules) {
+    return rules.isEmpty() ? "" : "Transformed by " + String.join(", ", rules) + ".\n";
   }
 
   private void suggest(SecondLayoutCandidate candidate, TableLookup tables) {
@@ -98,7 +121,11 @@ public final class PlanExplanation {
                         .formatted(existing.name(), table.name(), effect))
             .orElseGet(
                 () -> "a layout of %s %s: %s".formatted(table.name(), effect, proposal.sql(table)));
-    suggestions.computeIfAbsent(candidate.exchange(), _ -> new LinkedHashSet<>()).add(text);
+    hint(candidate.exchange(), text);
+  }
+
+  private void hint(PhysicalPlan node, String text) {
+    hints.computeIfAbsent(node, _ -> new LinkedHashSet<>()).add(text);
   }
 
   private void explainInputs(PhysicalPlan consumer) {

@@ -29,6 +29,11 @@ public interface ClusterLoad {
         public double tasksPerCore(WorkerId worker) {
           return 0;
         }
+
+        @Override
+        public WorkerActivity activity(WorkerId worker) {
+          return WorkerActivity.NONE;
+        }
       };
 
   /** Whether a task on this worker may be late only because the network is busy. */
@@ -42,4 +47,7 @@ public interface ClusterLoad {
 
   /** The worker's unfinished tasks for each of its cores, averaged over some seconds. */
   double tasksPerCore(WorkerId worker);
+
+  /** What the worker was doing at its latest heartbeat. */
+  WorkerActivity activity(WorkerId worker);
 }

@@ -1,5 +1,6 @@
 package io.stowage.protocol.link;
 
+import io.stowage.protocol.engine.WorkerActivity;
 import java.util.List;
 
 /**
@@ -15,11 +16,22 @@ public record WorkerLoad(
     double tasksPerCore,
     boolean computing,
     boolean transferring,
-    List<Long> copying) {
+    List<Long> copying,
+    WorkerActivity activity) {
   public static final WorkerLoad IDLE = of(NetworkLinkLoad.IDLE);
 
   public WorkerLoad {
     copying = List.copyOf(copying);
+  }
+
+  /** A load without the figures that are only shown to people. */
+  public WorkerLoad(
+      NetworkLinkLoad link,
+      double tasksPerCore,
+      boolean computing,
+      boolean transferring,
+      List<Long> copying) {
+    this(link, tasksPerCore, computing, transferring, copying, WorkerActivity.NONE);
   }
 
   /** The load of a worker that has no tasks. */

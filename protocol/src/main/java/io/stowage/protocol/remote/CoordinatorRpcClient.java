@@ -8,6 +8,7 @@ import io.stowage.protocol.rpc.RpcDeadlineException;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.rpc.TrafficClass;
+import io.stowage.protocol.wire.ActivityMessageCodec;
 import io.stowage.protocol.wire.MembershipMessageCodec;
 import io.stowage.protocol.wire.MembershipProto;
 import io.stowage.protocol.wire.PlanProto.Nothing;
@@ -54,7 +55,8 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
             .setTasksPerCore((float) load.tasksPerCore())
             .setComputing(load.computing())
             .setTransferring(load.transferring())
-            .addAllCopying(load.copying());
+            .addAllCopying(load.copying())
+            .setActivity(ActivityMessageCodec.encode(load.activity()));
     RpcStub route = heartbeatOverdue ? stub.over(TrafficClass.SINGLE_CALL) : stub;
     try {
       var status = route.call(CoordinatorRpcMethods.HEARTBEAT, beat.build(), FROM_MEMORY);

@@ -6,6 +6,7 @@ import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.RpcService;
+import io.stowage.protocol.wire.ActivityMessageCodec;
 import io.stowage.protocol.wire.FileMessageCodec;
 import io.stowage.protocol.wire.MembershipMessageCodec;
 import io.stowage.protocol.wire.MembershipProto;
@@ -36,7 +37,8 @@ public final class CoordinatorRpcService {
                             it.getTasksPerCore(),
                             it.getComputing(),
                             it.getTransferring(),
-                            it.getCopyingList()))))
+                            it.getCopyingList(),
+                            ActivityMessageCodec.decode(it.getActivity())))))
         .answers(
             CoordinatorRpcMethods.FIND_GARBAGE,
             it ->

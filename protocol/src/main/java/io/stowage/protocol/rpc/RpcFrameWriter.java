@@ -104,6 +104,7 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
     }
     piece.writeBytes(frame.body(), from, bytes);
     backlog -= bytes;
+    SentBytesCounter.add(piece.readableBytes());
     return piece.setInt(0, piece.readableBytes() - Integer.BYTES);
   }
 }

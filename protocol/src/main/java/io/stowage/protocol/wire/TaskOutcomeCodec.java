@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.stage.OperatorOutputSizes;
+import io.stowage.model.stage.OperatorWork;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.stage.WrittenFieldStatistics;
@@ -15,6 +16,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import java.util.stream.IntStream;
 
 /** The outcomes of tasks, to and from messages. */
 public final class TaskOutcomeCodec {
@@ -82,6 +84,12 @@ public final class TaskOutcomeCodec {
             .setFingerprint(report.fingerprint())
             .addAllSample(each(report.sample(), ExpressionEncoder::row))
             .addAllFiles(each(report.files(), TableMessageCodec::encode));
+    for (OperatorWork work : report.work()) {
+      message
+          .addTimedNodes(work.node())
+          .addNodeMicros(work.micros())
+          .addNodeSpilledBytes(work.spilledBytes());
+    }
     for (WrittenFieldStatistics summary : report.summaries()) {
       message.addSummaries(
           StageProto.WrittenFieldStatistics.newBuilder()
@@ -109,10 +117,18 @@ public final class TaskOutcomeCodec {
                 new WrittenFieldStatistics(
                     TableMessageCodec.decode(it.getStatistics()),
                     decode(it.getDistinctValues()),
-                    it.getTied())));
+                    it.getTied())),
+        IntStream.range(0, message.getTimedNodesCount())
+            .mapToObj(
+                i ->
+                    new OperatorWork(
+                        message.getTimedNodes(i),
+                        message.getNodeMicros(i),
+                        message.getNodeSpilledBytes(i)))
+            .toList());
   }
 
-  private static StageProto.TaskCounters encode(TaskCounters counters) {
+  static StageProto.TaskCounters encode(TaskCounters counters) {
     return StageProto.TaskCounters.newBuilder()
         .setScannedRows(counters.scannedRows())
         .setSortedRows(counters.sortedRows())
@@ -124,7 +140,7 @@ public final class TaskOutcomeCodec {
         .build();
   }
 
-  private static TaskCounters decode(StageProto.TaskCounters message) {
+  static TaskCounters decode(StageProto.TaskCounters message) {
     return new TaskCounters(
         message.getScannedRows(),
         message.getSortedRows(),

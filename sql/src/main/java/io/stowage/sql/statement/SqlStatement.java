@@ -127,7 +127,8 @@ public sealed interface SqlStatement {
       implements ChangeSecondLayout {}
 
   /** EXPLAIN [ANALYZE]. */
-  record Explain(String text, boolean analyze, Planned statement) implements SqlStatement {}
+  record Explain(String text, boolean analyze, boolean json, Planned statement)
+      implements SqlStatement {}
 
   /**
    * An access command, which concerns users, privileges or another job. Any password in its text is

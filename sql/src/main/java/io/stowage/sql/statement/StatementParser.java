@@ -253,14 +253,13 @@ public final class StatementParser {
   }
 
   private SqlStatement explain() {
-    boolean analyze = tokens.accept("analyze") || tokens.accept("(", "analyze", ")");
-    tokens.accept("verbose");
+    ExplainOptions options = ExplainOptions.parse(tokens);
     SqlToken first = tokens.peek();
     if (!tokens.atEnd()
         && !first.is("explain")
         && new StatementParser(tokens.takeUntil(_ -> false)).statement()
             instanceof SqlStatement.Planned planned) {
-      return new SqlStatement.Explain(text, analyze, planned);
+      return new SqlStatement.Explain(text, options.analyze(), options.json(), planned);
     }
     throw first.syntaxError("a statement that runs a query");
   }

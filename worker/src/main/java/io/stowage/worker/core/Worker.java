@@ -18,6 +18,7 @@ import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.PendingFutures;
@@ -29,6 +30,7 @@ import io.stowage.protocol.link.WorkerApi;
 import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.FailureUnwrapper;
+import io.stowage.protocol.rpc.SentBytesCounter;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
@@ -48,7 +50,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +72,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private static final int LOAD_BYTES_PER_TASK = 4096;
 
   private static final long SWEEP_SECONDS = 5;
+  private static final int MOST_STAGES_IN_A_HEARTBEAT = 32;
 
   private final InstantSource clock;
   private final int cores;
@@ -81,6 +86,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final ReplicaReceiver replicaReceiver;
   private final StageExecutionServices services;
   private final WorkerAttemptRegistry attempts;
+  private final Queue<WorkerStageExecution> runningStages = new ConcurrentLinkedQueue<>();
   private final PendingFutures calls = new PendingFutures();
   private final AtomicInteger unfinishedTasks = new AtomicInteger();
   private final ScheduledExecutorService sweeper =
@@ -144,12 +150,21 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   public WorkerLoad currentLoad() {
 
+    int busyCores = services.slots().busyThreads();
     return new WorkerLoad(
         services.transfers().load(),
         (double) unfinishedTasks.get() / cores,
-        services.slots().isBusy(),
+        busyCores > 0,
         !services.awaitedTransfers().isEmpty(),
-        services.replicator().copyingAttempts());
+        services.replicator().copyingAttempts(),
+        new WorkerActivity(
+            busyCores,
+            SentBytesCounter.total(),
+            runningStages.stream()
+                .map(WorkerStageExecution::progress)
+                .filter(stage -> stage.computedTasks() > 0 || stage.scannedRows() > 0)
+                .limit(MOST_STAGES_IN_A_HEARTBEAT)
+                .toList()));
   }
 
   public MemoryPool memory() {
@@ -161,12 +176,19 @@ public final class Worker implements WorkerApi, AutoCloseable {
     return admit(
         tasks.size(),
         () ->
-            new WorkerStageExecution(
+            start(
+                new WorkerStageExecution(
                     services.withTempQuota(stage.tempQuota()),
                     attempts.join(stage.attempt()),
                     stage,
-                    tasks)
-                .start());
+                    tasks)));
+  }
+
+  private CompletableFuture<List<TaskOutcome>> start(WorkerStageExecution stage) {
+    CompletableFuture<List<TaskOutcome>> outcomes = stage.start();
+    runningStages.add(stage);
+    var _ = outcomes.whenComplete((_, _) -> runningStages.remove(stage));
+    return outcomes;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.worker.exchange.ExchangeContext;
 import io.stowage.worker.exchange.StageShuffleInputs;
@@ -20,6 +21,7 @@ import io.stowage.worker.replica.ReplicationBatcher;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class WorkerStageExecution {
   private final StageShuffleInputs inputs;
   private final StageTaskRunner runner;
   private final ReplicationBatcher replicationBatcher;
+  private final AtomicInteger computedTasks = new AtomicInteger();
   private volatile @Nullable TaskFault jobError;
 
   /** A task that has finished computing, and whose files are being replicated. */
@@ -100,6 +103,11 @@ final class WorkerStageExecution {
     return attempt.watch(result);
   }
 
+  WorkerActivity.StageProgress progress() {
+    return new WorkerActivity.StageProgress(
+        stage.attempt(), stage.id(), computedTasks.get(), runner.scannedRows());
+  }
+
   private TaskResult compute(Task task) {
     cancellation.check();
     TaskOutputBuffer output =
@@ -114,6 +122,7 @@ final class WorkerStageExecution {
         attempt.outputs().add(task.id(), output);
         held = true;
       }
+      computedTasks.incrementAndGet();
       return new TaskResult(result.report().plus(inputs.charge(task)), result.written());
     } finally {
       if (!held) {

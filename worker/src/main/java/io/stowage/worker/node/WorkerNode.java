@@ -1,6 +1,7 @@
 package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.PeerAddressCache;
 import io.stowage.protocol.remote.WorkerRpcClientPool;
@@ -88,6 +89,10 @@ public final class WorkerNode implements AutoCloseable {
   /** Whether it has reported its inventory, and has not been declared dead since. */
   public boolean isUp() {
     return membershipService.admitted().isDone();
+  }
+
+  public WorkerLoad load() {
+    return worker.currentLoad();
   }
 
   private boolean awaitAdmission() {

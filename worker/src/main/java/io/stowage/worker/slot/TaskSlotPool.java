@@ -78,8 +78,8 @@ public final class TaskSlotPool implements AutoCloseable {
     };
   }
 
-  public boolean isBusy() {
-    return jobs.getActiveCount() > 0;
+  public int busyThreads() {
+    return jobs.getActiveCount();
   }
 
   /** Whether work is waiting for a thread. */

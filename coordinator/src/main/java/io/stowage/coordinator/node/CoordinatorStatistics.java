@@ -1,0 +1,15 @@
+package io.stowage.coordinator.node;
+
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.coordinator.activity.EndedJobTotals;
+
+/**
+ * A coordinator's figures for monitoring. They come from its memory, so they can be read while the
+ * catalog is down.
+ */
+public record CoordinatorStatistics(
+    int runningJobs,
+    int queuedJobs,
+    EndedJobTotals ended,
+    ClusterTopology topology,
+    int repairsUnderWay) {}

@@ -1,0 +1,105 @@
+package io.stowage.coordinator.progress;
+
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.table.TableLookup;
+import io.stowage.optimizer.CheckedPlan;
+import io.stowage.optimizer.explain.PlanExplanation;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+
+/**
+ * What EXPLAIN says of a plan: its operators, estimates and notes, and the actuals of the operators
+ * that have run.
+ */
+public final class PlanReport {
+  /** The sums over a whole run. */
+  record Totals(TaskCounters counters, long naiveBytes) {}
+
+  private final JobPlan plan;
+  private final TableLookup tables;
+  private final IdentityHashMap<PhysicalPlan, OperatorActuals> actuals;
+  private final List<String> transformations;
+  private final Optional<Totals> totals;
+
+  /** {@code actuals} is keyed by identity. There are no totals for a plan that was not run. */
+  PlanReport(
+      JobPlan plan,
+      TableLookup tables,
+      IdentityHashMap<PhysicalPlan, OperatorActuals> actuals,
+      List<String> transformations,
+      Optional<Totals> totals) {
+    this.plan = plan;
+    this.tables = tables;
+    this.actuals = actuals;
+    this.transformations = transformations;
+    this.totals = totals;
+  }
+
+  /** The report of a plan that is not run. */
+  public static PlanReport estimated(CheckedPlan checked, TableLookup tables) {
+    return new PlanReport(
+        checked.plan(),
+        tables,
+        new IdentityHashMap<>(),
+        checked.transformations(),
+        Optional.empty());
+  }
+
+  /** The same, with what is known only from the planning of the statement. */
+  public PlanReport plannedAs(CheckedPlan checked, TableLookup allTables) {
+    return new PlanReport(plan, allTables, actuals, checked.transformations(), totals);
+  }
+
+  public long operators() {
+    return plan.nodes().count();
+  }
+
+  public String text() {
+    PlanExplanation explanation = new PlanExplanation(plan, tables);
+    String tree = totals.isEmpty() ? explanation.text() : explanation.text(this::figures);
+    return tree.stripTrailing()
+        + "\n"
+        + totals.map(PlanReport::summary).orElse("")
+        + PlanExplanation.describeTransformations(transformations);
+  }
+
+  public String json() {
+    return new PlanJsonWriter(plan, new PlanExplanation(plan, tables), actuals)
+        .write(transformations, totals);
+  }
+
+  private String figures(PhysicalPlan node) {
+    OperatorActuals actual = actuals.get(node);
+    if (actual == null) {
+      return "";
+    }
+    StringJoiner figures = new StringJoiner(", ");
+    figures.add(
+        "%,d rows (estimated %,d)".formatted(actual.output().rows(), node.estimate().rows()));
+    if (actual.output().bytes() > 0) {
+      figures.add("%,d bytes".formatted(actual.output().bytes()));
+    }
+    if (actual.tasks() > 0) {
+      figures.add("%,.1f ms".formatted(actual.micros() / 1e3));
+    }
+    if (actual.tasks() > 1) {
+      figures.add("skew %.1f over %,d tasks".formatted(actual.skew(), actual.tasks()));
+    }
+    if (actual.spilledBytes() > 0) {
+      figures.add("spilled %,d bytes".formatted(actual.spilledBytes()));
+    }
+    return figures.toString();
+  }
+
+  private static String summary(Totals totals) {
+    TaskCounters counters = totals.counters();
+    return "Shuffled %,d bytes; the naive plan would shuffle at least %,d.\n"
+            .formatted(counters.shuffledBytes(), totals.naiveBytes())
+        + "Scanned %,d rows, sorted %,d and spilled %,d bytes.\n"
+            .formatted(counters.scannedRows(), counters.sortedRows(), counters.spilledBytes());
+  }
+}

@@ -1,0 +1,177 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.coordinator.admission.AdmissionCapacity;
+import io.stowage.execution.task.OperatorOutputObserver;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What EXPLAIN ANALYZE and the system tables say of running and finished jobs. */
+class JobVisibilityTest extends InMemoryClusterTestBase {
+  private static final String BY_V = "SELECT k, rank() OVER (PARTITION BY v ORDER BY k) FROM t";
+
+  private static JsonNode json(String text) throws IOException {
+    return new ObjectMapper().readTree(text);
+  }
+
+  private static JsonNode operator(JsonNode plan, String name) {
+    return plan.path("operators")
+        .valueStream()
+        .filter(each -> each.path("name").asText().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void explainAnalyzeGivesEachOperatorsFiguresAsTextAndJson() throws IOException {
+    makeT("PARTITIONED BY HASH (k) SORTED BY (k)");
+
+    assertThat(client.run("EXPLAIN ANALYZE " + BY_V))
+        .containsPattern("Window .* 1,000 rows \\(estimated 1,000\\).* [\\d.,]+ ms")
+        .contains("exchange needed: the window needs equal (v) in one task");
+
+    JsonNode plan = json(client.run("EXPLAIN (ANALYZE, VERBOSE off, FORMAT JSON) " + BY_V));
+    JsonNode scan = operator(plan, "Scan");
+    assertThat(scan.path("actual_rows").asLong()).isEqualTo(1000);
+    assertThat(scan.path("tasks").asInt()).isGreaterThan(1);
+    assertThat(scan.path("time_ms").asDouble()).isPositive();
+    assertThat(operator(plan, "MaterializedScan").at("/inputs/0")).isEqualTo(scan.path("id"));
+    assertThat(operator(plan, "Sort").at("/notes/0/kept").asBoolean()).isTrue();
+    assertThat(plan.path("shuffled_bytes").asText()).isEqualTo(client.lastJob("shuffled_bytes"));
+
+    JsonNode estimated =
+        json(client.run("EXPLAIN (FORMAT JSON) SELECT k, sum(v) FROM t GROUP BY k"));
+    assertThat(estimated.findValues("actual_rows")).isEmpty();
+    assertThat(estimated.findValues("kept")).isNotEmpty().noneMatch(JsonNode::asBoolean);
+    assertThat(client.run("EXPLAIN (SELECT k FROM t)")).contains("Scan t");
+    assertThat(client.error("EXPLAIN (FORMAT XML) SELECT 1")).startsWith("0A000");
+  }
+
+  @Test
+  void skewIsTheLargestTaskOverTheAverage() throws IOException {
+    client.run(
+        "CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT i AS k, i AS v FROM generate_series(1, 40000) g(i)");
+    client.run(
+        "CREATE TABLE lopsided PARTITIONED BY HASH (k) AS SELECT CASE WHEN k > 4000 THEN 0 ELSE k END AS k FROM t");
+    String explain = "EXPLAIN (ANALYZE, FORMAT JSON) SELECT max(k % 7) FROM ";
+
+    assertThat(operator(json(client.run(explain + "t")), "Scan").path("skew").asDouble())
+        .isBetween(1.0, 2.0);
+    assertThat(operator(json(client.run(explain + "lopsided")), "Scan").path("skew").asDouble())
+        .isGreaterThan(3);
+  }
+
+  @Test
+  void spilledBytesAreChargedToTheOperatorThatSpilled() throws IOException {
+    JsonNode plan =
+        json(
+            client.run(
+                "EXPLAIN (ANALYZE, FORMAT JSON) SELECT max(r) FROM (SELECT row_number() OVER (ORDER BY repeat(i::text, 100)) AS r FROM generate_series(1, 300000) g(i)) x"));
+
+    assertThat(operator(plan, "Sort").path("spilled_bytes").asLong()).isPositive();
+    assertThat(operator(plan, "Series").path("spilled_bytes").asLong()).isZero();
+    assertThat(
+            plan.path("operators").findValues("spilled_bytes").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum())
+        .isEqualTo(plan.path("spilled_bytes").asLong());
+  }
+
+  @Test
+  void aCastThatPreventsReuseIsNamed() {
+    makeT("PARTITIONED BY HASH (k) SORTED BY (k)");
+    client.run(
+        "SET broadcast = off; CREATE TABLE codes PARTITIONED BY HASH (code) AS SELECT k::text AS code FROM t");
+
+    for (String explain : List.of("EXPLAIN ", "EXPLAIN ANALYZE ")) {
+      assertThat(client.run(explain + "SELECT v FROM t JOIN codes ON code = k::text"))
+          .containsPattern(
+              "a cast prevents reuse: t is partitioned by k, which is INTEGER, but the key here is .*k");
+      assertThat(client.run(explain + "SELECT k FROM t JOIN codes ON code = v::text"))
+          .doesNotContain("prevents reuse");
+    }
+  }
+
+  @Test
+  void aJobsPlanIsKeptAndShownOnlyToThoseWhoMayReadItsTables() throws IOException {
+    makeT("");
+    client.run(BY_V);
+    String plan = "SELECT plan FROM system.plans WHERE job_id = " + client.lastJob("id");
+    SessionTestClient bob = cluster.first().connect("bob");
+    bob.run("CREATE USER eve; GRANT SELECT ON system.jobs TO eve");
+    SessionTestClient eve = cluster.first().connect("eve");
+
+    assertThat(operator(json(client.run(plan)), "Window").path("actual_rows").asLong())
+        .isEqualTo(1000);
+    assertThat(bob.run(plan)).isEqualTo(client.run(plan));
+    assertThat(client.run("SELECT count(*) FROM system.plans")).isEqualTo("2");
+    assertThat(eve.run("SELECT sql_text FROM system.jobs")).contains(BY_V);
+    assertThat(eve.run(plan)).isEmpty();
+    assertThat(eve.run("SELECT job_id FROM system.plans")).isEmpty();
+  }
+
+  @Test
+  void aRunningJobShowsItsFinishedStagesAndTheNextOneWhyItWaits() throws IOException {
+    makeT("PARTITIONED BY HASH (k)");
+    int places = AdmissionCapacity.of(cluster.first().view.topology()).jobs();
+    List<CompletableFuture<String>> jobs = new ArrayList<>();
+    try (var hold = new InMemoryTestCluster.PausePoint()) {
+      cluster
+          .engine()
+          .observe(
+              (stage, _) -> {
+                if (!stage.senders().isEmpty()) {
+                  hold.stay();
+                }
+                return OperatorOutputObserver.NONE;
+              });
+      jobs.add(cluster.connect().start(BY_V));
+      hold.awaitArrival();
+
+      assertThat(
+              client.lastJob(
+                  "state, scanned_rows, percent_done, waiting_for, shuffled_bytes <= naive_bytes"))
+          .isEqualTo("running|1000|50|NULL|t");
+      InMemoryTestCluster.eventually(() -> Long.parseLong(client.lastJob("running_ms")) > 20);
+      JsonNode plan =
+          json(client.run("SELECT plan FROM system.plans ORDER BY job_id DESC LIMIT 1"));
+      assertThat(operator(plan, "Scan").has("actual_rows")).isTrue();
+      assertThat(operator(plan, "Window").has("actual_rows")).isFalse();
+
+      for (int i = 0; i < places; i++) {
+        jobs.add(cluster.connect().start(BY_V));
+      }
+      String reason =
+          "its turn: the coordinator runs %d jobs at a time, and ann has %d running and 1 of the 1 in the queue"
+              .formatted(places, places);
+      InMemoryTestCluster.eventually(
+          () ->
+              client
+                  .run("SELECT waiting_for FROM system.jobs WHERE state = 'queued'")
+                  .equals(reason));
+    }
+    jobs.forEach(CompletableFuture::join);
+
+    assertThat(client.lastJob("percent_done, waiting_for")).isEqualTo("100|NULL");
+  }
+
+  @Test
+  void aSessionKnowsTheIdOfItsJobEvenUnderARepeatedKey() {
+    makeT("");
+    String keyed = "SET job_key = 'once'; INSERT INTO t VALUES (0, 0)";
+    client.run(keyed);
+    long id = client.session().latestJobId().orElseThrow();
+    SessionTestClient other = elsewhere();
+    other.run(keyed);
+
+    assertThat(other.session().latestJobId()).hasValue(id);
+    assertThat(client.lastJob("id")).isEqualTo(Long.toString(id));
+    assertThat(client.session().latestJobId()).isEmpty();
+  }
+}

@@ -1,0 +1,22 @@
+package io.stowage.protocol.engine;
+
+import java.util.List;
+
+/**
+ * What a worker is doing, as its heartbeats say. It is shown to people, and nothing is decided by
+ * it.
+ *
+ * @param busyCores how many of its cores have a task at this moment
+ * @param sentBytes all that its process has sent to other nodes since it started
+ * @param stages how far it has come with the task batches that it has started and not yet answered
+ */
+public record WorkerActivity(int busyCores, long sentBytes, List<StageProgress> stages) {
+  public static final WorkerActivity NONE = new WorkerActivity(0, 0, List.of());
+
+  public WorkerActivity {
+    stages = List.copyOf(stages);
+  }
+
+  /** The progress of one worker's tasks of a stage. */
+  public record StageProgress(long attempt, int stage, int computedTasks, long scannedRows) {}
+}

@@ -111,6 +111,7 @@ record DifferentialJobCheck(
     switch (outcome.run().output()) {
       case ExecutedPlanOutput.Rows result ->
           DuckDbTestOracle.verify(expected, job.ordered(), result.fields(), outcome.rows());
+      case ExecutedPlanOutput.ExternalFiles _ -> throw new AssertionError("no sink was given");
       case ExecutedPlanOutput.Files _ -> {
         TableManifest written =
             testbed.after(

@@ -87,6 +87,8 @@ record StubTaskReportBuilder(Stage stage, Task task) {
 
   private long given(TaskInput source, PhysicalPlan node, int number) {
     return switch (source) {
+      case TaskInput.External _ ->
+          throw new IllegalArgumentException("a stub reads no external files");
       case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion, _) ->
           files.stream().mapToLong(DataFile::rows).sum() / portion.count();
       case TaskInput.TaskOutputs(List<TaskOutput> pieces) -> rowsOf(pieces);

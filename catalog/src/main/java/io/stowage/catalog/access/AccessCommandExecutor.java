@@ -62,6 +62,7 @@ public final class AccessCommandExecutor {
           grant(actor, privileges);
       case AccessCommand.RevokePrivileges(AccessCommand.Privileges privileges) ->
           revoke(actor, privileges);
+      case AccessCommand.LocationCommand change -> changeLocation(actor, change);
       case AccessCommand.CancelJob(long id) -> cancel(actor, jobs.apply(id));
     }
   }
@@ -117,6 +118,7 @@ public final class AccessCommandExecutor {
               .formatted(name, owned.get()));
     }
     accessControl.users.remove(name);
+    accessControl.locations().forgetUser(name);
     accessControl.grants.removeIf(grant -> grant.grantee().equals(name));
   }
 
@@ -185,6 +187,16 @@ public final class AccessCommandExecutor {
                         grantee ->
                             privileges.kinds().stream()
                                 .map(kind -> new TableGrant(table, grantee, kind))));
+  }
+
+  private void changeLocation(CatalogUser actor, AccessCommand.LocationCommand command) {
+    requireSuperuser(actor, "create, drop or grant a location");
+    if (command instanceof AccessCommand.ChangeLocationGrants change) {
+      change.grantees().stream()
+          .filter(name -> !name.equals(BuiltInUsers.PUBLIC))
+          .forEach(this::existing);
+    }
+    accessControl.locations().execute(command);
   }
 
   private void cancel(CatalogUser actor, JobRecord job) {

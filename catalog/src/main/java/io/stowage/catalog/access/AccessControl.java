@@ -24,6 +24,7 @@ public final class AccessControl {
   /** The owner of a table. A table without such a record belongs to the admin. */
   public record TableOwnership(String table, String owner) {}
 
+  private final LocationRegistry locations = new LocationRegistry();
   final NavigableMap<String, CatalogUser> users = new TreeMap<>();
   final Map<String, String> owners = new TreeMap<>();
   final NavigableSet<TableGrant> grants = new TreeSet<>();
@@ -53,6 +54,10 @@ public final class AccessControl {
 
   public List<TableGrant> grants() {
     return List.copyOf(grants);
+  }
+
+  public LocationRegistry locations() {
+    return locations;
   }
 
   public Optional<CatalogUser> find(String name) {

@@ -4,6 +4,7 @@ import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -97,6 +98,9 @@ public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
   record ListUsers() implements CatalogQuery<List<CatalogUser>> {}
 
   record ListGrants() implements CatalogQuery<List<TableGrant>> {}
+
+  /** The locations that a user may use, with their credentials. It needs cluster version 4. */
+  record ListLocations(UserIdentity user) implements CatalogQuery<List<UsableLocation>> {}
 
   record ReadVisibility(UserIdentity user) implements CatalogQuery<SystemTableVisibility> {}
 

@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.GrantedLocation;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobRecord;
@@ -30,6 +31,7 @@ public final class CatalogImage {
               List.of(),
               List.of(),
               List.of(),
+              List.of(),
               List.of()),
           List.of(),
           JobHistoryImage.EMPTY,
@@ -50,6 +52,7 @@ public final class CatalogImage {
       ReplicaTracker.Image replicas,
       List<GarbageHintLog.GarbageHint> garbageHints,
       List<CatalogUser> users,
+      List<GrantedLocation> locations,
       List<AccessControl.TableOwnership> owners,
       List<TableGrant> grants) {}
 
@@ -96,6 +99,7 @@ public final class CatalogImage {
             copies,
             List.of(),
             head.users(),
+            head.locations(),
             head.owners(),
             head.grants()),
         unfinished,

@@ -86,6 +86,7 @@ public final class CatalogState {
             image.head.owners(),
             image.head.grants(),
             name -> tables.table(name).isPresent());
+    accessControl.locations().restore(image.head.locations());
     jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history);
     jobs = new JobCommandProcessor(sequence, nodes, tables, jobStore, garbageHints, accessControl);
     replicas =
@@ -102,6 +103,7 @@ public final class CatalogState {
             replicas.image(),
             garbageHints.image(),
             accessControl.users(),
+            accessControl.locations().all(),
             accessControl.owners(),
             accessControl.grants());
     return new CatalogImage(
@@ -202,6 +204,8 @@ public final class CatalogState {
           ready(known == nodes.version() ? Optional.empty() : Optional.of(nodes.topology()));
       case CatalogQuery.CountJobs() -> ready(jobs.countUnfinishedJobs());
       case CatalogQuery.ReadUser(String name) -> ready(accessControl.find(name));
+      case CatalogQuery.ListLocations(UserIdentity user) ->
+          ready(accessControl.locations().usableBy(accessControl.requireUser(user)));
       case CatalogQuery.ListUsers() -> ready(accessControl.users());
       case CatalogQuery.ListGrants() -> ready(accessControl.grants());
       case CatalogQuery.ReadVisibility(UserIdentity user) ->

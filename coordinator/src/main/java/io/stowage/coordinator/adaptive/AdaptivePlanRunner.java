@@ -229,7 +229,11 @@ public final class AdaptivePlanRunner {
 
   private ExecutedPlan finish(StageExecution last) throws InterruptedException {
     ExecutedPlanOutput output;
-    if (last.plan().operator() instanceof TableWrite write) {
+    if (data.externalSink().isPresent()) {
+      output =
+          new ExecutedPlanOutput.ExternalFiles(
+              last.reports().stream().flatMap(report -> report.objects().stream()).toList());
+    } else if (last.plan().operator() instanceof TableWrite write) {
       output = new ExecutedPlanOutput.Files(contents(write, last));
     } else {
       dispatcher.recomputeLostOutputs(List.of(last.id()));

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.adaptive;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.model.external.WrittenObject;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.Field;
 import java.util.List;
@@ -9,6 +10,9 @@ import java.util.List;
 public sealed interface ExecutedPlanOutput {
   /** A query's result, still on the workers. Its rows are in the order of the task outputs. */
   record Rows(List<Field> fields, List<TaskOutput> taskOutputs) implements ExecutedPlanOutput {}
+
+  /** Files outside the cluster, in the order of their tasks and not yet published. */
+  record ExternalFiles(List<WrittenObject> objects) implements ExecutedPlanOutput {}
 
   /** A table's files, synced on two machines but not yet published. */
   record Files(TableChange.TableContents contents) implements ExecutedPlanOutput {}

@@ -50,6 +50,7 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
 
   static OutputSizeLowerBound of(PhysicalPlan node, AttemptDataTracker data) {
     return switch (node.operator()) {
+      case TableScan table when data.manifestOf(table.scan()).table().isExternal() -> NOTHING;
       case TableScan table ->
           scan(data.asStored(table.scan()), data.manifestOf(table.scan()).table().statistics());
       case MaterializedScan scan ->

@@ -4,8 +4,13 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.coordinator.external.ExternalData;
+import io.stowage.coordinator.external.ExternalSink;
+import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.coordinator.taskplanning.DataLocations;
+import io.stowage.model.external.ExternalFile;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -20,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -29,6 +35,8 @@ import java.util.function.Supplier;
  */
 public final class AttemptDataTracker implements DataLocations {
   private final Map<String, TableManifest> manifests;
+  private final ExternalData external;
+  private final Map<Scan, List<ExternalFile>> externalFiles = new HashMap<>();
   private final Supplier<ClusterTopology> topologies;
   private final Map<Integer, StageExecution> stages = new HashMap<>();
   private final Set<WorkerId> lost = new HashSet<>();
@@ -41,7 +49,22 @@ public final class AttemptDataTracker implements DataLocations {
 
   public AttemptDataTracker(
       Map<String, TableManifest> manifests, Supplier<ClusterTopology> topologies) {
-    this.manifests = Map.copyOf(manifests);
+    this(manifests, ExternalData.NONE, topologies);
+  }
+
+  /**
+   * An external table gets a manifest without files, so that re-planning finds it like any other.
+   */
+  public AttemptDataTracker(
+      Map<String, TableManifest> manifests,
+      ExternalData external,
+      Supplier<ClusterTopology> topologies) {
+    this.manifests = new HashMap<>(manifests);
+    this.external = external;
+    external
+        .tables()
+        .forEach(
+            (name, table) -> this.manifests.put(name, new TableManifest(table.table(), List.of())));
     this.topologies = topologies;
     this.topology = topologies.get();
     findUsable();
@@ -60,6 +83,21 @@ public final class AttemptDataTracker implements DataLocations {
   /** The pinned tables, without their lists of files. */
   public TableLookup tables() {
     return TableLookup.of(manifests.values().stream().map(TableManifest::table).toList());
+  }
+
+  @Override
+  public ExternalTable external(String table) {
+    return Objects.requireNonNull(external.tables().get(table), () -> table + " was not opened");
+  }
+
+  @Override
+  public List<ExternalFile> externalFiles(Scan scan) {
+    return externalFiles.computeIfAbsent(scan, external(scan.table())::files);
+  }
+
+  /** Present if the plan's write goes outside the cluster. */
+  public Optional<ExternalSink> externalSink() {
+    return external.sink();
   }
 
   public Collection<TableManifest> manifests() {

@@ -267,7 +267,8 @@ public final class TaskDispatcher {
                 lost(outputs.stream().map(data.stage(stageId).runs()::get));
             case AssignedInput.SomeSenders(int stageId, List<Integer> outputs, boolean _) ->
                 lost(outputs.stream().map(data.stage(stageId).runs()::get));
-            case AssignedInput.Files _, AssignedInput.GeneratedRange _ -> List.<TaskExecution>of();
+            case AssignedInput.Files _, AssignedInput.External _, AssignedInput.GeneratedRange _ ->
+                List.<TaskExecution>of();
           });
     }
     return missing;

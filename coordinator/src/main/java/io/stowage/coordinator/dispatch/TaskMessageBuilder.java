@@ -2,6 +2,7 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
+import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -78,8 +79,13 @@ final class TaskMessageBuilder {
     run.assignment()
         .inputs()
         .forEach((node, assignedInput) -> sources.put(node, assignedInput.source(data)));
+    Optional<ExternalOutput> external =
+        data.externalSink()
+            .filter(_ -> run.stage().plan().operator() instanceof TableWrite)
+            .map(sink -> sink.outputOf(run.index()));
     List<WriteDestination> destinations =
         switch (run.stage().plan().operator()) {
+          case TableWrite _ when external.isPresent() -> List.of();
           case TableWrite write ->
               taskPlacement.destinations(
                   write,
@@ -95,19 +101,21 @@ final class TaskMessageBuilder {
                   data::isUsable);
           case PhysicalOperator _ -> List.of();
         };
-    return new Task(nextTask++, worker, run.assignment().partition(), sources, destinations);
+    return new Task(
+        nextTask++, worker, run.assignment().partition(), sources, destinations, external);
   }
 
   /**
-   * Whether a write's rows come from published tables that outlive it. Those of a COPY or of VALUES
-   * do not, and nor do those that replace the table which they were read from.
+   * Whether a write's rows come from published tables that outlive it. Those of a COPY, of external
+   * files or of VALUES do not, and nor do those that replace the table which they were read from.
    */
   private boolean isRecomputable(TableWrite write) {
     return !data.manifests().isEmpty()
         && data.manifests().stream()
             .allMatch(
                 input ->
-                    !input.table().name().equals(write.write().table())
+                    !input.table().isExternal()
+                        && !input.table().name().equals(write.write().table())
                         && input.files().stream()
                             .limit(1)
                             .noneMatch(file -> file.id().attempt() == attempt));

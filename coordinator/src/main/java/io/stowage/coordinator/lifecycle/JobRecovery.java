@@ -15,6 +15,7 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -163,11 +164,17 @@ final class JobRecovery implements AutoCloseable {
   }
 
   private static Optional<StatementRequest> selfContained(JobSubmission submission) {
-    return submission
-        .target()
-        .filter(_ -> !submission.abridged())
-        .map(_ -> JobSubmissionCodec.requestOf(submission))
-        .filter(request -> request.input().isEmpty());
+    // A COPY to a URL is a write too, though it has no table for a target.
+    boolean mayWrite =
+        submission.target().isPresent()
+            || submission.text().regionMatches(true, 0, "copy", 0, "copy".length());
+    return Optional.of(submission)
+        .filter(_ -> mayWrite && !submission.abridged())
+        .map(JobSubmissionCodec::requestOf)
+        .filter(
+            request ->
+                request.input().isEmpty()
+                    && !(request.statement() instanceof SqlStatement.CopyOut));
   }
 
   /** Retries for as long as the catalog is unreachable, because nobody else will end the job. */

@@ -77,10 +77,14 @@ final class JobRetryLoop {
         settings = settings.withSecondLayouts(false);
         metrics.retried();
       } catch (StowageException e) {
-        if (e.state() != SqlState.INTERNAL_ERROR) {
+        if (e.state() == SqlState.FALSE_FILE_CLAIM && settings.trustContents()) {
+          settings = settings.distrustingContents();
+          metrics.replanned();
+        } else if (e.state() == SqlState.INTERNAL_ERROR) {
+          fallBack(e);
+        } else {
           throw e;
         }
-        fallBack(e);
       } catch (StackOverflowError e) {
         throw new StowageException(
             SqlState.STATEMENT_TOO_COMPLEX,

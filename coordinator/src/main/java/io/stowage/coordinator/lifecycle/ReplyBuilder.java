@@ -43,7 +43,9 @@ final class ReplyBuilder {
           StatementRows.plan("Job %d is done. Its plan was not kept.".formatted(job.id()));
       return new StatementReply.Rows(ResultRowStream.of(note.fields(), note.rows()));
     }
-    if (statement.writes().isEmpty() && !(statement instanceof SqlStatement.Administer)) {
+    if (statement.writes().isEmpty()
+        && !(statement instanceof SqlStatement.Administer)
+        && !(statement instanceof SqlStatement.CopyToLocation)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "job %d has run this query under the same key, and results are not kept; send it under a new key"

@@ -20,6 +20,7 @@ public record CommandTag(String command, OptionalLong rows) {
           counting("COPY", rows);
       case SqlStatement.ChangeRows change -> counting(change.syntax().verb().name(), rows);
       case SqlStatement.Truncate _ -> plain("TRUNCATE TABLE");
+      case SqlStatement.CopyToLocation _ -> counting("COPY", rows);
       case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
       case SqlStatement.DropTable _ -> plain("DROP TABLE");
       case SqlStatement.SetLayout _,
@@ -49,6 +50,9 @@ public record CommandTag(String command, OptionalLong rows) {
       case AccessCommand.CreateUser _ -> "CREATE ROLE";
       case AccessCommand.AlterUser _ -> "ALTER ROLE";
       case AccessCommand.DropUser _ -> "DROP ROLE";
+      case AccessCommand.CreateLocation _ -> "CREATE LOCATION";
+      case AccessCommand.DropLocation _ -> "DROP LOCATION";
+      case AccessCommand.ChangeLocationGrants change -> change.revoke() ? "REVOKE" : "GRANT";
       case AccessCommand.SetOwner _ -> "ALTER TABLE";
       case AccessCommand.GrantPrivileges _ -> "GRANT";
       case AccessCommand.RevokePrivileges _ -> "REVOKE";

@@ -55,6 +55,7 @@ public record StatementRequest(
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */
   public static boolean isJob(SqlStatement statement) {
     return statement.writes().isPresent()
+        || statement instanceof SqlStatement.CopyToLocation
         || statement.reads().stream().noneMatch(table -> table.startsWith(SYSTEM_SCHEMA));
   }
 }

@@ -12,10 +12,14 @@ import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
+import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.WrittenObject;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.TaskCounters;
@@ -194,7 +198,7 @@ public final class AttemptContext implements AutoCloseable {
       int firstTask,
       FinishedStageListener listener)
       throws InterruptedException {
-    AttemptDataTracker data = new AttemptDataTracker(manifests, topologies);
+    AttemptDataTracker data = new AttemptDataTracker(manifests, plan.external(), topologies);
     try {
       ExecutedPlan executed =
           AdaptivePlanRunner.run(
@@ -210,11 +214,21 @@ public final class AttemptContext implements AutoCloseable {
               listener,
               metrics.startRun(plan.checked().plan(), data.tables()));
       metrics.ran(executed.metrics());
+      if (executed.output()
+          instanceof ExecutedPlanOutput.ExternalFiles(List<WrittenObject> objects)) {
+        plan.external().sink().orElseThrow().commit(objects);
+      }
       return executed;
     } catch (WorkersUnavailableException e) {
       metrics.wasted(data.shuffledBytes());
       throw e;
+    } catch (StowageException e) {
+      if (e.state() == SqlState.FALSE_FILE_CLAIM) {
+        metrics.wasted(data.shuffledBytes());
+      }
+      throw e;
     } finally {
+      plan.external().sink().ifPresent(ExternalSink::discardPending);
       damaged.addAll(data.damaged());
     }
   }

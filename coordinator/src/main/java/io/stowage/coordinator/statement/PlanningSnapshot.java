@@ -10,6 +10,8 @@ import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogQuery.ReadTables;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
+import io.stowage.coordinator.external.ExternalData;
+import io.stowage.coordinator.external.ExternalTableResolver;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.access.UserIdentity;
@@ -34,9 +36,14 @@ import java.util.function.LongFunction;
  * The tables and the topology that a statement is planned against.
  *
  * @param now the job's current time, which stays the same through all its attempts
+ * @param external opens the external tables that {@code tables} is asked for
  */
 public record PlanningSnapshot(
-    TableLookup tables, ClusterTopology topology, Instant now, UserIdentity user) {
+    TableLookup tables,
+    ClusterTopology topology,
+    Instant now,
+    UserIdentity user,
+    ExternalTableResolver external) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -58,11 +65,18 @@ public record PlanningSnapshot(
             ? new ReadTablesReply(List.of(), 0)
             : catalog.call(new ReadTables(user, needs));
     TableLookup stored = TableLookup.of(read.tables());
+    ClusterTopology topology = topologies.apply(read.topologyVersion());
+    ExternalTableResolver external = new ExternalTableResolver(catalog, user, topology);
     return new PlanningSnapshot(
-        name -> stored.find(name).or(() -> SystemTableScanInliner.find(name)),
-        topologies.apply(read.topologyVersion()),
+        name ->
+            stored
+                .find(name)
+                .or(() -> SystemTableScanInliner.find(name))
+                .or(() -> external.find(name)),
+        topology,
         now,
-        user);
+        user,
+        external);
   }
 
   public StatementBinder binder() {
@@ -87,7 +101,8 @@ public record PlanningSnapshot(
         name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name),
         topology,
         now,
-        user);
+        user,
+        external);
   }
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings settings) {
@@ -96,7 +111,8 @@ public record PlanningSnapshot(
     return new PlanWithReplanSettings(
         new Optimizer(tables, cluster, settings).plan(query),
         settings,
-        AdaptiveThresholds.of(cluster.workerMemory()));
+        AdaptiveThresholds.of(cluster.workerMemory()),
+        new ExternalData(external.opened(), Optional.empty()));
   }
 
   void requireWorker() {

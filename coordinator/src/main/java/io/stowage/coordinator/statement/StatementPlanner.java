@@ -7,6 +7,7 @@ import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobMemoryEstimator;
 import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.request.StatementRequest;
@@ -16,15 +17,19 @@ import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.coordinator.systemtables.SystemTableSources;
 import io.stowage.coordinator.workload.LayoutUsageRecorder;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
+import io.stowage.model.table.Field;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -54,6 +59,9 @@ public final class StatementPlanner {
     this.snapshot = snapshot;
     this.settings = settings;
     this.targets = new TableChangeBuilder(catalog, snapshot);
+    if (!settings.trustContents()) {
+      snapshot.external().distrustClaims();
+    }
   }
 
   /** Plans a request. A COPY FROM also brings its input. */
@@ -69,6 +77,7 @@ public final class StatementPlanner {
           when explain.statement() instanceof SqlStatement.ChangeRows change ->
           explain(explain, changePlanner(change, request));
       case SqlStatement.Truncate truncate -> RowChangePlanner.truncate(snapshot, truncate);
+      case SqlStatement.CopyToLocation copy -> export(copy, request);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
       case SqlStatement.Explain explain -> explain(explain, bind(explain.statement(), request));
       case SqlStatement.CreateTable create ->
@@ -145,7 +154,21 @@ public final class StatementPlanner {
                             : StatementRows.NONE));
   }
 
+  private PlannedStatement export(SqlStatement.CopyToLocation copy, StatementRequest request) {
+    LogicalQuery query = bind(copy, request);
+    List<Field> fields = ((LogicalWrite) query.root().operator()).fields();
+    ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, request, snapshot.external());
+    snapshot.requireWorker();
+    return run(
+        copy, query, snapshot.plan(query, settings).writingTo(sink), (_, _) -> StatementRows.NONE);
+  }
+
   private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery query) {
+    if (explain.analyze() && explain.statement() instanceof SqlStatement.CopyToLocation) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "EXPLAIN ANALYZE of a COPY to a URL is not supported; explain its query");
+    }
     if (explain.analyze()) {
       return run(explain.statement(), query, (_, report) -> explained(explain, report.get(), ""));
     }
@@ -182,7 +205,14 @@ public final class StatementPlanner {
       BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
-    PlanWithReplanSettings plan = snapshot.plan(query, settings);
+    return run(statement, query, snapshot.plan(query, settings), answer);
+  }
+
+  private PlannedStatement run(
+      SqlStatement.Planned statement,
+      LogicalQuery query,
+      PlanWithReplanSettings plan,
+      BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     return new PlannedStatement(
         new JobReadWriteSet(plan.checked().assumptions(), statement.writes()),
         new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),

@@ -109,7 +109,10 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
                 List.of(),
                 written.files()));
       }
-      case SqlStatement.Select _, SqlStatement.CopyOut _, SqlStatement.ChangeRows _ ->
+      case SqlStatement.Select _,
+          SqlStatement.CopyOut _,
+          SqlStatement.CopyToLocation _,
+          SqlStatement.ChangeRows _ ->
           Optional.empty();
     };
   }

@@ -35,6 +35,7 @@ public final class SystemTableScanInliner {
               ActivitySystemTables.LOAD_HISTORY,
               SecondLayoutsSystemTable.TABLE,
               AdviceSystemTable.TABLE,
+              LocationsSystemTable.TABLE,
               AccessSystemTables.USERS,
               AccessSystemTables.GRANTS)
           .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));

@@ -24,6 +24,9 @@ public sealed interface AssignedInput {
     }
   }
 
+  /** Splits of external files, with their positions among all splits of their scan. */
+  record External(List<Integer> positions, TaskInput.External input) implements AssignedInput {}
+
   /** Task outputs that must be on the reading task's own worker. */
   record LocalOutputs(int stageId, List<Integer> outputs) implements AssignedInput {}
 
@@ -46,7 +49,7 @@ public sealed interface AssignedInput {
     return switch (this) {
       case Files files -> files.files().stream().allMatch(file -> locations.holds(worker, file));
       case LocalOutputs _ -> places(locations).allMatch(place -> place.contains(worker));
-      case AlignedOutputs _, AllSenders _, SomeSenders _, GeneratedRange _ -> true;
+      case AlignedOutputs _, AllSenders _, SomeSenders _, GeneratedRange _, External _ -> true;
     };
   }
 
@@ -88,6 +91,7 @@ public sealed interface AssignedInput {
           new TaskInput.TaskOutputs(
               outputs.stream().map(locations.taskOutputs(stageId)::get).toList());
       case AllSenders _ -> TaskInput.Senders.OF_STAGE;
+      case External external -> external.input();
       case SomeSenders(int stageId, List<Integer> outputs, boolean inTransit) ->
           new TaskInput.Senders(
               Optional.of(
@@ -106,7 +110,8 @@ public sealed interface AssignedInput {
       case Files files -> files.files().stream().map(DataFile::readers);
       case LocalOutputs(int stageId, List<Integer> outputs) ->
           outputs.stream().map(i -> List.of(locations.taskOutputs(stageId).get(i).worker()));
-      case AlignedOutputs _, AllSenders _, SomeSenders _, GeneratedRange _ -> Stream.empty();
+      case AlignedOutputs _, AllSenders _, SomeSenders _, GeneratedRange _, External _ ->
+          Stream.empty();
     };
   }
 }

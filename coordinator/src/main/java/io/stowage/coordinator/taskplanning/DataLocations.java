@@ -1,6 +1,8 @@
 package io.stowage.coordinator.taskplanning;
 
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.model.external.ExternalFile;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
@@ -23,6 +25,12 @@ public interface DataLocations {
   default Scan asStored(Scan scan) {
     return scan.asStored(manifest(scan.table()).table());
   }
+
+  /** A table whose manifest says that it {@linkplain Table#isExternal is external}. */
+  ExternalTable external(String table);
+
+  /** As {@link ExternalTable#files}, but computed once. */
+  List<ExternalFile> externalFiles(Scan scan);
 
   /** Whether a worker is up, and has not failed during this attempt. */
   boolean isUsable(WorkerId worker);

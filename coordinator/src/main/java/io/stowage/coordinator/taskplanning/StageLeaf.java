@@ -44,8 +44,10 @@ record StageLeaf(
    */
   record StoredItem(int position, RoutingInterval interval, int group, long rows) {}
 
-  static StageLeaf of(PhysicalPlan node, int number, DataLocations locations) {
+  static StageLeaf of(PhysicalPlan node, int number, PhysicalPlan stage, DataLocations locations) {
     return switch (node.operator()) {
+      case TableScan scan when locations.manifestOf(scan.scan()).table().isExternal() ->
+          ExternalScanSplitter.leaf(node, number, scan, locations, stage);
       case TableScan scan -> table(node, number, scan, locations);
       case MaterializedScan scan ->
           new StageLeaf(

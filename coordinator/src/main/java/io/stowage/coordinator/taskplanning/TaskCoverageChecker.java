@@ -76,6 +76,7 @@ final class TaskCoverageChecker {
   private static List<?> contents(AssignedInput assignedInput) {
     return switch (assignedInput) {
       case AssignedInput.Files files -> files.files().stream().map(DataFile::id).toList();
+      case AssignedInput.External external -> external.positions();
       case AssignedInput.LocalOutputs local -> local.outputs();
       case AssignedInput.AlignedOutputs aligned -> aligned.outputs();
       case AssignedInput.SomeSenders shares -> shares.outputs();

@@ -16,6 +16,8 @@ import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +37,7 @@ public final class TaskPlacement {
   private final ClusterPlacement placement;
   private final CopysetLoadBalancer balancer;
   private final List<WorkerId> up;
+  private final Supplier<List<WorkerId>> workerOfEachCore = Suppliers.memoize(this::dealCores);
   private final Supplier<Map<WorkerId, Copyset>> homesOfWorkers;
 
   /** Where this attempt's narrow stages start, so that small jobs land on different workers. */
@@ -62,6 +65,27 @@ public final class TaskPlacement {
     return stage.operator() instanceof TableWrite write && hasOneDeclaredPartition(write)
         ? placement.homeOfPartition(write.write().table(), 0, 1).members()
         : anywhere(0, 1);
+  }
+
+  /**
+   * The preferred worker for a task that reads external files. Tasks are dealt to one core of each
+   * worker, then to a second, and so on, so that they use as many links as they can.
+   */
+  List<WorkerId> onAnyCore(int index) {
+    List<WorkerId> dealt = workerOfEachCore.get();
+    return dealt.isEmpty() ? List.of() : List.of(dealt.get(index % dealt.size()));
+  }
+
+  private List<WorkerId> dealCores() {
+    List<RegisteredWorker> left = new ArrayList<>(topology.up());
+    Collections.rotate(left, start);
+    List<WorkerId> dealt = new ArrayList<>();
+    for (int core = 1; !left.isEmpty(); core++) {
+      int used = core;
+      left.forEach(worker -> dealt.add(worker.id()));
+      left.removeIf(worker -> worker.spec().cores() <= used);
+    }
+    return dealt;
   }
 
   /** The preferred worker for one of several tasks that read no stored data. */

@@ -64,7 +64,8 @@ public final class TaskPlanner {
             node ->
                 leaves.put(
                     node,
-                    StageLeaf.of(node, Objects.requireNonNull(numbers.get(node)), locations)));
+                    StageLeaf.of(
+                        node, Objects.requireNonNull(numbers.get(node)), stage, locations)));
   }
 
   public static TaskPlanningResult plan(
@@ -228,7 +229,9 @@ public final class TaskPlanner {
                                     Optional.empty(),
                                     0,
                                     Map.of(leaf.number(), assignedInput),
-                                    List.of()))));
+                                    assignedInput instanceof AssignedInput.External
+                                        ? taskPlacement.onAnyCore(assignments.size())
+                                        : List.of()))));
     return assignments;
   }
 

@@ -121,6 +121,7 @@ final class PlanRunnerFixture implements AutoCloseable {
                   0));
       return switch (executed.output()) {
         case ExecutedPlanOutput.Rows rows -> new FinishedJob(plan, executed, read(rows, execution));
+        case ExecutedPlanOutput.ExternalFiles _ -> throw new AssertionError("no sink was given");
         case ExecutedPlanOutput.Files(TableChange.TableContents contents) -> {
           publish(
               ((LogicalWrite) query.root().operator()).table(),

@@ -56,6 +56,9 @@ final class LeafOperatorFactory {
   /** A stream for each of a scan's files. */
   List<BatchOperator> files(
       TaskContext context, NumberedPlanNode node, Scan scan, List<PushdownPredicate> predicates) {
+    if (source(node, TaskInput.class) instanceof TaskInput.External external) {
+      return external(context, scan, external, predicates);
+    }
     Stage.FieldsAndLayout shape =
         Objects.requireNonNull(stage.tables().get(scan.table()), "the stage lacks a table's shape");
     PreparedScan spec = new PreparedScan(shape, scan, predicates);
@@ -83,6 +86,18 @@ final class LeafOperatorFactory {
       }
     }
     return streams;
+  }
+
+  private static List<BatchOperator> external(
+      TaskContext context,
+      Scan scan,
+      TaskInput.External input,
+      List<PushdownPredicate> predicates) {
+    var prepared = ExternalScanOperator.PreparedPredicates.of(scan, predicates);
+    return input.splits().stream()
+        .<BatchOperator>map(
+            split -> new ExternalScanOperator(context, scan, input.source(), split, prepared))
+        .toList();
   }
 
   /** Returns a stream for each task output or sender of a materialized scan or an exchange. */

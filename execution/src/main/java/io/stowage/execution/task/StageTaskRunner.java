@@ -6,6 +6,8 @@ import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.external.ExternalOutput;
+import io.stowage.model.external.WrittenObject;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.TableWrite;
@@ -14,6 +16,7 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.Value;
+import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.write.DeletionVectorWriter;
 import io.stowage.storage.write.TableWriteResult;
 import io.stowage.storage.write.TableWriter;
@@ -62,6 +65,8 @@ public final class StageTaskRunner implements CloseableResource {
       contexts.add(context);
       Output output =
           switch (stage.plan().operator()) {
+            case TableWrite _ when task.externalOutput().isPresent() ->
+                export(task.externalOutput().get(), links, rows, context);
             case TableWrite write -> write(write, task, rows, context);
             case DeletionVectorWrite _ -> delete(task, rows, context);
             case PhysicalOperator _ -> materialize(rows, links.output());
@@ -76,7 +81,8 @@ public final class StageTaskRunner implements CloseableResource {
               output.sample(),
               files.stream().map(WrittenFile::file).toList(),
               output.written().summaries(),
-              metrics.timer().work());
+              metrics.timer().work(),
+              output.objects());
       return new TaskResult(report, files);
     }
   }
@@ -91,7 +97,25 @@ public final class StageTaskRunner implements CloseableResource {
     builds.close();
   }
 
-  private record Output(long fingerprint, List<List<Value>> sample, TableWriteResult written) {}
+  private record Output(
+      long fingerprint,
+      List<List<Value>> sample,
+      TableWriteResult written,
+      List<WrittenObject> objects) {
+    Output(long fingerprint, List<List<Value>> sample, TableWriteResult written) {
+      this(fingerprint, sample, written, List.of());
+    }
+  }
+
+  private Output export(
+      ExternalOutput output, TaskInputOutput links, BatchOperator rows, TaskContext context) {
+    try (MemoryReservation memory = context.reserve();
+        ExternalFileWriter writer = new ExternalFileWriter(output, links.csvEncoder())) {
+      memory.resize(ExternalFileWriter.RETAINED_BYTES);
+      AsyncTaskOutputWriter.drain(rows, resources.idleCores(), writer::write);
+      return new Output(0, List.of(), new TableWriteResult(List.of(), List.of()), writer.finish());
+    }
+  }
 
   private Output materialize(BatchOperator rows, Consumer<Batch> holder) {
     OutputChecksum fingerprint = new OutputChecksum();

@@ -28,6 +28,7 @@ public record TaskResult(TaskReport report, List<WrittenFile> written) {
         report.sample(),
         held,
         report.summaries(),
-        report.work());
+        report.work(),
+        report.objects());
   }
 }

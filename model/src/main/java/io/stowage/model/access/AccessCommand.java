@@ -1,11 +1,12 @@
 package io.stowage.model.access;
 
+import io.stowage.model.external.Location;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * A statement about users, rights or job cancellation, which the catalog executes atomically
- * without workers.
+ * A statement about users, rights, locations or job cancellation, which the catalog executes
+ * atomically without workers.
  */
 public sealed interface AccessCommand {
   /** A user without a password cannot log in. */
@@ -37,6 +38,18 @@ public sealed interface AccessCommand {
   record RevokePrivileges(Privileges privileges) implements AccessCommand {}
 
   record CancelJob(long id) implements AccessCommand {}
+
+  /** A command about a location, which only superusers may send. */
+  sealed interface LocationCommand extends AccessCommand {}
+
+  record CreateLocation(Location location, boolean replace) implements LocationCommand {}
+
+  record DropLocation(String name, boolean ifExists) implements LocationCommand {}
+
+  /** GRANT or REVOKE ... ON LOCATION. */
+  record ChangeLocationGrants(
+      String location, List<Privilege> kinds, List<String> grantees, boolean revoke)
+      implements LocationCommand {}
 
   /**
    * Every listed privilege, on every listed table, for every listed grantee.

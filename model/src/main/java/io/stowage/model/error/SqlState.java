@@ -79,7 +79,13 @@ public enum SqlState {
   IO_ERROR("58030"),
   UNDEFINED_FILE("58P01"),
   INTERNAL_ERROR("XX000"),
-  DATA_CORRUPTED("XX001");
+  DATA_CORRUPTED("XX001"),
+
+  /**
+   * Our own: an external file is not as the plan took it to be. The job is planned again, so no
+   * client sees this.
+   */
+  FALSE_FILE_CLAIM("XXF01");
 
   private static final Map<String, SqlState> BY_CODE =
       Stream.of(values()).collect(Collectors.toMap(SqlState::code, state -> state));

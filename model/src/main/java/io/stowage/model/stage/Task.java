@@ -1,8 +1,10 @@
 package io.stowage.model.stage;
 
+import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * One worker thread's share of a stage.
@@ -12,15 +14,26 @@ import java.util.Map;
  * @param sources what each leaf reads, by node; an exchange counts as a leaf. An input of a union
  *     none of whose leaves is named here is not this task's to compute.
  * @param destinations where the rows of a stage that writes a table go; otherwise none
+ * @param externalOutput where they go instead, if the stage writes outside the cluster
  */
 public record Task(
     int id,
     WorkerId worker,
     int partition,
     Map<Integer, TaskInput> sources,
-    List<WriteDestination> destinations) {
+    List<WriteDestination> destinations,
+    Optional<ExternalOutput> externalOutput) {
   public Task {
     sources = Map.copyOf(sources);
     destinations = List.copyOf(destinations);
+  }
+
+  public Task(
+      int id,
+      WorkerId worker,
+      int partition,
+      Map<Integer, TaskInput> sources,
+      List<WriteDestination> destinations) {
+    this(id, worker, partition, sources, destinations, Optional.empty());
   }
 }

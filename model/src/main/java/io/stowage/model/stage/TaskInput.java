@@ -1,5 +1,7 @@
 package io.stowage.model.stage;
 
+import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.table.DataFile;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,13 @@ public sealed interface TaskInput {
   record TaskOutputs(List<TaskOutput> outputs) implements TaskInput {
     public TaskOutputs {
       outputs = List.copyOf(outputs);
+    }
+  }
+
+  /** The input of a scan of an external table, which any worker can read. */
+  record External(ExternalSource source, List<ExternalSplit> splits) implements TaskInput {
+    public External {
+      splits = List.copyOf(splits);
     }
   }
 

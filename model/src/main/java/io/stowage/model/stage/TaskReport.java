@@ -1,5 +1,6 @@
 package io.stowage.model.stage;
 
+import io.stowage.model.external.WrittenObject;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.Value;
@@ -18,6 +19,7 @@ import java.util.List;
  * @param summaries statistics for each field written
  * @param work an entry for each operator that the task ran; none from a worker of a release before
  *     cluster version 4
+ * @param objects the files written outside the cluster
  */
 public record TaskReport(
     int task,
@@ -27,16 +29,18 @@ public record TaskReport(
     List<List<Value>> sample,
     List<DataFile> files,
     List<WrittenFieldStatistics> summaries,
-    List<OperatorWork> work) {
+    List<OperatorWork> work,
+    List<WrittenObject> objects) {
   public TaskReport {
     nodes = OperatorOutputSizes.copyOf(nodes);
     sample = List.copyOf(sample);
     files = List.copyOf(files);
     summaries = List.copyOf(summaries);
     work = List.copyOf(work);
+    objects = List.copyOf(objects);
   }
 
-  /** The report of a task whose operators were not timed. */
+  /** The report of a task whose operators were not timed, and that wrote no external file. */
   public TaskReport(
       int task,
       List<DataSize> nodes,
@@ -45,12 +49,12 @@ public record TaskReport(
       List<List<Value>> sample,
       List<DataFile> files,
       List<WrittenFieldStatistics> summaries) {
-    this(task, nodes, counters, fingerprint, sample, files, summaries, List.of());
+    this(task, nodes, counters, fingerprint, sample, files, summaries, List.of(), List.of());
   }
 
   public TaskReport plus(TaskCounters more) {
     return new TaskReport(
-        task, nodes, counters.plus(more), fingerprint, sample, files, summaries, work);
+        task, nodes, counters.plus(more), fingerprint, sample, files, summaries, work, objects);
   }
 
   /** All that the task produced. */

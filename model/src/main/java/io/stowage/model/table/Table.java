@@ -30,6 +30,8 @@ public record Table(
    */
   public static final int ROW_ID = -1;
 
+  private static final long EXTERNAL_VERSION = -1;
+
   public Table {
     secondLayouts = List.copyOf(secondLayouts);
     fields = List.copyOf(fields);
@@ -57,6 +59,20 @@ public record Table(
   public Table withUniqueKeys(List<List<Integer>> others) {
     return new Table(
         name, fields, layout, layoutVersion, dataVersion, others, statistics, secondLayouts);
+  }
+
+  /**
+   * A table of files outside the cluster, which exists for one attempt only. All its statistics are
+   * estimates, and the catalog knows nothing of it.
+   */
+  public static Table external(
+      String name, List<Field> fields, Layout layout, TableStatistics estimates) {
+    return new Table(
+        name, fields, layout, EXTERNAL_VERSION, EXTERNAL_VERSION, List.of(), estimates);
+  }
+
+  public boolean isExternal() {
+    return layoutVersion == EXTERNAL_VERSION;
   }
 
   public Table withSecondLayouts(List<SecondLayout> others) {

@@ -258,6 +258,7 @@ public final class SecondLayoutCandidateFinder {
         scan.part() instanceof TablePart.Remainder || scan.part() instanceof TablePart.OmittedKeys;
     boolean byRange = target.need() == Need.GLOBAL_ORDER;
     if (isMissingRows
+        || table.isExternal()
         || !spreadsEvenly(table, keys, rows, target)
         || (!byRange && isStoredBy(table, keys))) {
       return;

@@ -51,7 +51,7 @@ final class LeafOperatorVerifier {
           "the table has no such field");
     }
     VerifiedFacts facts = factsOf(scan.columns());
-    if (trusted.contains(table.name())) {
+    if (trusted.contains(table.name()) && !table.isExternal()) {
       addContents(scan, table, facts);
     }
     List<SortKey> order =

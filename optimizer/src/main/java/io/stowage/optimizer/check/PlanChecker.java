@@ -71,6 +71,7 @@ public final class PlanChecker {
       distrustHalves(List.copyOf(scanned.keySet()), trusted);
     }
     return scanned.values().stream()
+        .filter(table -> !table.isExternal())
         .map(
             table ->
                 new TableVersionAssumption(

@@ -85,13 +85,15 @@ public final class StageMessageCodec {
     MessageInternTable<WorkerId> workers = new MessageInternTable<>();
     var message = StageProto.Tasks.newBuilder();
     for (Task task : tasks) {
-      message.addTasks(
-          StageProto.Task.newBuilder()
+      var sent =
+          message
+              .addTasksBuilder()
               .setId(task.id())
               .setWorker(workers.of(task.worker()))
               .setPartition(task.partition())
               .putAllSources(eachValue(task.sources(), source -> encode(source, workers)))
-              .addAllDestinations(each(task.destinations(), to -> encode(to, workers))));
+              .addAllDestinations(each(task.destinations(), to -> encode(to, workers)));
+      task.externalOutput().map(ExternalMessageCodec::encode).ifPresent(sent::setExternalOutput);
     }
     return message.addAllPeers(each(workers.values(), worker -> encode(worker, directory))).build();
   }
@@ -106,7 +108,9 @@ public final class StageMessageCodec {
                 workers.get(task.getWorker()),
                 task.getPartition(),
                 eachValue(task.getSourcesMap(), source -> decode(source, workers)),
-                each(task.getDestinationsList(), to -> decode(to, workers))));
+                each(task.getDestinationsList(), to -> decode(to, workers)),
+                given(task.hasExternalOutput(), task.getExternalOutput())
+                    .map(ExternalMessageCodec::decode)));
   }
 
   public static StageProto.WorkerAddress encode(WorkerId worker, WorkerDirectory directory) {
@@ -179,6 +183,8 @@ public final class StageMessageCodec {
       }
       case TaskInput.TaskOutputs(List<TaskOutput> outputs) ->
           message.setOutputs(encode(outputs, workers));
+      case TaskInput.External external ->
+          message.setExternal(ExternalMessageCodec.encode(external));
       case TaskInput.Portion portion -> message.setPortion(encode(portion));
       case TaskInput.Senders(Optional<List<TaskOutput>> own, boolean inTransit) -> {
         var senders = message.getSendersBuilder().setInTransit(inTransit);
@@ -209,6 +215,7 @@ public final class StageMessageCodec {
                   : TaskInput.Portion.WHOLE,
               message.getFiles().getFirstRowIdsList());
       case OUTPUTS -> new TaskInput.TaskOutputs(decode(message.getOutputs(), workers));
+      case EXTERNAL -> ExternalMessageCodec.decode(message.getExternal());
       case PORTION -> decode(message.getPortion());
       case SENDERS ->
           new TaskInput.Senders(

@@ -82,6 +82,7 @@ public final class TaskOutcomeCodec {
             .addAllNodes(each(nodes.numbers(), node -> ValueMessageCodec.encode(nodes.get(node))))
             .setCounters(encode(report.counters()))
             .setFingerprint(report.fingerprint())
+            .addAllObjects(each(report.objects(), ExternalMessageCodec::encode))
             .addAllSample(each(report.sample(), ExpressionEncoder::row))
             .addAllFiles(each(report.files(), TableMessageCodec::encode));
     for (OperatorWork work : report.work()) {
@@ -125,7 +126,8 @@ public final class TaskOutcomeCodec {
                         message.getTimedNodes(i),
                         message.getNodeMicros(i),
                         message.getNodeSpilledBytes(i)))
-            .toList());
+            .toList(),
+        each(message.getObjectsList(), ExternalMessageCodec::decode));
   }
 
   static StageProto.TaskCounters encode(TaskCounters counters) {

@@ -82,7 +82,13 @@ class StageMessageCodecTest {
                 ? new TaskInput.Files(
                     files.stream().map(DataFile::withoutHolders).toList(), portion, ids)
                 : source);
-    return new Task(task.id(), task.worker(), task.partition(), sources, task.destinations());
+    return new Task(
+        task.id(),
+        task.worker(),
+        task.partition(),
+        sources,
+        task.destinations(),
+        task.externalOutput());
   }
 
   @Test

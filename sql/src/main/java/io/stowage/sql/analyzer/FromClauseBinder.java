@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
@@ -86,7 +87,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
               Optional.empty(),
               alias);
       case FromClauseItem.TableFunction function ->
-          aliased(series(function, before), Optional.of(function.name()), function.alias());
+          aliased(rowsOf(function, before), Optional.of(function.name()), function.alias());
       case FromClauseItem.JoinedTable join -> join(join, before);
       case FromClauseItem.AliasedJoin(FromClauseItem join, Alias alias) -> {
         BoundFrom joined = bind(join, before);
@@ -118,10 +119,15 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
         name.getFirst().locateErrors(() -> context.environment.tables().get(table)), context.ids);
   }
 
-  private BoundQuery series(FromClauseItem.TableFunction function, FromClauseNamespace before) {
+  private BoundQuery rowsOf(FromClauseItem.TableFunction function, FromClauseNamespace before) {
     SqlToken name = function.name();
-    if (!name.value().equals(SelectListGenerateSeries.FUNCTION)) {
-      throw name.error(SqlState.UNDEFINED_FUNCTION, "FROM takes no function but generate_series");
+    if (ExternalTableName.FUNCTIONS.contains(name.value())) {
+      return new ExternalTableCallBinder(context, lateralScope(before)).bind(function);
+    }
+    if (!name.value().equals(SelectListGenerateSeries.FUNCTION) || !function.options().isEmpty()) {
+      throw name.error(
+          SqlState.UNDEFINED_FUNCTION,
+          "FROM takes no function but generate_series and those that read files, such as read_parquet");
     }
     List<BoundExpression> arguments =
         context.constants.inlinedFor(

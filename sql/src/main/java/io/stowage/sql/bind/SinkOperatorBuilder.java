@@ -64,6 +64,25 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     return query.rootedIn(query.order().isEmpty() ? declared : ordered(declared, query.order()));
   }
 
+  /** Writes the rows as a table that has the URL for its name. One task writes a single file. */
+  LogicalQuery export(SqlStatement.CopyToLocation copy, AnalyzedQuery query) {
+    List<Column> columns = columns(query);
+    List<Field> fields = fields(names(List.of(), query.names()), columns);
+    Optional<TablePartitioning> spread =
+        copy.isSingleFile()
+            ? Optional.of(new TablePartitioning.Unpartitioned(1))
+            : Optional.empty();
+    LogicalWrite write =
+        new LogicalWrite(copy.url(), fields, columns, spread, List.of(), List.of());
+    if (copy.isSingleFile()
+        && !query.order().stream().map(SortKey::column).allMatch(columns::contains)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a single file can be ordered only by columns that it has; select them, or write a folder");
+    }
+    return query.rootedIn(query.order().isEmpty() ? write : ordered(write, query.order()));
+  }
+
   /**
    * Makes the written table keep the query's top-level ORDER BY, or fails if that conflicts with
    * the declared layout.

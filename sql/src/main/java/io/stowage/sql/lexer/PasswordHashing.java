@@ -29,7 +29,9 @@ public final class PasswordHashing {
   /** In a text that does not parse, whatever follows one of these may be a password. */
   private static final Pattern PASSWORD_KEYWORD =
       Pattern.compile(
-          "\\b(?:password|(?:create|alter)\\s+(?:user|role))\\b", Pattern.CASE_INSENSITIVE);
+          "\\b(?:password|secret_access_key|access_key_id|secret_key|session_token"
+              + "|(?:create|alter|replace)\\s+(?:user|role|location))\\b",
+          Pattern.CASE_INSENSITIVE);
 
   private PasswordHashing() {}
 

@@ -254,11 +254,7 @@ final class QueryAstBuilder {
       case DerivedSourceContext derived ->
           new FromClauseItem.DerivedTable(
               query(derived.subquery().query()), derived.lateral != null, alias(derived.alias()));
-      case FunctionSourceContext call ->
-          new FromClauseItem.TableFunction(
-              tokens.last(call.functionName()),
-              expressions.list(call.expressions()),
-              alias(call.alias()));
+      case FunctionSourceContext call -> function(call);
       case NestedSourceContext nested -> {
         FromClauseItem join = fromItem(nested.fromItem());
         yield alias(nested.alias())
@@ -267,6 +263,24 @@ final class QueryAstBuilder {
       }
       default -> throw tokens.first(source).syntaxError();
     };
+  }
+
+  private FromClauseItem function(FunctionSourceContext call) {
+    List<ExpressionSyntax> arguments = new ArrayList<>();
+    List<FromClauseItem.NamedArgument> options = new ArrayList<>();
+    for (var argument : call.sourceArgument()) {
+      ExpressionSyntax value = expressions.of(argument.expression());
+      if (argument.getChildCount() == 1) {
+        arguments.add(value);
+      } else {
+        options.add(new FromClauseItem.NamedArgument(tokens.first(argument), value));
+      }
+    }
+    return new FromClauseItem.TableFunction(
+        tokens.last(call.functionName()),
+        List.copyOf(arguments),
+        List.copyOf(options),
+        alias(call.alias()));
   }
 
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {

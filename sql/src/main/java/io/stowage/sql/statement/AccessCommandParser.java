@@ -52,8 +52,14 @@ final class AccessCommandParser {
           case "create" -> acceptUser() ? createUser() : null;
           case "alter" -> acceptUser() ? alterUser(user()) : null;
           case "drop" -> acceptUser() ? dropUser() : null;
-          case "grant" -> new AccessCommand.GrantPrivileges(privileges("to"));
-          case "revoke" -> new AccessCommand.RevokePrivileges(privileges("from"));
+          case "grant" ->
+              isOnLocation()
+                  ? locationGrants("to")
+                  : new AccessCommand.GrantPrivileges(privileges("to"));
+          case "revoke" ->
+              isOnLocation()
+                  ? locationGrants("from")
+                  : new AccessCommand.RevokePrivileges(privileges("from"));
           case "cancel" -> cancelJob();
           default -> null;
         };
@@ -195,6 +201,33 @@ final class AccessCommandParser {
       throw tokens.peek().unsupported("WITH GRANT OPTION", "only owners and superusers grant");
     }
     return new AccessCommand.Privileges(all ? possible : named, tables, grantees);
+  }
+
+  /** A table may be called location too. Its name is then followed by no other. */
+  private boolean isOnLocation() {
+    int on = 0;
+    while (tokens.peek(on).isName() ? !tokens.peek(on).is("on") : tokens.peek(on).is(",")) {
+      on++;
+    }
+    SqlToken name = tokens.peek(on + 2);
+    return tokens.peek(on + 1).is("location")
+        && name.isName()
+        && !name.isOneOf(Set.of("to", "from"));
+  }
+
+  private AccessCommand locationGrants(String preposition) {
+    SqlToken first = tokens.peek();
+    List<Privilege> possible = List.of(Privilege.SELECT, Privilege.INSERT);
+    boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
+    List<Privilege> kinds = all ? possible : commaSeparated(this::privilege);
+    if (!possible.containsAll(kinds)) {
+      throw first.error(SqlState.INVALID_GRANT_OPERATION, "locations have SELECT and INSERT");
+    }
+    tokens.expect("on", "location");
+    String location = tokens.name().value();
+    tokens.expect(preposition);
+    return new AccessCommand.ChangeLocationGrants(
+        location, kinds, commaSeparated(this::user), verb.is("revoke"));
   }
 
   private Privilege privilege() {

@@ -1,6 +1,7 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.external.ExternalUrls;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.CopyOptions.Format;
@@ -22,22 +23,52 @@ final class CopyOptionsParser {
   private Format format = Format.TEXT;
   private boolean header;
   private boolean forceQuoteAll;
+  private boolean toLocation;
+  private boolean overwrite;
+  private String compression = "";
 
   private CopyOptionsParser(TokenCursor tokens) {
     this.tokens = tokens;
   }
 
   static CopyOptions parse(TokenCursor tokens) {
+    return new CopyOptionsParser(tokens).readAll();
+  }
+
+  /** Reads a URL and the options after it. Without FORMAT, the URL's ending decides. */
+  static SqlStatement parseToLocation(TokenCursor tokens, String text, LazilyParsedQuery query) {
+    SqlToken written = tokens.take();
+    String url = written.locateErrors(() -> ExternalUrls.canonical(written.value()));
     CopyOptionsParser parser = new CopyOptionsParser(tokens);
+    parser.toLocation = true;
+    parser.format = url.matches("(?s).*\\.csv(\\.gz|\\.zst)?") ? Format.CSV : Format.PARQUET;
+    parser.compression = url.endsWith(".gz") ? ".gz" : url.endsWith(".zst") ? ".zst" : "";
+    CopyOptions options = parser.readAll();
+    boolean csv = options.format() == Format.CSV;
+    if (!csv && options.format() != Format.PARQUET) {
+      throw written.unsupported("COPY to a URL in a format other than parquet and csv");
+    }
+    if (options.forceQuoteAll() || !options.forceQuote().isEmpty()) {
+      throw written.unsupported("FORCE_QUOTE in a COPY to a URL");
+    }
+    if (!csv && !parser.compression.isEmpty()) {
+      throw written.unsupported(
+          "a choice of compression for Parquet", "its pages are always in LZ4");
+    }
+    String suffix = csv ? ".csv" + parser.compression : ".parquet";
+    return new SqlStatement.CopyToLocation(text, query, url, options, suffix, parser.overwrite);
+  }
+
+  private CopyOptions readAll() {
     tokens.accept("with");
     if (tokens.peek().is("(")) {
-      tokens.list(() -> parser.option(true));
+      tokens.list(() -> option(true));
     } else {
       while (!tokens.atEnd()) {
-        parser.option(false);
+        option(false);
       }
     }
-    return parser.options();
+    return options();
   }
 
   private SqlToken option(boolean inParentheses) {
@@ -56,6 +87,10 @@ final class CopyOptionsParser {
       case "force" ->
           columns(
               tokens.accept("not", "null") ? "force_not_null" : "force_" + tokens.name().value());
+      case String other when toLocation && other.equals("overwrite") ->
+          overwrite = !inParentheses || truth();
+      case String other when toLocation && other.equals("compression") ->
+          compression = suffixOf(tokens.take());
       default -> throw name.error(SqlState.SYNTAX_ERROR, "COPY has no option " + name);
     }
     return name;
@@ -123,11 +158,21 @@ final class CopyOptionsParser {
     return token.value().charAt(0);
   }
 
-  private static Format format(SqlToken name) {
+  private static String suffixOf(SqlToken compression) {
+    return switch (compression.value().toLowerCase(Locale.ROOT)) {
+      case "gzip" -> ".gz";
+      case "zstd" -> ".zst";
+      case "none" -> "";
+      default -> throw compression.unsupported("a compression other than gzip, zstd and none");
+    };
+  }
+
+  private Format format(SqlToken name) {
     return switch (name.value().toLowerCase(Locale.ROOT)) {
       case "csv" -> Format.CSV;
       case "text" -> Format.TEXT;
       case "blocks" -> Format.BLOCKS;
+      case String other when toLocation && other.equals("parquet") -> Format.PARQUET;
       default -> throw name.unsupported("a COPY format other than csv and text");
     };
   }

@@ -27,6 +27,7 @@ public sealed interface SqlStatement {
         case Insert insert -> insert.query().parameters();
         case CopyOut copy -> copy.query().parameters();
         case ChangeRows change -> LazilyParsedQuery.parameters(change.body().tokens());
+        case CopyToLocation copy -> copy.query().parameters();
         case SetLayout _ -> 0;
       };
     }
@@ -88,6 +89,26 @@ public sealed interface SqlStatement {
 
   /** COPY TO STDOUT, of a query or of a table. */
   record CopyOut(String text, LazilyParsedQuery query, CopyOptions options) implements Planned {}
+
+  /**
+   * COPY TO a URL, which the workers write.
+   *
+   * @param url in canonical form
+   * @param suffix how the names of its files end, such as {@code .csv.gz}
+   */
+  record CopyToLocation(
+      String text,
+      LazilyParsedQuery query,
+      String url,
+      CopyOptions options,
+      String suffix,
+      boolean overwrite)
+      implements Planned {
+    /** Whether the URL names one file, and not a folder of them. */
+    public boolean isSingleFile() {
+      return url.endsWith(suffix);
+    }
+  }
 
   /** DROP TABLE. */
   record DropTable(String text, String table, boolean ifExists) implements SqlStatement {}
@@ -177,6 +198,7 @@ public sealed interface SqlStatement {
       case SplitPartition alter -> Optional.of(alter.table());
       case CompactTable alter -> Optional.of(alter.table());
       case ChangeSecondLayout alter -> Optional.of(alter.table());
+      case CopyToLocation _ -> Optional.empty();
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
       case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
       case Administer _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Optional.empty();
@@ -194,6 +216,7 @@ public sealed interface SqlStatement {
           Stream.concat(Stream.of(change.table()), change.body().parsed().tables().stream())
               .collect(Collectors.toCollection(TreeSet::new));
       case Truncate _ -> Set.of();
+      case CopyToLocation copy -> copy.query().tables();
       case SetLayout alter -> Set.of(alter.table());
       case AlterColumns _ -> Set.of();
       case SplitPartition alter -> Set.of(alter.table());

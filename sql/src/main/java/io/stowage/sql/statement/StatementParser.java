@@ -82,7 +82,10 @@ public final class StatementParser {
       throw verb.unsupported(verb.value().toUpperCase(Locale.ROOT));
     }
     SqlStatement statement =
-        new AccessCommandParser(tokens, verb, text).statement().orElseGet(() -> after(verb));
+        new AccessCommandParser(tokens, verb, text)
+            .statement()
+            .or(new LocationCommandParser(tokens, verb, text)::statement)
+            .orElseGet(() -> after(verb));
     tokens.expectEnd();
     return statement;
   }
@@ -159,6 +162,9 @@ public final class StatementParser {
 
   private SqlStatement copyOut(LazilyParsedQuery query) {
     tokens.expect("to");
+    if (tokens.peek().kind() == SqlToken.Kind.STRING) {
+      return CopyOptionsParser.parseToLocation(tokens, text, query);
+    }
     expectClient("stdout");
     return new SqlStatement.CopyOut(text, query, CopyOptionsParser.parse(tokens));
   }
@@ -185,7 +191,7 @@ public final class StatementParser {
           .peek()
           .error(
               SqlState.INSUFFICIENT_PRIVILEGE,
-              "COPY cannot reach the server's files; use STDIN or STDOUT, or psql's \\copy");
+              "COPY cannot run a program or read the server's files; use STDIN, psql's \\copy, or INSERT ... SELECT * FROM read_csv('url')");
     }
     tokens.expect(stream);
   }

@@ -18,8 +18,15 @@ public sealed interface FromClauseItem {
       implements FromClauseItem {}
 
   /** A function that returns rows. */
-  record TableFunction(SqlToken name, List<ExpressionSyntax> arguments, Optional<Alias> alias)
+  record TableFunction(
+      SqlToken name,
+      List<ExpressionSyntax> arguments,
+      List<NamedArgument> options,
+      Optional<Alias> alias)
       implements FromClauseItem {}
+
+  /** {@code name => value}. */
+  record NamedArgument(SqlToken name, ExpressionSyntax value) {}
 
   /** A join. */
   record JoinedTable(

@@ -89,17 +89,23 @@ public record CsvSchemaInference(List<Field> fields, List<DataByteRange> records
 
   private static List<String> namesIn(Path file, TextFileDialect dialect) {
     try (DelimitedLineReader lines = open(file, startOf(file), dialect, List.of())) {
-      List<String> names = new ArrayList<>();
-      for (String cell : lines.header()) {
-        boolean named = dialect.header() && !cell.isBlank();
-        names.add(named ? cell.strip() : "column" + (names.size() + 1));
-      }
+      List<String> names = namesIn(lines, dialect);
       if (names.isEmpty()) {
         throw new StowageException(
             SqlState.BAD_COPY_FILE_FORMAT, file + " is empty, so its columns are unknown");
       }
       return names;
     }
+  }
+
+  /** Reads the first line, which names the columns or shows how many there are. */
+  static List<String> namesIn(DelimitedLineReader lines, TextFileDialect dialect) {
+    List<String> names = new ArrayList<>();
+    for (String cell : lines.header()) {
+      boolean named = dialect.header() && !cell.isBlank();
+      names.add(named ? cell.strip() : "column" + (names.size() + 1));
+    }
+    return names;
   }
 
   /** Reads a file, and narrows each column's candidate types to those that match all its values. */
@@ -119,9 +125,7 @@ public record CsvSchemaInference(List<Field> fields, List<DataByteRange> records
           .gather(
               Gatherers.mapConcurrent(
                   INFERENCE_THREADS, cells -> inferCandidates(lines, cells.get(), names.size())))
-          .forEachOrdered(
-              found ->
-                  found.forEach((c, left) -> suitable.merge(c, left, CsvSchemaInference::both)));
+          .forEachOrdered(found -> narrow(suitable, found));
       DataByteRange records = new DataByteRange(file, from, start + lines.offset());
       requireNothingAfter(records);
       return records;
@@ -142,13 +146,19 @@ public record CsvSchemaInference(List<Field> fields, List<DataByteRange> records
     }
   }
 
+  /** Keeps those candidates of each column that more rows have left too. */
+  static void narrow(
+      Map<Integer, Set<CsvTypeCandidate>> suitable, Map<Integer, Set<CsvTypeCandidate>> found) {
+    found.forEach((c, left) -> suitable.merge(c, left, CsvSchemaInference::both));
+  }
+
   private static Set<CsvTypeCandidate> both(
       Set<CsvTypeCandidate> some, Set<CsvTypeCandidate> others) {
     some.retainAll(others);
     return some;
   }
 
-  private static Map<Integer, Set<CsvTypeCandidate>> inferCandidates(
+  static Map<Integer, Set<CsvTypeCandidate>> inferCandidates(
       DelimitedLineReader lines, UnparsedCells cells, int width) {
     int unchecked = cells.isAscii() ? 0 : cells.rows() * width;
     for (int cell = 0; cell < unchecked; cell++) {

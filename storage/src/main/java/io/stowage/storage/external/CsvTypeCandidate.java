@@ -76,6 +76,22 @@ enum CsvTypeCandidate {
         .findFirst();
   }
 
+  /** The first of a column's cells that would have kept this type from being inferred, or -1. */
+  static int firstMisfit(DataType type, UnparsedCells cells, int column, int width) {
+    for (CsvTypeCandidate candidate : values()) {
+      if (candidate.type.equals(type)) {
+        for (int cell = column; cell < cells.rows() * width; cell += width) {
+          if (!cells.isNull(cell)
+              && !candidate.matchesOnFastPath(cells, cell)
+              && !candidate.matches(cells.string(cell))) {
+            return cell;
+          }
+        }
+      }
+    }
+    return -1;
+  }
+
   private boolean matchesOnFastPath(UnparsedCells cells, int cell) {
     byte[] bytes = cells.bytes();
     int to = cells.end(cell);

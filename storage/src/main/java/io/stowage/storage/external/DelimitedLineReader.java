@@ -73,6 +73,20 @@ final class DelimitedLineReader implements AutoCloseable {
     return ended ? bytes.rowOffset() : bytes.offset();
   }
 
+  /** Whether the rows have ended at an end-of-data marker, and not with the input. */
+  boolean endedAtMark() {
+    return ended && bytes.offset() > bytes.rowOffset();
+  }
+
+  /** Whether any input follows what has been read. */
+  boolean hasTextLeft() {
+    try {
+      return bytes.peek() != LineCountingInput.END;
+    } catch (IOException e) {
+      throw DiskErrors.of("read " + source, e);
+    }
+  }
+
   private boolean split(UnparsedCells cells) {
     try {
       ended = ended || !bytes.startRow() || !splitter.split(cells);

@@ -73,14 +73,19 @@ public final class DelimitedTextReader implements ExternalRowReader {
   private Batch parse(UnparsedCells cells) {
     List<Vector> columns = new ArrayList<>();
     for (int c = 0; c < fields.size(); c++) {
-      DataType type = fields.get(c).type();
-      columns.add(type.equals(DataType.TEXT) ? texts(cells, c) : values(cells, c, type));
+      columns.add(parse(cells, c, fields.size(), fields.get(c).type()));
     }
     return Batch.of(cells.rows(), columns);
   }
 
-  private Vector texts(UnparsedCells cells, int column) {
-    int width = fields.size();
+  /** Parses one column of rows that have {@code width} cells each. Its errors name no place. */
+  static Vector parse(UnparsedCells cells, int column, int width, DataType type) {
+    return type.equals(DataType.TEXT)
+        ? texts(cells, column, width)
+        : values(cells, column, width, type);
+  }
+
+  private static Vector texts(UnparsedCells cells, int column, int width) {
     int length = 0;
     for (int cell = column; cell < cells.rows() * width; cell += width) {
       length += cells.end(cell) - cells.start(cell);
@@ -96,8 +101,7 @@ public final class DelimitedTextReader implements ExternalRowReader {
     return Utf8Validator.checked(texts.build());
   }
 
-  private Vector values(UnparsedCells cells, int column, DataType type) {
-    int width = fields.size();
+  private static Vector values(UnparsedCells cells, int column, int width, DataType type) {
     VectorBuilder values = VectorBuilder.of(type, cells.rows());
     for (int cell = column; cell < cells.rows() * width; cell += width) {
       if (cells.isNull(cell)) {
@@ -126,13 +130,18 @@ public final class DelimitedTextReader implements ExternalRowReader {
   /** Cells are parsed column by column, but the error to report is the first in the input. */
   private void throwFirstError(UnparsedCells cells) {
     for (int cell = 0; cell < cells.rows() * fields.size(); cell++) {
-      try {
-        if (!cells.isNull(cell)) {
-          value(cells, cell, fields.get(cell % fields.size()).type());
-        }
-      } catch (StowageException e) {
-        throw lines.withLocation(cells, cell, e);
+      check(lines, cells, cell, fields.get(cell % fields.size()).type());
+    }
+  }
+
+  /** Throws an error with its line and column if a cell is not of this type. */
+  static void check(DelimitedLineReader lines, UnparsedCells cells, int cell, DataType type) {
+    try {
+      if (!cells.isNull(cell)) {
+        value(cells, cell, type);
       }
+    } catch (StowageException e) {
+      throw lines.withLocation(cells, cell, e);
     }
   }
 

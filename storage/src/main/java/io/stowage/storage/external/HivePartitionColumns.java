@@ -46,9 +46,14 @@ public final class HivePartitionColumns {
 
   /** Refuses files whose folders name different columns. */
   public static HivePartitionColumns of(List<Path> files) {
+    return ofPaths(files.stream().map(file -> file.normalize().toString()).toList());
+  }
+
+  /** The same, for paths whose names are separated by slashes. */
+  public static HivePartitionColumns ofPaths(List<String> files) {
     Set<String> names = textsOf(files.getFirst()).keySet();
     List<Map<String, Optional<String>>> texts = new ArrayList<>();
-    for (Path file : files) {
+    for (String file : files) {
       texts.add(textsOf(file));
       if (!texts.getLast().keySet().equals(names)) {
         throw new StowageException(
@@ -61,6 +66,10 @@ public final class HivePartitionColumns {
         names.stream().map(name -> new Field(name, typeOf(name, texts))).toList());
   }
 
+  public List<Field> fields() {
+    return columns;
+  }
+
   public boolean isEmpty() {
     return columns.isEmpty();
   }
@@ -70,11 +79,10 @@ public final class HivePartitionColumns {
     return new ReaderWithPartitionColumns(rows, file);
   }
 
-  private static Map<String, Optional<String>> textsOf(Path file) {
+  /** The value of each column that the folders of a path name; empty for NULL. */
+  public static Map<String, Optional<String>> textsOf(String file) {
     Map<String, Optional<String>> texts = new LinkedHashMap<>();
-    Path path = file.normalize();
-    for (int level = 0; level < path.getNameCount() - 1; level++) {
-      String folder = path.getName(level).toString();
+    for (String folder : file.substring(0, file.lastIndexOf('/') + 1).split("/", -1)) {
       int sign = folder.indexOf('=');
       if (sign > 0) {
         String name = unescape(folder.substring(0, sign));
@@ -132,7 +140,7 @@ public final class HivePartitionColumns {
     ReaderWithPartitionColumns(ExternalRowReader rows, Path file) {
       this.rows = rows;
       this.file = file;
-      this.texts = textsOf(file);
+      this.texts = textsOf(file.normalize().toString());
       this.ownNames = rows.fields().stream().map(Field::name).toList();
     }
 

@@ -20,7 +20,7 @@ public enum ImportFileFormat {
   PARQUET,
   CSV;
 
-  private static final int HEAD_BYTES = 4096;
+  static final int HEAD_BYTES = 4096;
   private static final String CONVERT = "convert it to Parquet or CSV";
   private static final String UNPACK = "decompress it first";
 
@@ -31,6 +31,7 @@ public enum ImportFileFormat {
       List.of(
           new Unsupported("JSON", LEAD + "(?:\\{\\s*+[\"}]|\\[\\s*+[-\\d\"{\\[\\]])", CONVERT),
           new Unsupported("XML or HTML", LEAD + "<(?i:\\?xml|!doctype|html)", CONVERT),
+          new Unsupported("Parquet", "PAR1", "use read_parquet"),
           new Unsupported("ORC", "ORC.*\\x00", CONVERT),
           new Unsupported("Avro", "Obj\\x01", CONVERT),
           new Unsupported("a ZIP archive or a spreadsheet", "PK\\x03\\x04", CONVERT),
@@ -51,6 +52,12 @@ public enum ImportFileFormat {
     if (file.toString().endsWith(".parquet") || head.startsWith("PAR1")) {
       return PARQUET;
     }
+    requireCsv(file.toString(), head);
+    return CSV;
+  }
+
+  /** Throws if the start of a file, with one character for each byte, shows another format. */
+  static void requireCsv(String file, String head) {
     for (Unsupported format : UNSUPPORTED) {
       if (format.start().matcher(head).lookingAt()) {
         throw new StowageException(
@@ -59,7 +66,6 @@ public enum ImportFileFormat {
                 .formatted(file, format.kind(), format.advice()));
       }
     }
-    return CSV;
   }
 
   /** Returns the start of the file, with one character for each byte. */

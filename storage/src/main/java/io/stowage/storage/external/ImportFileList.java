@@ -2,6 +2,7 @@ package io.stowage.storage.external;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
 import io.stowage.storage.store.DiskErrors;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +22,7 @@ public record ImportFileList(ImportFileFormat format, List<Path> paths) {
   /**
    * Table formats in which a log says which files are current. Their other files hold deleted rows.
    */
-  private static final Map<String, String> TABLE_LOGS =
+  public static final Map<String, String> TABLE_LOGS =
       Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
 
   public ImportFileList {
@@ -71,22 +72,24 @@ public record ImportFileList(ImportFileFormat format, List<Path> paths) {
   }
 
   private static List<Path> entriesOf(Path folder) throws IOException {
-    TABLE_LOGS.forEach(
-        (log, kind) -> {
-          if (Files.exists(folder.resolve(log))) {
-            throw new StowageException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "%s is a %s table, whose files may hold deleted rows; export it as plain Parquet first"
-                    .formatted(folder, kind));
-          }
-        });
+    for (String log : TABLE_LOGS.keySet()) {
+      if (Files.exists(folder.resolve(log))) {
+        throw tableFormatError(folder.toString(), log);
+      }
+    }
     try (Stream<Path> entries = Files.list(folder)) {
-      return entries.filter(entry -> !isHidden(entry.getFileName().toString())).sorted().toList();
+      return entries
+          .filter(entry -> !ExternalUrls.isHidden(entry.getFileName().toString()))
+          .sorted()
+          .toList();
     }
   }
 
-  /** Hadoop's convention, which covers {@code _SUCCESS}, {@code _temporary} and checksum files. */
-  private static boolean isHidden(String name) {
-    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+  /** The error for a folder that has one of the {@link #TABLE_LOGS}. */
+  public static StowageException tableFormatError(String folder, String log) {
+    return new StowageException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "%s is a %s table, whose files may hold deleted rows; export it as plain Parquet first"
+            .formatted(folder, TABLE_LOGS.get(log)));
   }
 }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * A scan's columns and compiled predicates, prepared once for all the files that it reads. It
@@ -43,10 +42,7 @@ public final class PreparedScan {
     this.rowIdPosition = scan.fields().indexOf(Table.ROW_ID);
     this.stamp = VerifiedFileLayout.of(shape);
     scan.columns().forEach(column -> positions.put(column, positions.size()));
-    this.predicates =
-        Stream.concat(
-                scan.filter().conjuncts().stream().map(ConjunctPredicate::of), further.stream())
-            .toList();
+    this.predicates = PushdownPredicate.allOf(scan.filter(), further);
   }
 
   int positionOf(Column column) {

@@ -2,15 +2,23 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A predicate that a scan evaluates before it decodes the columns that the predicate does not need.
  * Each conjunct of a scan's filter is one, and a running task may add runtime filters.
  */
 public interface PushdownPredicate {
+  /** The conjuncts of a filter and then further predicates, in the order of their evaluation. */
+  static List<PushdownPredicate> allOf(Expr filter, List<PushdownPredicate> further) {
+    return Stream.concat(filter.conjuncts().stream().map(ConjunctPredicate::of), further.stream())
+        .toList();
+  }
+
   /** The scan's columns that it reads. Only a conjunct of the scan's own filter may read none. */
   List<Column> inputs();
 

@@ -18,6 +18,7 @@ import io.stowage.worker.exchange.StageShuffleInputs;
 import io.stowage.worker.output.TaskOutputBuffer;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicationBatcher;
+import io.stowage.worker.text.ResultRowFormatter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +118,13 @@ final class WorkerStageExecution {
       OperatorOutputObserver observer = services.observers().of(stage, task);
       TaskResult result =
           runner.run(
-              task, new TaskInputOutput(inputs.of(task), output::append, cancellation, observer));
+              task,
+              new TaskInputOutput(
+                  inputs.of(task),
+                  output::append,
+                  cancellation,
+                  observer,
+                  ResultRowFormatter::writeCsv));
       if (!stage.plan().operator().writesFiles()) {
         attempt.outputs().add(task.id(), output);
         held = true;

@@ -3,6 +3,7 @@ package io.stowage.worker.text;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ValueTextFormat;
@@ -13,6 +14,8 @@ import io.stowage.protocol.link.ResultPage;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import io.stowage.worker.output.TaskOutputBuffer;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -39,6 +42,16 @@ public final class ResultRowFormatter {
       case ResultRowFormat.Blocks _ ->
           EncodedResultRows.of(rows, batches.stream().map(new BlockCodec(types)::encode).toList());
     };
+  }
+
+  /** Writes the lines of an external CSV file, as COPY TO STDOUT would send them. */
+  public static void writeCsv(
+      Batch rows, List<DataType> types, ExternalFileFormat.Csv csv, OutputStream out)
+      throws IOException {
+    var form =
+        new ResultRowFormat.Lines(
+            true, csv.delimiter(), csv.quote(), csv.escape(), csv.nullText(), List.of());
+    of(types, List.of(rows), form).forEach(out::write);
   }
 
   private static EncodedResultRows values(List<DataType> types, List<Batch> batches, int rows) {

@@ -97,9 +97,12 @@ joinKind : 'inner' | ('left' | 'right' | 'full') 'outer'? ;
 source
   : 'only'? qualifiedName alias?                                           # namedSource
   | lateral='lateral'? subquery alias?                                     # derivedSource
-  | 'lateral'? functionName open expressions? ')' alias?                   # functionSource
+  | 'lateral'? functionName open
+    (sourceArgument (',' sourceArgument)*)? ')' alias?                     # functionSource
   | '(' fromItem ')' alias?                                                # nestedSource
   ;
+
+sourceArgument : ((name | 'null') '=>')? expression ;
 
 alias : ('as' label | name) names? ;
 

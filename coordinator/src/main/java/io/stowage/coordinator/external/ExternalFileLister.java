@@ -1,0 +1,159 @@
+package io.stowage.coordinator.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.external.Location;
+import io.stowage.model.external.StoredObject;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.storage.external.ImportFileList;
+import io.stowage.storage.objectstore.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the files that a URL names: one file, all files in a folder at any depth, or those that a
+ * glob matches. In a glob, {@code *} and {@code ?} match within a name, {@code **} matches any
+ * folders, and {@code [0-9]} and {@code {a,b}} are alternatives. A folder that matches is read
+ * whole. Hidden files and folders are passed over.
+ */
+final class ExternalFileLister {
+  /** The marker of a folder whose files a COPY is publishing, or died while publishing. */
+  static final String INCOMPLETE = "_INCOMPLETE";
+
+  /** Each takes several hundred bytes of the coordinator's memory while its job runs. */
+  private static final int MOST_FILES = 500_000;
+
+  private static final int MOST_WILDCARDS = 8;
+  private static final Pattern GLOB_TOKEN =
+      Pattern.compile("\\*\\*/|\\*+|\\?|\\[!?[\\w-]+]|\\{[^{}/*?]*,[^{}/*?]*}");
+
+  private final ObjectStore store;
+  private final SortedMap<String, StoredObject> found = new TreeMap<>();
+
+  private ExternalFileLister(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** The files of each URL in the order of their names. One that two URLs name is listed twice. */
+  static List<StoredObject> list(Location location, List<String> urls) {
+    List<StoredObject> files = new ArrayList<>();
+    for (String url : urls) {
+      ExternalFileLister lister = new ExternalFileLister(ObjectStore.of(location));
+      lister.list(url, location.url().length());
+      if (lister.found.isEmpty()) {
+        throw new StowageException(
+            SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
+      }
+      files.addAll(lister.found.values());
+      requireFewEnough(files.size(), url);
+    }
+    return files;
+  }
+
+  /** No character before {@code globFrom} is a wildcard, so a glob stays within its location. */
+  private void list(String url, int globFrom) {
+    Matcher wildcard = GLOB_TOKEN.matcher(url);
+    boolean isGlob = wildcard.find(globFrom);
+    store.find(url).ifPresent(file -> found.put(url, file));
+    if (!found.isEmpty()) {
+      return;
+    }
+    String folder =
+        isGlob ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1) : url + "/";
+    Pattern names = isGlob ? patternOf(url.substring(folder.length())) : Pattern.compile("(?s).*");
+    String prefix = isGlob ? url.substring(0, wildcard.start()) : folder;
+    List<StoredObject> hidden = new ArrayList<>();
+    store.list(
+        prefix,
+        file -> {
+          RowSizeAndCancellationGuard.checkCancelled();
+          String path = file.url().substring(folder.length());
+          if (Stream.of(path.split("/", -1)).anyMatch(ExternalUrls::isHidden)) {
+            markerIn(path)
+                .ifPresent(marker -> hidden.add(new StoredObject(folder + marker, 0, "")));
+          } else if (names.matcher(path).matches()
+              && (file.size() > 0 || path.endsWith(".parquet"))) {
+            found.put(file.url(), file);
+            requireFewEnough(found.size(), url);
+          }
+        });
+    if (!prefix.equals(folder)) {
+      store.find(folder + INCOMPLETE).ifPresent(hidden::add);
+    }
+    hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
+  }
+
+  /** The start of a path up to a name that keeps its folder from being read, if it has one. */
+  private static Optional<String> markerIn(String path) {
+    return Stream.concat(Stream.of(INCOMPLETE), ImportFileList.TABLE_LOGS.keySet().stream())
+        .filter(marker -> ("/" + path + "/").contains("/" + marker + "/"))
+        .findFirst()
+        .map(marker -> path.substring(0, ("/" + path + "/").indexOf("/" + marker + "/")) + marker);
+  }
+
+  private void requireNoFilesBeside(String marker) {
+    String name = ExternalUrls.nameOf(marker);
+    String folder = marker.substring(0, marker.length() - name.length());
+    if (found.subMap(folder, folder + Character.MAX_VALUE).isEmpty()) {
+      return;
+    }
+    throw name.equals(INCOMPLETE)
+        ? new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "%s shows that a COPY into its folder has not finished; wait for it, or run it again"
+                .formatted(marker))
+        : ImportFileList.tableFormatError(folder, name);
+  }
+
+  private static Pattern patternOf(String glob) {
+    StringBuilder regex = new StringBuilder();
+    Matcher token = GLOB_TOKEN.matcher(glob);
+    int literalFrom = 0;
+    for (int count = 1; token.find(); count++) {
+      if (count > MOST_WILDCARDS) {
+        throw new StowageException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a glob may have %d wildcards".formatted(MOST_WILDCARDS));
+      }
+      regex.append(Pattern.quote(glob.substring(literalFrom, token.start())));
+      regex.append(regexOf(token.group()));
+      literalFrom = token.end();
+    }
+    try {
+      return Pattern.compile(
+          regex + Pattern.quote(glob.substring(literalFrom)) + "(?:/.*)?", Pattern.DOTALL);
+    } catch (java.util.regex.PatternSyntaxException e) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE, glob + " is not a valid glob", e);
+    }
+  }
+
+  private static String regexOf(String token) {
+    return switch (token.charAt(0)) {
+      case '?' -> "[^/]";
+      case '[' -> token.replace("[!", "[^/");
+      case '{' ->
+          Stream.of(token.substring(1, token.length() - 1).split(",", -1))
+              .map(Pattern::quote)
+              .collect(Collectors.joining("|", "(?:", ")"));
+      default -> token.equals("*") ? "[^/]*" : token.endsWith("/") ? "(?:.*/)?" : ".*";
+    };
+  }
+
+  private static void requireFewEnough(int files, String url) {
+    if (files > MOST_FILES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "%s has more than %,d files; read it a part at a time, with a glob or a subfolder"
+              .formatted(url, MOST_FILES));
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.stowage.coordinator.external;
+
+import io.stowage.coordinator.external.ExternalSchemaInference.InferredColumn;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFile;
+import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.external.Location;
+import io.stowage.model.external.StoredObject;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import io.stowage.storage.external.HivePartitionColumns;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/**
+ * The table of a {@code read_parquet} or {@code read_csv}: the columns of its files, and then those
+ * that their {@code name=value} folders add. A column that cannot be read is an error only for a
+ * query that reads it.
+ */
+final class ListedFilesTable implements ExternalTable {
+  /** Files say nothing of distinct values, so each is taken to repeat this often. */
+  private static final int ROWS_PER_VALUE = 10;
+
+  /** Dictionary encoding hides the length of texts, which are taken to be no shorter than this. */
+  private static final int LEAST_TEXT_BYTES = 8;
+
+  private final ExternalReadOptions options;
+  private final ExternalSchemaInference schema;
+  private final Optional<HivePartitionColumns> folders;
+  private final Location location;
+  private final List<Field> fields = new ArrayList<>();
+  private final List<ExternalColumn> columns = new ArrayList<>();
+  private final List<ExternalFile> files;
+  private final Table table;
+
+  private ListedFilesTable(
+      ExternalTableName call,
+      ExternalReadOptions options,
+      Location location,
+      List<StoredObject> objects,
+      boolean maySplitText) {
+    this.options = options;
+    this.location = location;
+    this.schema = ExternalSchemaInference.of(location, objects, options);
+    this.folders =
+        options.hivePartitioning()
+            ? Optional.of(HivePartitionColumns.ofPaths(objects.stream().map(this::pathOf).toList()))
+            : Optional.empty();
+    boolean sawAllFiles = schema.filesSeen() == objects.size();
+    chooseColumns(call, sawAllFiles);
+    boolean maySplit = maySplitText || options.format() instanceof ExternalFileFormat.Parquet;
+    this.files =
+        objects.stream()
+            .map(
+                object ->
+                    new ExternalFile(
+                        object,
+                        schema.rowsIn(object.size()),
+                        RoutingInterval.ALL,
+                        constantsOf(object),
+                        maySplit && schema.isSplittable(object, sawAllFiles)))
+            .toList();
+    long bytes = objects.stream().mapToLong(StoredObject::size).sum();
+    this.table =
+        Table.external(
+            call.toString(),
+            fields,
+            ExternalTable.unclaimedLayout(bytes),
+            estimate(schema.rowsIn(bytes)));
+  }
+
+  /** {@code maySplitText} is false once a CSV file has been cut within a row. */
+  static ExternalTable open(
+      ExternalTableName call, List<String> urls, Location location, boolean maySplitText) {
+    ExternalReadOptions options = ExternalReadOptions.of(call);
+    return new ListedFilesTable(
+        call, options, location, ExternalFileLister.list(location, urls), maySplitText);
+  }
+
+  private void chooseColumns(ExternalTableName call, boolean sawAllFiles) {
+    // The name of each column in the table, and its name in the files or folders.
+    Map<String, String> available = new LinkedHashMap<>();
+    for (String stored : schema.columns().keySet()) {
+      boolean renamed = options.namesByPosition() && available.size() < options.columns().size();
+      available.put(renamed ? options.columns().get(available.size()) : stored, stored);
+    }
+    folderFields().forEach(field -> available.putIfAbsent(field.name(), field.name()));
+    Stream.of(options.columns(), options.types().keySet(), options.excluded())
+        .flatMap(Collection::stream)
+        .filter(name -> sawAllFiles && !available.containsKey(name))
+        .findFirst()
+        .ifPresent(
+            name -> {
+              throw new StowageException(
+                  SqlState.UNDEFINED_COLUMN,
+                  "no file of %s has a column \"%s\"; they have %s"
+                      .formatted(call.urls().getFirst(), name, available.keySet()));
+            });
+    for (String name : options.columns().isEmpty() ? available.keySet() : options.columns()) {
+      if (!options.excluded().contains(name)) {
+        addColumn(name, available.getOrDefault(name, name));
+      }
+    }
+    if (fields.isEmpty()) {
+      throw new StowageException(
+          SqlState.BAD_COPY_FILE_FORMAT, call.urls().getFirst() + " has no columns to read");
+    }
+    Field.requireFewEnough(fields);
+  }
+
+  private void addColumn(String name, String stored) {
+    Optional<DataType> declared = Optional.ofNullable(options.types().get(name));
+    Optional<DataType> inFiles = inferred(stored).flatMap(InferredColumn::type);
+    Optional<DataType> inFolders =
+        folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
+    DataType type = declared.or(() -> inFiles).or(() -> inFolders).orElse(DataType.TEXT);
+    boolean guessed = declared.isEmpty() && inFiles.isPresent() && !schema.sawAllRows();
+    fields.add(new Field(name, type));
+    columns.add(new ExternalColumn(stored, type, OptionalInt.empty(), guessed));
+  }
+
+  private Optional<InferredColumn> inferred(String stored) {
+    return Optional.ofNullable(schema.columns().get(stored));
+  }
+
+  private List<Field> folderFields() {
+    return folders.map(HivePartitionColumns::fields).orElse(List.of());
+  }
+
+  /** The folders of the location's own URL name no columns. */
+  private String pathOf(StoredObject object) {
+    return object.url().substring(location.url().length());
+  }
+
+  private Map<Integer, Value> constantsOf(StoredObject object) {
+    if (folderFields().isEmpty()) {
+      return Map.of();
+    }
+    Map<String, Optional<String>> texts = HivePartitionColumns.textsOf(pathOf(object));
+    Map<Integer, Value> constants = new HashMap<>();
+    for (int c = 0; c < columns.size(); c++) {
+      ExternalColumn column = columns.get(c);
+      Optional<String> text = texts.get(column.name());
+      try {
+        if (text != null) {
+          constants.put(
+              c, text.map(it -> ValueTextFormat.parse(column.type(), it)).orElse(Value.NULL));
+        }
+      } catch (StowageException e) {
+        throw new StowageException(
+            e.state(), "a folder of %s: %s".formatted(object.url(), e.getMessage()), e);
+      }
+    }
+    return constants;
+  }
+
+  private TableStatistics estimate(long rows) {
+    List<FieldStatistics> statistics = new ArrayList<>();
+    for (ExternalColumn column : columns) {
+      int field = statistics.size();
+      double text =
+          column.type().equals(DataType.TEXT)
+              ? Math.max(LEAST_TEXT_BYTES, schema.bytesPerRow(column.name()))
+              : 0;
+      long distinct =
+          files.getFirst().constants().containsKey(field)
+              ? files.stream().map(file -> file.constants().get(field)).distinct().count()
+              : column.type().equals(DataType.BOOLEAN) ? 2 : Math.ceilDiv(rows, ROWS_PER_VALUE);
+      long bytes = Math.round(rows * (column.type().width() + text));
+      statistics.add(new FieldStatistics(0, bytes, distinct, Value.NULL, Value.NULL, List.of()));
+    }
+    return new TableStatistics(rows, 0, files.size(), statistics);
+  }
+
+  @Override
+  public Table table() {
+    return table;
+  }
+
+  @Override
+  public ExternalSource source() {
+    return new ExternalSource(location, options.format(), columns);
+  }
+
+  @Override
+  public List<ExternalFile> files(Scan scan) {
+    scan.fields().forEach(this::requireReadable);
+    return ConstantColumnPruner.prune(files, scan);
+  }
+
+  private void requireReadable(int field) {
+    String name = fields.get(field).name();
+    String quoted = SqlIdentifiers.quote(name).replace("'", "''");
+    Optional<InferredColumn> column = inferred(columns.get(field).name());
+    Optional<String> problem = column.flatMap(InferredColumn::problem);
+    if (problem.isPresent()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s, by selecting only other columns, with exclude => '%s', or with import --exclude"
+              .formatted(problem.get(), quoted));
+    }
+    Optional<String> conflict = column.flatMap(InferredColumn::conflict);
+    if (conflict.isPresent() && !options.types().containsKey(name)) {
+      throw new StowageException(
+          SqlState.DATATYPE_MISMATCH,
+          "%s; choose a type, as in types => '%s TEXT', or leave it out with exclude => '%s'"
+              .formatted(conflict.get(), quoted, quoted));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.stowage.coordinator.statement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.stowage.coordinator.external.CopyToSink;
+import io.stowage.coordinator.external.ExternalSink;
+import io.stowage.coordinator.external.ExternalTableResolver;
+import io.stowage.coordinator.reply.ResultFormat;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.Location;
+import io.stowage.model.table.Field;
+import io.stowage.sql.statement.CopyOptions;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+
+/** Chooses where and how a {@code COPY ... TO 'url'} writes, and checks that its user may. */
+final class CopyToLocationPlanner {
+  private CopyToLocationPlanner() {}
+
+  static ExternalSink sink(
+      SqlStatement.CopyToLocation copy,
+      List<Field> fields,
+      StatementRequest request,
+      ExternalTableResolver resolver) {
+    Location location = resolver.location(copy.url(), Privilege.INSERT);
+    CopyOptions options = copy.options();
+    boolean isCsv = options.format() == CopyOptions.Format.CSV;
+    ExternalFileFormat format =
+        isCsv
+            ? new ExternalFileFormat.Csv(
+                options.delimiter(),
+                options.quote(),
+                options.escape(),
+                options.nullText(),
+                options.header())
+            : ExternalFileFormat.PARQUET;
+    List<ExternalColumn> columns =
+        fields.stream().map(field -> new ExternalColumn(field.name(), field.type())).toList();
+    return new CopyToSink(
+        copy,
+        new ExternalSource(location, format, columns),
+        isCsv ? firstLine(copy, fields) : "",
+        request.jobSettings().key().map(key -> digest(request.jobSettings().user(), key, copy)));
+  }
+
+  private static String firstLine(SqlStatement.CopyToLocation copy, List<Field> fields) {
+    StringBuilder line = new StringBuilder();
+    ResultFormat.of(new SqlStatement.CopyOut(copy.text(), copy.query(), copy.options()), fields)
+        .header()
+        .ifPresent(
+            header ->
+                header.forEach(
+                    (bytes, from, length) -> line.append(new String(bytes, from, length, UTF_8))));
+    return line.toString();
+  }
+
+  private static String digest(UserIdentity user, String key, SqlStatement copy) {
+    return Hashing.sha256()
+        .hashUnencodedChars(String.join("\0", user.name(), key, copy.text()))
+        .toString();
+  }
+}

@@ -1,0 +1,189 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalOutput;
+import io.stowage.model.stage.Task;
+import io.stowage.storage.external.ExternalFileWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CopyToLocationTest extends ExternalFilesTestBase {
+  private static final String EXPORT = "COPY t TO '@/out' (FORMAT parquet)";
+  private static final String OVERWRITE = "COPY t TO '@/out' (FORMAT parquet, OVERWRITE)";
+  private static final String SUMMARY =
+      "SELECT count(*), sum(k) FROM read_parquet('@/out/*.parquet')";
+  private static final String ALL_OF_T = "1000|500500";
+
+  @BeforeEach
+  void makeTable() {
+    makeT("PARTITIONED BY HASH (k)");
+  }
+
+  @Test
+  void everyWorkerWritesItsOwnRows() throws IOException {
+    assertThat(run(EXPORT)).isEqualTo("COPY 1000");
+    assertThat(client.lastJob("state, shuffled_bytes, result_bytes")).isEqualTo("done|0|0");
+    assertThat(namesIn("out")).hasSize(5).startsWith("_SUCCESS");
+    assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+    assertThat(run(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @Test
+  void filesKeepTheOrderOfTheQuery() throws IOException {
+    String query = "SELECT k, v FROM t ORDER BY v DESC, k";
+    for (String name : List.of("folder", "one.parquet")) {
+      run("COPY (%s) TO '@/%s'".formatted(query, name));
+      assertThat(run("SELECT * FROM read_parquet('@/%s')".formatted(name))).isEqualTo(run(query));
+    }
+    run("COPY t TO '@/one.parquet'");
+    assertThat(duckDb("SELECT count(*), sum(k) FROM '@/one.parquet'")).isEqualTo(ALL_OF_T);
+    assertThat(namesIn("")).containsExactly("folder", "one.parquet");
+  }
+
+  @Test
+  void csvIsWhatCopyToStdoutSends() throws IOException {
+    String copy =
+        "COPY (SELECT k, nullif(repeat('a;\"' || chr(10), v), '') AS \"a;b\" FROM t ORDER BY k) TO ";
+    String options = " (FORMAT csv, HEADER, DELIMITER ';', NULL 'NA'";
+    run(copy + "'@/a.csv'" + options + ")");
+    assertThat(Files.readString(lake.resolve("a.csv")))
+        .isEqualTo(run(copy + "STDOUT" + options + ")"));
+    for (String compression : List.of("gzip", "zstd")) {
+      run("COPY t TO '@/%s' (FORMAT csv, HEADER, COMPRESSION %<s)".formatted(compression));
+      String summary =
+          "SELECT count(*), sum(k) FROM read_csv('@/%s/*.csv.*')".formatted(compression);
+      assertThat(duckDb(summary)).isEqualTo(ALL_OF_T).isEqualTo(run(summary));
+    }
+  }
+
+  @Test
+  void noRowsStillGiveAFileWithTheColumns() {
+    assertThat(run("COPY (SELECT * FROM t WHERE k < 0) TO '@/out'")).isEqualTo("COPY 0");
+    assertThat(duckDb(SUMMARY)).isEqualTo("0|NULL").isEqualTo(run(SUMMARY));
+    run("COPY (SELECT * FROM t WHERE false) TO '@/none.csv' (HEADER)");
+    assertThat(lake.resolve("none.csv")).hasContent("k,v\n");
+  }
+
+  @Test
+  void aFolderIsReplacedOnlyOnRequestAndOnlyIfCopyWroteIt() throws IOException {
+    run(EXPORT);
+    assertThat(error(EXPORT)).startsWith("42710").contains("OVERWRITE");
+    run("COPY (SELECT * FROM read_parquet('@/out') WHERE k <= 2) TO '@/out' (OVERWRITE)");
+    assertThat(duckDb(SUMMARY)).isEqualTo("2|3");
+    write("out/mine.txt", "keep");
+    assertThat(error(OVERWRITE)).startsWith("42710").contains("mine.txt");
+  }
+
+  @Test
+  void aFailedJobLeavesTheFolderAsItWas() throws IOException {
+    run(EXPORT);
+    List<String> before = namesIn("out");
+    assertThat(error("COPY (SELECT 1 / (k - 500) AS k FROM t) TO '@/out' (OVERWRITE)"))
+        .startsWith("22012");
+    assertThat(namesIn("out")).filteredOn(name -> !name.startsWith(".")).isEqualTo(before);
+    assertThat(run(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  /** The task's file is complete when its worker dies, and another worker writes it again. */
+  @Test
+  void aTaskThatRunsTwiceGivesItsRowsOnce() {
+    List<Task> tasks = new CopyOnWriteArrayList<>();
+    AtomicBoolean first = new AtomicBoolean(true);
+    beforeEachTask(
+        task -> {
+          tasks.add(task);
+          if (first.getAndSet(false)) {
+            ExternalOutput output = task.externalOutput().orElseThrow();
+            try (var writer = new ExternalFileWriter(output, ExternalFileWriter.CsvEncoder.NONE)) {
+              writer.write(
+                  Batch.allNull(
+                      output.target().columns().stream().map(ExternalColumn::type).toList(), 7));
+              writer.finish();
+            }
+            cluster.killAndDeclareDead(task.worker());
+          }
+        });
+    assertThat(run(EXPORT)).isEqualTo("COPY 1000");
+    assertThat(tasks).hasSizeGreaterThan(4);
+    assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @Test
+  void aFailureWhilePublishingIsRolledBack() throws IOException {
+    run(EXPORT);
+    List<String> before = namesIn("out");
+    AtomicInteger started = new AtomicInteger();
+    beforeEachTask(
+        _ -> {
+          if (started.incrementAndGet() == 4) {
+            InMemoryTestCluster.eventually(this::deleteAPendingFile);
+          }
+        });
+    assertThat(error(OVERWRITE)).startsWith("58P01");
+    assertThat(namesIn("out")).isEqualTo(before);
+  }
+
+  private boolean deleteAPendingFile() {
+    try {
+      for (String name : namesIn("out")) {
+        if (name.endsWith(".pending")) {
+          return Files.deleteIfExists(lake.resolve("out").resolve(name));
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The folder is as a coordinator leaves it that dies when some of the files have appeared. */
+  @Test
+  void aHalfPublishedFolderIsNotReadAndCanBeWrittenAgain() throws IOException {
+    run(EXPORT);
+    Files.delete(lake.resolve("out").resolve(namesIn("out").getLast()));
+    Files.move(lake.resolve("out/_SUCCESS"), lake.resolve("out/_INCOMPLETE"));
+    for (String url : List.of("@/out", "@/out/part-*", "@/*/*.parquet", "@")) {
+      assertThat(error("SELECT * FROM read_parquet('" + url + "')")).as(url).startsWith("55000");
+    }
+    assertThat(error(EXPORT)).startsWith("55006");
+    run(OVERWRITE);
+    assertThat(run(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @Test
+  void aJobWithAKeyIsFinishedByTheCoordinatorThatTakesItOver() throws IOException {
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Finish.class,
+            () -> {
+              cluster
+                  .catalog()
+                  .call(
+                      new MembershipCatalogCommand.DeclareCoordinatorDead(
+                          cluster.first().view.self()));
+              other.tick();
+              assertThat(other.connect("ann").run(at("SET job_key = 'k'; " + EXPORT)))
+                  .isEqualTo("COPY 1000");
+            });
+    List<Task> tasks = recordTasks();
+    assertThat(run("SET job_key = 'k'; " + EXPORT)).isEqualTo("COPY 1000");
+    assertThat(tasks).hasSize(8);
+    assertThat(namesIn("out")).hasSize(5);
+    assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+}

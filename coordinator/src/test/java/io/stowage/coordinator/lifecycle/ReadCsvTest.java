@@ -1,0 +1,118 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.stage.Task;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadCsvTest extends ExternalFilesTestBase {
+  private static final int ROWS = 400_000;
+
+  /** About 22 MB, which is more than the sample from which types are inferred. */
+  private static String largeText(IntFunction<String> noteOfRow) {
+    return IntStream.range(0, ROWS)
+        .mapToObj(i -> i + "," + noteOfRow.apply(i) + "\r\n")
+        .collect(Collectors.joining("", "id,note\r\n", ""));
+  }
+
+  private static String plainNote(int row) {
+    return "a note that is long enough to fill a file " + row;
+  }
+
+  @Test
+  void infersTypesAcrossCompressedFilesWithDifferentColumns() throws IOException {
+    write("c/1.csv", "\uFEFFid,zip,day\n1,007,2024-01-01\n");
+    writeWithDuckDb("c/2.csv.gz", "SELECT '2024-01-02 03:00' AS day, 2.5 AS id", "");
+    writeWithDuckDb(
+        "c/3.csv.zst", "SELECT 3 AS id, 'a,' || chr(10) || '\"' AS note, 12 AS zip", "");
+    write("c/empty.csv", "");
+    assertThat(run("SELECT * FROM read_csv('@/c')"))
+        .isEqualTo(
+            "1|007|2024-01-01 00:00:00|NULL\n2.5|NULL|2024-01-02 03:00:00|NULL\n3|12|NULL|a,\n\"");
+  }
+
+  @Test
+  void takesADialectAndNamesForFilesWithoutAHeader() throws IOException {
+    write("a.tsv", "1\t'x\ty'\tNA\n2\tz\t5\n");
+    String file =
+        "read_csv('@/a.tsv', header => false, delimiter => '\\t', quote => '''', null => 'NA'";
+    assertThat(run("SELECT column2, column3 + 1 FROM " + file + ")")).isEqualTo("x\ty|NULL\nz|6");
+    assertThat(
+            run(
+                "SELECT k, name FROM "
+                    + file
+                    + ", columns => 'k DECIMAL(3, 1), name') WHERE k > 1"))
+        .isEqualTo("2.0|z");
+    assertThat(error("SELECT * FROM " + file + ", sep => ',')"))
+        .startsWith("22023")
+        .contains("delimiter");
+  }
+
+  @Test
+  void splitsALargeFileAndKeepsItsOrder() throws IOException {
+    write("large.csv", largeText(ReadCsvTest::plainNote));
+    List<Task> tasks = recordTasks();
+    run("CREATE TABLE t AS SELECT * FROM read_csv('@/large.csv')");
+    assertThat(splitsOf(tasks)).hasSize(4);
+    assertThat(run("SELECT id FROM t").lines().mapToInt(Integer::parseInt).toArray())
+        .isEqualTo(IntStream.range(0, ROWS).toArray());
+
+    tasks.clear();
+    assertThat(run("SELECT id FROM read_csv('@/large.csv') LIMIT 1")).isEqualTo("0");
+    assertThat(splitsOf(tasks)).allMatch(ExternalSplit::isWhole);
+  }
+
+  /** The quoted lines look like rows, and come after the sample. The last cut falls among them. */
+  @Test
+  void aCutWithinQuotesIsFoundAndTheFileIsReadWhole() throws IOException {
+    String quoted = "\"" + "\n-1,not a row".repeat(100_000) + "\"";
+    write("large.csv", largeText(row -> row == 305_000 ? quoted : plainNote(row)));
+    List<Task> tasks = recordTasks();
+    String load = "SELECT count(*), min(id) FROM read_csv('@/large.csv', columns => 'id BIGINT')";
+    assertThat(run(load)).isEqualTo(ROWS + "|0");
+    assertThat(splitsOf(tasks))
+        .anyMatch(ExternalSplit::isWhole)
+        .anyMatch(split -> !split.isWhole());
+  }
+
+  @Test
+  void aLateValueThatDefiesTheInferredTypeIsAnErrorWithItsLine() throws IOException {
+    write("large.csv", largeText(ReadCsvTest::plainNote) + "007,late\r\n");
+    assertThat(error("CREATE TABLE t AS SELECT * FROM read_csv('@/large.csv')"))
+        .startsWith("22P02")
+        .contains("large.csv, line 400002, column id", "types =>");
+    assertThat(
+            run("SELECT id FROM read_csv('@/large.csv', types => 'id TEXT') WHERE note = 'late'"))
+        .isEqualTo("007");
+  }
+
+  @Test
+  void badFilesAreNamed() throws IOException {
+    write("short.csv", "a,b\n1,2\n3\n");
+    assertThat(error("SELECT * FROM read_csv('@/short.csv')"))
+        .startsWith("22P04")
+        .contains("short.csv, line 3");
+    write("mark.csv", "a\n1\n\\.\n2\n");
+    assertThat(error("SELECT * FROM read_csv('@/mark.csv')"))
+        .startsWith("22P04")
+        .contains("mark.csv");
+    write("a.json", "{\"a\": 1}");
+    assertThat(error("SELECT * FROM read_csv('@/a.json')")).contains("a.json is JSON");
+    for (String name : List.of("cut.csv.gz", "cut.csv.zst")) {
+      writeWithDuckDb(name, "SELECT md5(i::text) AS code FROM range(50000) g(i)", "");
+      byte[] bytes = Files.readAllBytes(lake.resolve(name));
+      Files.write(lake.resolve(name), Arrays.copyOf(bytes, bytes.length - 100));
+      assertThat(error("SELECT count(*) FROM read_csv('@/" + name + "', columns => 'code TEXT')"))
+          .startsWith("22P04")
+          .contains(name);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.stowage.execution.task;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.plan.Scan;
+import io.stowage.storage.external.ExternalSplitReader;
+import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.read.PushdownPredicate;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans one split of an external table. It is opened by the first read and closed after the last.
+ */
+final class ExternalScanOperator implements BatchOperator {
+  private final TaskContext context;
+  private final ExternalSource source;
+  private final ExternalSplit split;
+  private final PreparedPredicates predicates;
+  private final Scan scan;
+  private final MemoryReservation memory;
+  private @Nullable ExternalSplitReader open;
+  private boolean closed;
+
+  /** A scan's own conjuncts and its run-time filters, which all its splits in a task share. */
+  record PreparedPredicates(List<Column> columns, List<PushdownPredicate> predicates) {
+    static PreparedPredicates of(Scan scan, List<PushdownPredicate> runtimeFilters) {
+      return new PreparedPredicates(
+          scan.columns(), PushdownPredicate.allOf(scan.filter(), runtimeFilters));
+    }
+
+    boolean mayPass(IntFunction<MinMaxStatistics> bounds) {
+      return predicates.stream()
+          .allMatch(
+              predicate -> predicate.mayPass(column -> bounds.apply(columns.indexOf(column))));
+    }
+
+    Batch apply(Batch batch) {
+      if (predicates.isEmpty()) {
+        return batch;
+      }
+      int[] rows = IntStream.range(0, batch.rows()).toArray();
+      int count = rows.length;
+      for (int i = 0; i < predicates.size() && count > 0; i++) {
+        int[] inputs = predicates.get(i).inputs().stream().mapToInt(columns::indexOf).toArray();
+        count = predicates.get(i).narrow(batch.project(inputs), rows, count);
+      }
+      return count == rows.length ? batch : batch.select(rows, count);
+    }
+  }
+
+  ExternalScanOperator(
+      TaskContext context,
+      Scan scan,
+      ExternalSource source,
+      ExternalSplit split,
+      PreparedPredicates predicates) {
+    this.context = context;
+    this.scan = scan;
+    this.source = source;
+    this.split = split;
+    this.predicates = predicates;
+    this.memory = context.reserve();
+  }
+
+  @Override
+  public List<Column> columns() {
+    return scan.columns();
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    while (!closed) {
+      context.checkCancelled();
+      if (open == null) {
+        open = ExternalSplitReader.open(source, split, scan.fields(), predicates::mayPass);
+        context.own(this);
+      }
+      Batch batch = open.next();
+      if (batch == null) {
+        close();
+        break;
+      }
+      context.countScanned(batch.rows());
+      memory.resize(open.retainedBytes());
+      Batch kept = predicates.apply(batch);
+      if (kept.rows() > 0) {
+        return kept;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    memory.close();
+    if (open != null) {
+      context.disown(this);
+      open.close();
+      open = null;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.stowage.model.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A call of a function that reads external files. Its text, such as {@code read_csv('s3://b/day',
+ * header => 'false')}, is the name of the table that plans scan in its place.
+ *
+ * @param urls as they were written; at least one
+ */
+public record ExternalTableName(String function, List<String> urls, Map<String, String> options) {
+  public static final String READ_PARQUET = "read_parquet";
+  public static final String READ_CSV = "read_csv";
+  public static final Set<String> FUNCTIONS = Set.of(READ_PARQUET, READ_CSV);
+
+  private static final Pattern ARGUMENT =
+      Pattern.compile("\\G(?:(\\w++) => )?'((?:[^']++|'')*+)'(?:, |\\)\\z)");
+
+  public ExternalTableName {
+    urls = List.copyOf(urls);
+    options = Collections.unmodifiableMap(new TreeMap<>(options));
+  }
+
+  /** The call that a table's name spells out, if it is one. */
+  public static Optional<ExternalTableName> parse(String name) {
+    int open = name.indexOf('(');
+    if (open < 0 || !FUNCTIONS.contains(name.substring(0, open))) {
+      return Optional.empty();
+    }
+    List<String> urls = new ArrayList<>();
+    Map<String, String> options = new TreeMap<>();
+    for (Matcher argument = ARGUMENT.matcher(name.substring(open + 1)); argument.find(); ) {
+      String value = argument.group(2).replace("''", "'");
+      if (argument.group(1) == null) {
+        urls.add(value);
+      } else {
+        options.put(argument.group(1), value);
+      }
+    }
+    return Optional.of(new ExternalTableName(name.substring(0, open), urls, options))
+        .filter(call -> !urls.isEmpty() && call.toString().equals(name));
+  }
+
+  public Optional<String> option(String name) {
+    return Optional.ofNullable(options.get(name));
+  }
+
+  /** Throws if the call has any option but these. */
+  public void requireOnly(List<String> known) {
+    for (String name : options.keySet()) {
+      if (!known.contains(name)) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "%s has no option \"%s\"; it has %s"
+                .formatted(function, name, String.join(", ", known)));
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return Stream.concat(
+            urls.stream().map(ExternalTableName::quoted),
+            options.entrySet().stream()
+                .map(each -> each.getKey() + " => " + quoted(each.getValue())))
+        .collect(Collectors.joining(", ", function + "(", ")"));
+  }
+
+  private static String quoted(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+}

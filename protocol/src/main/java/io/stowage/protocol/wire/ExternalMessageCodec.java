@@ -1,0 +1,178 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ValueMessageCodec.each;
+import static io.stowage.protocol.wire.ValueMessageCodec.missing;
+
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFile;
+import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalOutput;
+import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.external.Location;
+import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.WrittenObject;
+import io.stowage.model.stage.TaskInput;
+import io.stowage.model.type.Value;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/** What tasks read and write outside the cluster, to and from messages. */
+final class ExternalMessageCodec {
+  private ExternalMessageCodec() {}
+
+  static ExternalProto.ExternalInput encode(TaskInput.External input) {
+    return ExternalProto.ExternalInput.newBuilder()
+        .setSource(encode(input.source()))
+        .addAllSplits(each(input.splits(), ExternalMessageCodec::encode))
+        .build();
+  }
+
+  static TaskInput.External decode(ExternalProto.ExternalInput message) {
+    return new TaskInput.External(
+        decode(message.getSource()), each(message.getSplitsList(), ExternalMessageCodec::decode));
+  }
+
+  static ExternalProto.ExternalOutput encode(ExternalOutput output) {
+    return ExternalProto.ExternalOutput.newBuilder()
+        .setTarget(encode(output.target()))
+        .setUrlPrefix(output.urlPrefix())
+        .setSuffix(output.suffix())
+        .setSingleFile(output.singleFile())
+        .setFirstLine(output.firstLine())
+        .build();
+  }
+
+  static ExternalOutput decode(ExternalProto.ExternalOutput message) {
+    return new ExternalOutput(
+        decode(message.getTarget()),
+        message.getUrlPrefix(),
+        message.getSuffix(),
+        message.getSingleFile(),
+        message.getFirstLine());
+  }
+
+  static ExternalProto.WrittenObject encode(WrittenObject object) {
+    return ExternalProto.WrittenObject.newBuilder()
+        .setUrl(object.url())
+        .setToken(object.token())
+        .setSize(object.size())
+        .setRows(object.rows())
+        .build();
+  }
+
+  static WrittenObject decode(ExternalProto.WrittenObject message) {
+    return new WrittenObject(
+        message.getUrl(), message.getToken(), message.getSize(), message.getRows());
+  }
+
+  private static ExternalProto.ExternalSource encode(ExternalSource source) {
+    var message =
+        ExternalProto.ExternalSource.newBuilder()
+            .addAllColumns(each(source.columns(), ExternalMessageCodec::encode));
+    message
+        .getLocationBuilder()
+        .setName(source.location().name())
+        .setUrl(source.location().url())
+        .putAllOptions(source.location().options());
+    switch (source.format()) {
+      case ExternalFileFormat.Parquet _ -> message.setParquet(true);
+      case ExternalFileFormat.Csv csv ->
+          message
+              .getCsvBuilder()
+              .setDelimiter(csv.delimiter())
+              .setQuote(csv.quote())
+              .setEscape(csv.escape())
+              .setNullText(csv.nullText())
+              .setHeader(csv.header());
+    }
+    return message.build();
+  }
+
+  private static ExternalSource decode(ExternalProto.ExternalSource message) {
+    ExternalProto.Location location = message.getLocation();
+    ExternalProto.ExternalSource.Csv csv = message.getCsv();
+    return new ExternalSource(
+        new Location(location.getName(), location.getUrl(), location.getOptionsMap()),
+        switch (message.getFormatCase()) {
+          case PARQUET -> ExternalFileFormat.PARQUET;
+          case CSV ->
+              new ExternalFileFormat.Csv(
+                  (char) csv.getDelimiter(),
+                  (char) csv.getQuote(),
+                  (char) csv.getEscape(),
+                  csv.getNullText(),
+                  csv.getHeader());
+          case FORMAT_NOT_SET -> throw missing("file format");
+        },
+        each(message.getColumnsList(), ExternalMessageCodec::decode));
+  }
+
+  private static ExternalProto.ExternalColumn encode(ExternalColumn column) {
+    var message =
+        ExternalProto.ExternalColumn.newBuilder()
+            .setName(column.name())
+            .setType(ValueMessageCodec.encode(column.type()))
+            .setGuessed(column.guessed());
+    column.fieldId().ifPresent(message::setFieldId);
+    return message.build();
+  }
+
+  private static ExternalColumn decode(ExternalProto.ExternalColumn message) {
+    return new ExternalColumn(
+        message.getName(),
+        ValueMessageCodec.decode(message.getType()),
+        message.hasFieldId() ? OptionalInt.of(message.getFieldId()) : OptionalInt.empty(),
+        message.getGuessed());
+  }
+
+  private static ExternalProto.ExternalSplit encode(ExternalSplit split) {
+    return ExternalProto.ExternalSplit.newBuilder()
+        .setFile(encode(split.file()))
+        .setOffset(split.offset())
+        .setLength(split.length())
+        .build();
+  }
+
+  private static ExternalSplit decode(ExternalProto.ExternalSplit message) {
+    return new ExternalSplit(decode(message.getFile()), message.getOffset(), message.getLength());
+  }
+
+  private static ExternalProto.ExternalFile encode(ExternalFile file) {
+    var message =
+        ExternalProto.ExternalFile.newBuilder()
+            .setObject(encode(file.object()))
+            .setRows(file.rows())
+            .setInterval(LayoutMessageCodec.encode(file.interval()))
+            .setSplittable(file.splittable());
+    file.constants()
+        .forEach((field, value) -> message.putConstants(field, ValueMessageCodec.encode(value)));
+    return message.build();
+  }
+
+  private static ExternalFile decode(ExternalProto.ExternalFile message) {
+    Map<Integer, Value> constants = new HashMap<>();
+    message
+        .getConstantsMap()
+        .forEach((field, value) -> constants.put(field, ValueMessageCodec.decode(value)));
+    return new ExternalFile(
+        decode(message.getObject()),
+        message.getRows(),
+        LayoutMessageCodec.decode(message.getInterval()),
+        constants,
+        message.getSplittable());
+  }
+
+  private static ExternalProto.StoredObject encode(StoredObject object) {
+    return ExternalProto.StoredObject.newBuilder()
+        .setUrl(object.url())
+        .setSize(object.size())
+        .setVersion(object.version())
+        .build();
+  }
+
+  private static StoredObject decode(ExternalProto.StoredObject message) {
+    return new StoredObject(message.getUrl(), message.getSize(), message.getVersion());
+  }
+}

@@ -1,0 +1,163 @@
+package io.stowage.storage.external;
+
+import io.stowage.columns.expression.CompiledProjection;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.objectstore.ObjectReader;
+import io.stowage.storage.objectstore.ObjectStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads some fields of one split of an external table, in the table's types. Every error names the
+ * file. For one thread.
+ */
+public final class ExternalSplitReader implements AutoCloseable {
+  private final ObjectReader object;
+  private final FileColumnReader file;
+  private final List<ExternalColumn> columns;
+  private final List<Optional<Value>> constants;
+  private final Map<Integer, CompiledProjection> casts = new HashMap<>();
+
+  private ExternalSplitReader(
+      ObjectReader object,
+      FileColumnReader file,
+      List<ExternalColumn> columns,
+      List<Optional<Value>> constants) {
+    this.object = object;
+    this.file = file;
+    this.columns = columns;
+    this.constants = constants;
+  }
+
+  /** Opens a reader of all rows. */
+  public static ExternalSplitReader open(
+      ExternalSource source, ExternalSplit split, List<Integer> fields) {
+    return open(source, split, fields, _ -> true);
+  }
+
+  /**
+   * Opens a reader that may skip rows.
+   *
+   * @param fields the positions of the source's columns to read
+   * @param mayMatch whether any row is wanted of those with the given bounds, which are asked for
+   *     by position in {@code fields}
+   */
+  public static ExternalSplitReader open(
+      ExternalSource source,
+      ExternalSplit split,
+      List<Integer> fields,
+      Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
+    List<ExternalColumn> columns = fields.stream().map(source.columns()::get).toList();
+    List<Optional<Value>> constants =
+        fields.stream()
+            .map(field -> Optional.ofNullable(split.file().constants().get(field)))
+            .toList();
+    ObjectReader object = ObjectStore.of(source.location()).open(split.file().object());
+    try {
+      FileColumnReader file =
+          switch (source.format()) {
+            case ExternalFileFormat.Parquet _ ->
+                new ParquetSplitReader(object, split, columns, mayMatch);
+            case ExternalFileFormat.Csv csv -> new CsvSplitReader(object, split, csv, columns);
+          };
+      return new ExternalSplitReader(object, file, columns, constants);
+    } catch (RuntimeException e) {
+      object.close();
+      throw e;
+    }
+  }
+
+  /** The next rows, at least one, or null at the end. */
+  public @Nullable Batch next() {
+    Batch stored = file.next();
+    if (stored == null) {
+      return null;
+    }
+    List<Vector> vectors = new ArrayList<>();
+    int next = 0;
+    for (int c = 0; c < columns.size(); c++) {
+      DataType type = columns.get(c).type();
+      Optional<DataType> storedType = file.typeOf(c);
+      vectors.add(
+          storedType.isEmpty()
+              ? Vector.constant(type, constants.get(c).orElse(Value.NULL), stored.rows())
+              : converted(c, storedType.get(), stored.project(next++)));
+    }
+    return Batch.of(stored.rows(), vectors);
+  }
+
+  /** For Parquet, the position in the file of the first row that {@link #next} last returned. */
+  public long position() {
+    return file.position();
+  }
+
+  /** An estimate of the memory that its buffers take. */
+  public long retainedBytes() {
+    return file.retainedBytes();
+  }
+
+  private Vector converted(int c, DataType storedType, Batch stored) {
+    ExternalColumn column = columns.get(c);
+    try {
+      Vector values =
+          storedType.equals(column.type()) ? stored.column(0) : cast(c, storedType, stored);
+      constants.get(c).ifPresent(constant -> requireOnly(constant, values, column.type()));
+      return values;
+    } catch (StowageException e) {
+      throw ParquetFileColumns.inColumn(object.object().url(), column.name(), e);
+    }
+  }
+
+  private Vector cast(int c, DataType from, Batch stored) {
+    Column input = new Column(0, columns.get(c).name(), from);
+    CompiledProjection cast =
+        casts.computeIfAbsent(
+            c,
+            _ ->
+                CompiledProjection.compile(
+                    List.of(FunctionCall.of(ScalarFunction.CAST, columns.get(c).type(), input)),
+                    List.of(input)));
+    List<Vector> parts = new ArrayList<>();
+    for (int done = 0; done < stored.rows(); done += parts.getLast().size()) {
+      parts.add(cast.apply(stored, done).column(0));
+    }
+    return parts.size() == 1 ? parts.getFirst() : Vector.concat(parts);
+  }
+
+  /** Files are skipped by their constants, so a file that stores such a field too must agree. */
+  private static void requireOnly(Value constant, Vector values, DataType type) {
+    for (int row = 0; row < values.size(); row++) {
+      if (Value.compare(values.value(row, type), constant) != 0) {
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "it has other values than the file's folder or partition names; rename the folder or the column");
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    try (object) {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package io.stowage.storage.external;
+
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.Statistics;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.RowGroupPredicate;
+import dev.hardwood.schema.ColumnSchema;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.storage.encoding.LittleEndianBytes;
+import io.stowage.storage.external.ParquetFileColumns.TopLevelColumn;
+import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.objectstore.ObjectReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the row groups of a Parquet file whose middle lies in a split, one at a time. Only the
+ * wanted columns are fetched, and a row group is skipped if its statistics rule out a match.
+ */
+final class ParquetSplitReader implements FileColumnReader {
+  private record StoredColumn(TopLevelColumn column, ParquetColumnMapping mapping) {
+    ColumnMetaData chunkIn(RowGroup group) {
+      return group.columns().get(column.leaf().columnIndex()).metaData();
+    }
+  }
+
+  private record PositionedRowGroup(RowGroup group, long firstRow) {}
+
+  private final String url;
+  private final ParquetFileColumns file;
+  private final List<ExternalColumn> wanted;
+  private final List<Optional<StoredColumn>> stored;
+  private final List<StoredColumn> present;
+  private final Deque<PositionedRowGroup> groups = new ArrayDeque<>();
+  private final List<ColumnReader> readers = new ArrayList<>();
+  private long position;
+  private long nextPosition;
+  private long groupEnd;
+  private long retainedBytes;
+
+  ParquetSplitReader(
+      ObjectReader object,
+      ExternalSplit split,
+      List<ExternalColumn> wanted,
+      Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
+    this.url = object.object().url();
+    this.file = new ParquetFileColumns(object, !wanted.isEmpty());
+    this.wanted = wanted;
+    try {
+      List<TopLevelColumn> columns = file.columns();
+      this.stored = wanted.stream().map(column -> find(column, columns)).toList();
+      this.present = stored.stream().flatMap(Optional::stream).toList();
+      long firstRow = 0;
+      for (RowGroup group : file.reader().getFileMetaData().rowGroups()) {
+        if (group.numRows() > 0
+            && isIn(split, group)
+            && mayMatch.test(column -> boundsOf(column, group))) {
+          groups.add(new PositionedRowGroup(group, firstRow));
+        }
+        firstRow += group.numRows();
+      }
+    } catch (RuntimeException e) {
+      file.close();
+      throw file.failure(e);
+    }
+  }
+
+  private static Optional<StoredColumn> find(ExternalColumn wanted, List<TopLevelColumn> columns) {
+    boolean byId =
+        wanted.fieldId().isPresent()
+            && columns.stream().anyMatch(column -> column.fieldId().isPresent());
+    return columns.stream()
+        .filter(
+            it -> byId ? it.fieldId().equals(wanted.fieldId()) : it.name().equals(wanted.name()))
+        .findFirst()
+        .filter(column -> !column.isUntyped())
+        .map(column -> new StoredColumn(column, column.mapping()));
+  }
+
+  /** A row group that no split would read shows that the footer is damaged. */
+  private static boolean isIn(ExternalSplit split, RowGroup group) {
+    long middle = middleOf(group);
+    if (middle < 0 || middle >= split.file().object().size()) {
+      throw new IllegalStateException("a row group lies outside the file");
+    }
+    return split.offset() <= middle && middle < split.end();
+  }
+
+  /** As the library defines it for {@link RowGroupPredicate#byteRange}. */
+  private static long middleOf(RowGroup group) {
+    List<ColumnChunk> chunks = group.columns();
+    long bytes = chunks.stream().mapToLong(chunk -> chunk.metaData().totalCompressedSize()).sum();
+    return chunks.getFirst().chunkStartOffset() + bytes / 2;
+  }
+
+  /**
+   * Only the bounds of signed integers that are read unchanged are used. Writers have disagreed on
+   * the order of everything else.
+   */
+  private MinMaxStatistics boundsOf(int column, RowGroup group) {
+    MinMaxStatistics unknown = MinMaxStatistics.unknown(1, 1);
+    DataType type = wanted.get(column).type();
+    return stored
+        .get(column)
+        .filter(it -> holdsPlainIntegers(it.column().leaf()))
+        .filter(it -> it.mapping().type().keyType().equals(type.keyType()))
+        .map(it -> it.chunkIn(group).statistics())
+        .map(statistics -> boundsOf(statistics).orElse(unknown))
+        .orElse(unknown);
+  }
+
+  private static boolean holdsPlainIntegers(ColumnSchema column) {
+    return (column.type() == PhysicalType.INT32 || column.type() == PhysicalType.INT64)
+        && switch (column.logicalType()) {
+          case null -> true;
+          case LogicalType.DateType _ -> true;
+          case LogicalType.IntType integer -> integer.isSigned();
+          case LogicalType.TimestampType time -> time.unit() == LogicalType.TimeUnit.MICROS;
+          default -> false;
+        };
+  }
+
+  private static Optional<MinMaxStatistics> boundsOf(Statistics statistics) {
+    long nulls = Objects.requireNonNullElse(statistics.nullCount(), 1L) == 0 ? 0 : 1;
+    return integerOf(statistics.minValue())
+        .flatMap(
+            min ->
+                integerOf(statistics.maxValue())
+                    .map(max -> new MinMaxStatistics(nulls, 1, min, max)));
+  }
+
+  private static Optional<Value> integerOf(byte @Nullable [] bytes) {
+    if (bytes == null || (bytes.length != Integer.BYTES && bytes.length != Long.BYTES)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Value.Whole(
+            bytes.length == Long.BYTES
+                ? LittleEndianBytes.getLong(bytes, 0)
+                : LittleEndianBytes.getInt(bytes, 0)));
+  }
+
+  @Override
+  public Optional<DataType> typeOf(int column) {
+    return stored.get(column).map(it -> it.mapping().type());
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    try {
+      if (nextPosition == groupEnd) {
+        closeReaders();
+        if (groups.isEmpty()) {
+          return null;
+        }
+        start(groups.removeFirst());
+      }
+      Batch batch = nextOfGroup();
+      position = nextPosition;
+      nextPosition += batch.rows();
+      return batch;
+    } catch (IOException | RuntimeException e) {
+      throw file.failure(e);
+    }
+  }
+
+  /** Columns are chosen by position, since the library takes a dot in a name for nesting. */
+  private void start(PositionedRowGroup next) throws IOException {
+    RowGroup group = next.group();
+    nextPosition = next.firstRow();
+    groupEnd = nextPosition + group.numRows();
+    long bytes = present.stream().mapToLong(it -> it.chunkIn(group).totalUncompressedSize()).sum();
+    int batchRows =
+        Math.clamp(Batch.TARGET_BYTES / Math.max(1, bytes / group.numRows()), 1, Batch.TARGET_ROWS);
+    long middle = middleOf(group);
+    retainedBytes = 0;
+    for (StoredColumn column : present) {
+      // The library holds a request, the next one and a few decoded pages.
+      retainedBytes +=
+          Math.min(
+              column.chunkIn(group).totalUncompressedSize(), 3L * ParquetFileColumns.REQUEST_BYTES);
+      readers.add(
+          file.reader()
+              .buildColumnReader(column.column().leaf().columnIndex())
+              .filter(RowGroupPredicate.byteRange(middle, middle + 1))
+              .batchSize(batchRows)
+              .build());
+    }
+  }
+
+  private Batch nextOfGroup() throws IOException {
+    int rows = (int) Math.min(Batch.TARGET_ROWS, groupEnd - nextPosition);
+    List<Vector> vectors = new ArrayList<>();
+    for (ColumnReader reader : readers) {
+      int count = reader.nextBatch() ? reader.getRecordCount() : 0;
+      if (count == 0 || count > rows || (count < rows && !vectors.isEmpty())) {
+        throw new IllegalStateException("a column does not have its row group's number of rows");
+      }
+      rows = count;
+      StoredColumn column = present.get(vectors.size());
+      try {
+        vectors.add(column.mapping().conversion().apply(reader));
+      } catch (StowageException e) {
+        throw ParquetFileColumns.inColumn(url, column.column().name(), e);
+      }
+    }
+    return Batch.of(rows, vectors);
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  @Override
+  public long retainedBytes() {
+    return retainedBytes;
+  }
+
+  private void closeReaders() throws IOException {
+    while (!readers.isEmpty()) {
+      readers.removeLast().close();
+    }
+  }
+
+  @Override
+  public void close() {
+    try (file) {
+      closeReaders();
+    } catch (IOException e) {
+      throw file.failure(e);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.stowage.storage.objectstore;
+
+import io.stowage.model.external.Location;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** Makes the S3 client of a location from its options, and keeps it for later jobs. */
+public final class S3Clients {
+  private static final int MOST_KEPT = 64;
+  private static final Duration CONNECT_TIME = Duration.ofSeconds(5);
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(60);
+
+  /** Connections belong to the JVM and not to a client, so one that is dropped needs no closing. */
+  private static final Map<Location, S3Client> KEPT = new ConcurrentHashMap<>();
+
+  private S3Clients() {}
+
+  /** The client is shared, and must not be closed. */
+  public static S3Client of(Location location) {
+    if (KEPT.size() > MOST_KEPT) {
+      KEPT.clear();
+    }
+    return KEPT.computeIfAbsent(location, S3Clients::create);
+  }
+
+  /** Without keys, the SDK looks for credentials in the node's environment and instance role. */
+  private static S3Client create(Location location) {
+    Optional<String> endpoint = location.option(Location.ENDPOINT);
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(CONNECT_TIME)
+                    .socketTimeout(LONGEST_SILENCE))
+            .region(Region.of(location.option(Location.REGION).orElse("us-east-1")))
+            .forcePathStyle(
+                location
+                    .option(Location.PATH_STYLE)
+                    .map(Boolean::parseBoolean)
+                    .orElse(endpoint.isPresent()))
+            // Many compatible stores know neither chunked signing nor the newer checksums.
+            .serviceConfiguration(settings -> settings.chunkedEncodingEnabled(false))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    endpoint.map(URI::create).ifPresent(builder::endpointOverride);
+    credentials(location)
+        .map(StaticCredentialsProvider::create)
+        .ifPresent(builder::credentialsProvider);
+    return builder.build();
+  }
+
+  private static Optional<AwsCredentials> credentials(Location location) {
+    String secret = location.option(Location.SECRET_ACCESS_KEY).orElse("");
+    return location
+        .option(Location.ACCESS_KEY_ID)
+        .map(
+            id ->
+                location
+                    .option(Location.SESSION_TOKEN)
+                    .<AwsCredentials>map(token -> AwsSessionCredentials.create(id, secret, token))
+                    .orElseGet(() -> AwsBasicCredentials.create(id, secret)));
+  }
+}

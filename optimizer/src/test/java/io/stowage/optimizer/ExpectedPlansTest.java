@@ -67,7 +67,8 @@ final class ExpectedPlansTest {
     List<SqlStatement> statements = StatementParser.parse(sql);
     OptimizerSettings settings = OptimizerSettings.DEFAULT;
     for (SqlStatement statement : statements) {
-      if (statement instanceof SqlStatement.SetSetting(String _, String name, String value)) {
+      if (statement
+          instanceof SqlStatement.SetSetting(String _, String name, String value, boolean _)) {
         settings =
             switch (name) {
               case "planner" -> settings.with(PlannerMode.valueOf(value.toUpperCase(Locale.ROOT)));

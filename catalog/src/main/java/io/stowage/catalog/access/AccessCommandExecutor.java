@@ -3,11 +3,14 @@ package io.stowage.catalog.access;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -115,7 +118,7 @@ public final class AccessCommandExecutor {
       throw error(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
-              .formatted(name, owned.get()));
+              .formatted(name, StorageKeys.nameOf(owned.get())));
     }
     accessControl.users.remove(name);
     accessControl.locations().forgetUser(name);
@@ -155,7 +158,7 @@ public final class AccessCommandExecutor {
   }
 
   private static Optional<TableGrant> onAllTables(TableGrant grant) {
-    return grant.table().equals(Privilege.JOBS)
+    return !TableGrant.isAmongAllTables(grant.table())
         ? Optional.empty()
         : Optional.of(new TableGrant(TableGrant.ALL_TABLES, grant.grantee(), grant.privilege()));
   }
@@ -236,7 +239,8 @@ public final class AccessCommandExecutor {
 
   private void requireOwner(CatalogUser actor, String table) {
     if (!accessControl.exists(table)) {
-      throw error(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(table));
+      String name = StorageKeys.nameOf(table);
+      throw (ObjectNames.isSchema(name) ? ObjectKind.SCHEMA : ObjectKind.TABLE).missing(name);
     }
     accessControl.require(
         actor.principal(),

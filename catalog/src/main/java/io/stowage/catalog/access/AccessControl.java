@@ -1,11 +1,15 @@
 package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.SqlIdentifiers;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,11 +18,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Stores the users, the owners of tables and the grants, and decides from them what a user may do.
+ * Views and schemas have owners and grants in the same way. All are found by their {@linkplain
+ * StorageKeys keys}.
  */
 public final class AccessControl {
   /** The owner of a table. A table without such a record belongs to the admin. */
@@ -73,7 +81,7 @@ public final class AccessControl {
     CatalogUser user = requireUser(principal);
     for (RequiredPrivilege required : needs) {
       if (!meets(user, required)) {
-        throw denial(required);
+        throw denial(user, required);
       }
     }
   }
@@ -107,38 +115,77 @@ public final class AccessControl {
    */
   public void recordChange(String user, String table, TableChange change) {
     if (change instanceof TableChange.Drop) {
-      owners.remove(table);
-      grants.subSet(firstOn(table), firstOn(table + Character.MIN_VALUE)).clear();
+      forget(table);
     } else if (!tableExists.test(table)) {
       owners.put(table, user);
     }
   }
 
-  public SystemTableVisibility visibilityFor(UserIdentity principal) {
+  public void setOwner(String key, String owner) {
+    owners.put(key, owner);
+  }
+
+  /** Removes the owner and the grants of an object that no longer exists. */
+  public void forget(String key) {
+    owners.remove(key);
+    grantsOn(key).clear();
+  }
+
+  /** Gives an object the owner and the grants of another, in place of its own. */
+  public void copy(String from, String to) {
+    forget(to);
+    owners.put(to, ownerOf(from));
+    List.copyOf(grantsOn(from)).forEach(grant -> grants.add(grant.on(to)));
+  }
+
+  /** A text that is equal for two objects exactly if their owners and grants are. */
+  public String describeRights(String key) {
+    return grantsOn(key).stream()
+        .map(grant -> SqlIdentifiers.quote(grant.grantee()) + grant.privilege())
+        .collect(Collectors.joining("", SqlIdentifiers.quote(ownerOf(key)) + ":", ""));
+  }
+
+  /** Whether the user may use the objects in a schema. */
+  public boolean mayUse(UserIdentity principal, String schemaKey) {
+    return find(principal).filter(user -> has(user, Privilege.USAGE, schemaKey)).isPresent();
+  }
+
+  /**
+   * Decides what the user is shown of the system tables.
+   *
+   * @param nameOf gives the name of each key that the user's session sees
+   * @param hasSchemas whether there are any beside public
+   */
+  public SystemTableVisibility visibilityFor(
+      UserIdentity principal, Function<String, Optional<String>> nameOf, boolean hasSchemas) {
     CatalogUser user = requireUser(principal);
     return new SystemTableVisibility(
         user,
         has(user, Privilege.SELECT, Privilege.JOBS),
-        tablesOpenTo(user, _ -> true),
-        tablesOpenTo(user, Privilege.SELECT::equals));
+        tablesOpenTo(user, _ -> true, nameOf, hasSchemas),
+        tablesOpenTo(user, Privilege.SELECT::equals, nameOf, hasSchemas));
   }
 
   /**
    * Returns the tables that the user owns or has one of these privileges on, or empty if that is
    * true of all tables.
    */
-  private Optional<Set<String>> tablesOpenTo(CatalogUser user, Predicate<Privilege> counts) {
+  private Optional<Set<String>> tablesOpenTo(
+      CatalogUser user,
+      Predicate<Privilege> counts,
+      Function<String, Optional<String>> nameOf,
+      boolean hasSchemas) {
     Set<String> tables = new TreeSet<>();
     grants.stream()
         .filter(
             grant ->
                 grant.grantee().equals(user.name()) || grant.grantee().equals(BuiltInUsers.PUBLIC))
         .filter(grant -> counts.test(grant.privilege()))
-        .forEach(grant -> tables.add(grant.table()));
-    if (user.superuser() || tables.contains(TableGrant.ALL_TABLES)) {
+        .forEach(grant -> nameOf.apply(grant.table()).ifPresent(tables::add));
+    if (user.superuser() || (!hasSchemas && tables.contains(TableGrant.ALL_TABLES))) {
       return Optional.empty();
     }
-    ownedBy(user.name()).forEach(tables::add);
+    ownedBy(user.name()).forEach(key -> nameOf.apply(key).ifPresent(tables::add));
     return Optional.of(tables);
   }
 
@@ -167,7 +214,7 @@ public final class AccessControl {
 
   boolean has(CatalogUser user, Privilege privilege, String table) {
     return owns(user, table)
-        || (!table.equals(Privilege.JOBS) && isGranted(user, privilege, TableGrant.ALL_TABLES))
+        || (TableGrant.isAmongAllTables(table) && isGranted(user, privilege, TableGrant.ALL_TABLES))
         || isGranted(user, privilege, table);
   }
 
@@ -182,6 +229,20 @@ public final class AccessControl {
   }
 
   private boolean meets(CatalogUser user, RequiredPrivilege required) {
+    return closedSchema(user, required).isEmpty() && hasRight(user, required);
+  }
+
+  /**
+   * The object's schema, if the user may not use it. A schema that is not published yet was created
+   * by the user's own transaction.
+   */
+  private Optional<String> closedSchema(CatalogUser user, RequiredPrivilege required) {
+    return ObjectNames.requiredSchema(StorageKeys.nameOf(required.table()))
+        .filter(_ -> required.right() != RequiredPrivilege.Right.NONE)
+        .filter(schema -> exists(schema) && !has(user, Privilege.USAGE, schema));
+  }
+
+  private boolean hasRight(CatalogUser user, RequiredPrivilege required) {
     return switch (required.right()) {
           case NONE -> true;
           case SELECT -> has(user, Privilege.SELECT, required.table());
@@ -190,6 +251,7 @@ public final class AccessControl {
           case DELETE -> has(user, Privilege.DELETE, required.table());
           case TRUNCATE -> has(user, Privilege.TRUNCATE, required.table());
           case OWNERSHIP -> owns(user, required.table());
+          case CREATE -> has(user, Privilege.CREATE, required.table());
         }
         || !exists(required.table());
   }
@@ -203,15 +265,25 @@ public final class AccessControl {
         || grants.contains(new TableGrant(table, BuiltInUsers.PUBLIC, privilege));
   }
 
-  private StowageException denial(RequiredPrivilege required) {
-    String owner = ownerOf(required.table());
+  private StowageException denial(CatalogUser user, RequiredPrivilege required) {
+    Optional<String> closedSchema = closedSchema(user, required);
+    String key = closedSchema.orElse(required.table());
+    String name = StorageKeys.nameOf(key);
+    String object =
+        (ObjectNames.isSchema(name) ? ObjectKind.SCHEMA : ObjectKind.TABLE).describe(name);
     return new StowageException(
         SqlState.INSUFFICIENT_PRIVILEGE,
-        required.right() == RequiredPrivilege.Right.OWNERSHIP
-            ? "must be owner of table \"%s\", which belongs to \"%s\""
-                .formatted(required.table(), owner)
-            : "permission denied for table \"%s\"; ask \"%s\" to GRANT %s on it"
-                .formatted(required.table(), owner, required.right()));
+        closedSchema.isEmpty() && required.right() == RequiredPrivilege.Right.OWNERSHIP
+            ? "must be owner of %s, which belongs to \"%s\"".formatted(object, ownerOf(key))
+            : "permission denied for %s; ask \"%s\" to GRANT %s on it"
+                .formatted(
+                    object,
+                    ownerOf(key),
+                    closedSchema.isPresent() ? Privilege.USAGE : required.right()));
+  }
+
+  private Set<TableGrant> grantsOn(String key) {
+    return grants.subSet(firstOn(key), firstOn(key + Character.MIN_VALUE));
   }
 
   private static TableGrant firstOn(String table) {

@@ -16,7 +16,9 @@ public record RequiredPrivilege(String table, Right right) {
     OWNERSHIP,
     UPDATE,
     DELETE,
-    TRUNCATE
+    TRUNCATE,
+    /** To create tables and views in a schema, which must exist. */
+    CREATE
   }
 
   /** A privilege that can be granted on a stored table. */

@@ -33,13 +33,23 @@ public record SystemTableVisibility(
   }
 
   public boolean includes(String table) {
-    return tables.map(names -> names.contains(table)).orElse(true);
+    return covers(tables, table);
   }
 
   /**
    * The bounds of range partitions are values from the table's rows, so only its readers see them.
    */
   public boolean seesBoundsOf(String table) {
-    return readable.map(names -> names.contains(table)).orElse(true);
+    return covers(readable, table);
+  }
+
+  private static boolean covers(Optional<Set<String>> listed, String table) {
+    return listed
+        .map(
+            names ->
+                names.contains(table)
+                    || (names.contains(TableGrant.ALL_TABLES)
+                        && TableGrant.isAmongAllTables(table)))
+        .orElse(true);
   }
 }

@@ -1,6 +1,8 @@
 package io.stowage.catalog.access;
 
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.schema.ObjectNames;
 import java.util.Comparator;
 
 /**
@@ -9,13 +11,22 @@ import java.util.Comparator;
  */
 public record TableGrant(String table, String grantee, Privilege privilege)
     implements Comparable<TableGrant> {
-  /** Stands for all tables other than {@code system.jobs}. No real table has this name. */
+  /** Stands for all tables and views of the schema public. No real table has this name. */
   public static final String ALL_TABLES = "";
 
   private static final Comparator<TableGrant> ORDER =
       Comparator.comparing(TableGrant::table)
           .thenComparing(TableGrant::grantee)
           .thenComparing(TableGrant::privilege);
+
+  /** Whether a grant on {@link #ALL_TABLES} applies to the object with this key. */
+  static boolean isAmongAllTables(String key) {
+    return ObjectNames.schemaOf(StorageKeys.nameOf(key)).equals(ObjectNames.PUBLIC_SCHEMA);
+  }
+
+  public TableGrant on(String other) {
+    return new TableGrant(other, grantee, privilege);
+  }
 
   @Override
   public int compareTo(TableGrant other) {

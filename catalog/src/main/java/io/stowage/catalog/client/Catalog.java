@@ -8,6 +8,7 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.TableLookup;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +34,11 @@ public interface Catalog {
   /** Asks each member of the catalog for its status. An in-memory catalog has no members. */
   default List<CatalogMember> members() {
     return List.of();
+  }
+
+  /** This catalog as one session sees it. */
+  default Catalog within(SessionScope scope) {
+    return scope.equals(SessionScope.NONE) ? this : new SessionCatalog(this, scope);
   }
 
   /** Returns those of the named tables that exist, all from one consistent state of the catalog. */

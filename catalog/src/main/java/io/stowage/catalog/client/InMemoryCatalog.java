@@ -1,7 +1,7 @@
 package io.stowage.catalog.client;
 
 import io.stowage.catalog.request.CatalogCommand;
-import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
@@ -20,7 +20,7 @@ public final class InMemoryCatalog implements Catalog {
   public <R> R call(CatalogRequest<R> request) {
     return switch (request) {
       case CatalogCommand<R> command -> state.apply(command, CatalogTime.exactly(clock.millis()));
-      case CatalogQuery<R> query -> state.read(query);
+      case CatalogRead<R> query -> state.read(query);
     };
   }
 }

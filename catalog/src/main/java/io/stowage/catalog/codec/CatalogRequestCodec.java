@@ -4,6 +4,7 @@ import com.google.common.reflect.TypeToken;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stowage.catalog.codec.RepliesProto.Reply;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.SessionQuery;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class CatalogRequestCodec {
 
   private static final Map<Class<?>, ProtoFieldBinding> REPLIES =
       ProtoMessageBindings.records(CatalogRequest.class)
+          .filter(request -> request != SessionQuery.class)
           .collect(Collectors.toMap(request -> request, CatalogRequestCodec::bindReply));
 
   private CatalogRequestCodec() {}
@@ -47,7 +49,9 @@ public final class CatalogRequestCodec {
   }
 
   private static ProtoFieldBinding replyTo(CatalogRequest<?> request) {
-    return Objects.requireNonNull(REPLIES.get(request.getClass()));
+    return request instanceof SessionQuery<?> scoped
+        ? replyTo(scoped.query())
+        : Objects.requireNonNull(REPLIES.get(request.getClass()));
   }
 
   private static ProtoFieldBinding bindReply(Class<?> request) {

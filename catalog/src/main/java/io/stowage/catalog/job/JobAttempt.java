@@ -1,5 +1,6 @@
 package io.stowage.catalog.job;
 
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import java.util.Optional;
  *
  * @param number catalog-wide, rising and never reused; it names the attempt's files
  * @param turn how many earlier attempts the owning coordinator has made at this job
+ * @param target by its {@linkplain StorageKeys key}, as are the inputs
  * @param inputs the table versions that it pinned
  */
 public record JobAttempt(
@@ -32,7 +34,7 @@ public record JobAttempt(
   public record PinnedInput(String table, long dataVersion) {
     @Override
     public String toString() {
-      return table + "@" + dataVersion;
+      return StorageKeys.nameOf(table) + "@" + dataVersion;
     }
   }
 }

@@ -1,19 +1,33 @@
 package io.stowage.catalog.job;
 
 import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.model.table.View;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The tables that a planned job reads and writes. Begin verifies and pins them.
  *
  * @param assumptions one for each table that it reads; those tables are pinned
  * @param target the table that it writes or drops
+ * @param views the version of each view that it reads tables through, by name
  */
 public record JobReadWriteSet(
-    List<TableVersionAssumption> assumptions, Optional<String> target, JobPurpose purpose) {
+    List<TableVersionAssumption> assumptions,
+    Optional<String> target,
+    JobPurpose purpose,
+    Map<String, Long> views) {
   public JobReadWriteSet {
     assumptions = List.copyOf(assumptions);
+    views = Map.copyOf(views);
+  }
+
+  public JobReadWriteSet(
+      List<TableVersionAssumption> assumptions, Optional<String> target, JobPurpose purpose) {
+    this(assumptions, target, purpose, Map.of());
   }
 
   public JobReadWriteSet(List<TableVersionAssumption> assumptions, Optional<String> target) {
@@ -23,6 +37,15 @@ public record JobReadWriteSet(
   /** For a job that reads one table, and stores some of its rows again without changing them. */
   public static JobReadWriteSet forMaintenance(TableVersionAssumption table, JobPurpose purpose) {
     return new JobReadWriteSet(List.of(table), Optional.of(table.table()), purpose);
+  }
+
+  /** The same, for a plan in which these views were expanded. */
+  public JobReadWriteSet through(Collection<View> expanded) {
+    return new JobReadWriteSet(
+        assumptions,
+        target,
+        purpose,
+        expanded.stream().collect(Collectors.toMap(View::name, View::version)));
   }
 
   /** Whether the job reads a part of this second layout. */

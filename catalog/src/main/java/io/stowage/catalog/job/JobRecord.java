@@ -1,5 +1,6 @@
 package io.stowage.catalog.job;
 
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.List;
 import java.util.Optional;
@@ -52,7 +53,7 @@ public record JobRecord(
   }
 
   public Optional<String> target() {
-    return attempt.flatMap(JobAttempt::target).or(submission::target);
+    return attempt.flatMap(JobAttempt::target).map(StorageKeys::nameOf).or(submission::target);
   }
 
   public List<JobAttempt.PinnedInput> inputs() {

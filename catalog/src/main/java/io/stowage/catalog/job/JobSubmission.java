@@ -2,6 +2,7 @@ package io.stowage.catalog.job;
 
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.SessionScope;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
  * @param abridged whether text or parameters were left out, so that the job cannot be run from this
  * @param settings the session's, so that another coordinator can run the job as it was meant
  * @param target the table to be written, if known already
+ * @param scope empty unless its session has a transaction or temporary tables
  */
 public record JobSubmission(
     String token,
@@ -31,7 +33,8 @@ public record JobSubmission(
     List<String> parameters,
     boolean abridged,
     Map<String, String> settings,
-    Optional<String> target) {
+    Optional<String> target,
+    Optional<SessionScope> scope) {
   /** The most text and parameters that the catalog keeps of one unfinished job. */
   public static final int MAX_CHARS = 1 << 20;
 
@@ -41,6 +44,11 @@ public record JobSubmission(
   public JobSubmission {
     parameters = List.copyOf(parameters);
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
+  }
+
+  /** The number of the transaction that the job is part of, if it is part of one. */
+  public Optional<Long> transaction() {
+    return scope.map(SessionScope::transaction).filter(number -> number != 0);
   }
 
   public UserIdentity principal() {
@@ -60,7 +68,8 @@ public record JobSubmission(
         parameters,
         abridged,
         settings,
-        target);
+        target,
+        scope);
   }
 
   /**
@@ -79,7 +88,8 @@ public record JobSubmission(
         parameters,
         abridged,
         settings,
-        target);
+        target,
+        scope);
   }
 
   /**
@@ -114,7 +124,8 @@ public record JobSubmission(
         List.of(),
         true,
         settings,
-        target.map(table -> prefix(table, SHOWN_CHARS)));
+        target.map(table -> prefix(table, SHOWN_CHARS)),
+        scope);
   }
 
   static String prefix(String text, int chars) {

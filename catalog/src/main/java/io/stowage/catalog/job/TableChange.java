@@ -200,8 +200,14 @@ public sealed interface TableChange {
     }
   }
 
-  /** Drops the target, which must exist. */
-  record Drop() implements TableChange {
+  /**
+   * Drops the target, which must exist. Views that read it are an error without {@code cascade}.
+   */
+  record Drop(boolean cascade) implements TableChange {
+    public Drop() {
+      this(false);
+    }
+
     @Override
     public List<DataFile> files() {
       return List.of();

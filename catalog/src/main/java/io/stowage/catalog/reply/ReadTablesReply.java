@@ -1,7 +1,12 @@
 package io.stowage.catalog.reply;
 
 import io.stowage.model.table.Table;
+import io.stowage.model.table.View;
 import java.util.List;
 
-/** Tables from one state of the catalog; those asked for that do not exist are left out. */
-public record ReadTablesReply(List<Table> tables, long topologyVersion) {}
+/**
+ * Tables and views from one state of the catalog; those asked for that do not exist are left out.
+ */
+public record ReadTablesReply(List<Table> tables, long topologyVersion, List<View> views) {
+  public static final ReadTablesReply NOTHING = new ReadTablesReply(List.of(), 0, List.of());
+}

@@ -14,10 +14,12 @@ import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
@@ -27,13 +29,14 @@ import java.util.Map;
 import java.util.Optional;
 
 /** A linearizable read: it sees every command that was answered before it was sent. */
-public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
+public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** The most rows that one page of a listing has, whatever limit was asked for. */
   int MAX_PAGE = 1000;
 
   /**
    * Tables for planning, without their files, and with only those second layouts that can be read.
-   * Rejected unless the user has all that is needed.
+   * Rejected unless the user has all that is needed. A view that is to be read comes with all that
+   * it reads, for which its owner needs the rights.
    */
   record ReadTables(UserIdentity user, List<RequiredPrivilege> needs)
       implements CatalogQuery<ReadTablesReply> {}
@@ -68,6 +71,19 @@ public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
    */
   record ListSecondLayouts(Optional<String> table)
       implements CatalogQuery<List<SecondLayoutSummary>> {}
+
+  /**
+   * A page of the schemas, the views and the tables with comments whose names come after {@code
+   * after}, in order. It needs cluster version 4.
+   */
+  record ListSchemaObjects(String after) implements CatalogQuery<List<SchemaObject>> {}
+
+  /**
+   * Looks unqualified names up among the temporary tables, and then in those schemas of the path
+   * that the user may use. It needs cluster version 4.
+   */
+  record ResolveNames(UserIdentity user, List<String> searchPath, List<String> names)
+      implements CatalogQuery<NameResolution> {}
 
   /** The size of one replica of all tables, with the second layouts that users have added. */
   record SumTableBytes() implements CatalogQuery<Long> {}

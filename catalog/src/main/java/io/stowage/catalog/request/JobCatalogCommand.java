@@ -12,6 +12,7 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,14 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    * Records a job, executes its access command and ends it as done or failed, all in one log entry.
    */
   record RunAccessCommand(JobSubmission submission, AccessCommand accessCommand)
+      implements NewJob {}
+
+  /**
+   * Likewise for a schema command. A COMMIT is rejected with INSUFFICIENT_RESOURCES, and may be
+   * sent again, while a file that the transaction wrote is on fewer than two live machines. It
+   * needs cluster version 4.
+   */
+  record RunSchemaCommand(JobSubmission submission, SchemaCommand schemaCommand)
       implements NewJob {}
 
   /**

@@ -6,6 +6,7 @@ import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.raft.RaftReplica;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.state.CatalogState;
@@ -129,7 +130,7 @@ final class CatalogClientService {
     Optional<R> answer =
         switch (request) {
           case CatalogCommand<R> command -> clock.now().flatMap(now -> replica.apply(command, now));
-          case CatalogQuery<R> query -> replica.currentState().map(state -> state.read(query));
+          case CatalogRead<R> query -> replica.currentState().map(state -> state.read(query));
         };
     return answer.map(value -> CatalogRequestCodec.encodeReply(request, value));
   }

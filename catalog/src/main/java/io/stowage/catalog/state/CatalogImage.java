@@ -8,6 +8,8 @@ import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.schema.ObjectDefinition;
+import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +37,8 @@ public final class CatalogImage {
               List.of()),
           List.of(),
           JobHistoryImage.EMPTY,
-          Map.of());
+          Map.of(),
+          new SchemaImage(List.of(), List.of()));
 
   /**
    * A restored catalog continues its sequence from the time in milliseconds times this factor. No
@@ -56,16 +59,23 @@ public final class CatalogImage {
       List<AccessControl.TableOwnership> owners,
       List<TableGrant> grants) {}
 
+  /** The schemas, views and comments, and the sessions' workspaces. */
+  record SchemaImage(
+      List<ObjectDefinition> definitions, List<Workspace.WorkspaceImage> workspaces) {}
+
   final ImageHeader head;
   final List<JobRecord> unfinished;
   final JobHistoryImage history;
   final Map<String, TableVersionSet> lineages;
+  final SchemaImage schemas;
 
   CatalogImage(
       ImageHeader head,
       List<JobRecord> unfinished,
       JobHistoryImage history,
-      Map<String, TableVersionSet> versionSets) {
+      Map<String, TableVersionSet> versionSets,
+      SchemaImage schemas) {
+    this.schemas = schemas;
     this.head = head;
     this.unfinished = unfinished;
     this.history = history;
@@ -104,7 +114,8 @@ public final class CatalogImage {
             head.grants()),
         unfinished,
         history,
-        lineages);
+        lineages,
+        schemas);
   }
 
   public void writeTo(OutputStream stream) throws IOException {

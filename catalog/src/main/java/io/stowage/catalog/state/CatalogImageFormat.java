@@ -9,6 +9,9 @@ import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
 import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.schema.ObjectDefinition;
+import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.TableVersionSetFormat;
 import io.stowage.protocol.version.VersionedMessageCodec;
@@ -29,6 +32,11 @@ final class CatalogImageFormat {
       new ProtoCodec<>(CatalogImage.ImageHeader.class, ImageProto.ImageHeader.getDefaultInstance());
   static final ProtoCodec<JobRecord, RecordsProto.JobRecord> JOB =
       new ProtoCodec<>(JobRecord.class, RecordsProto.JobRecord.getDefaultInstance());
+  private static final ProtoCodec<ObjectDefinition, ImageProto.ObjectDefinition> DEFINITION =
+      new ProtoCodec<>(ObjectDefinition.class, ImageProto.ObjectDefinition.getDefaultInstance());
+  private static final ProtoCodec<Workspace.WorkspaceImage, ImageProto.Workspace> WORKSPACE =
+      new ProtoCodec<>(Workspace.WorkspaceImage.class, ImageProto.Workspace.getDefaultInstance());
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   private CatalogImageFormat() {}
@@ -44,9 +52,20 @@ final class CatalogImageFormat {
       out.writeMessageNoTag(ImagePart.newBuilder().setRecordBlock(blocks.next()).build());
     }
     var tables = new TableVersionSetFormat.Encoder();
-    for (TableVersionSet versionSet : image.lineages.values()) {
+    for (var table : image.lineages.entrySet()) {
+      var message = tables.encode(table.getValue()).toBuilder();
+      if (StorageKeys.isPrivate(table.getKey())) {
+        message.setPrivateKey(table.getKey());
+      }
+      out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
+    }
+    for (ObjectDefinition definition : image.schemas.definitions()) {
       out.writeMessageNoTag(
-          ImagePart.newBuilder().setVersionSet(tables.encode(versionSet)).build());
+          ImagePart.newBuilder().setDefinition(DEFINITION.toMessage(definition)).build());
+    }
+    for (Workspace.WorkspaceImage workspace : image.schemas.workspaces()) {
+      out.writeMessageNoTag(
+          ImagePart.newBuilder().setWorkspace(WORKSPACE.toMessage(workspace)).build());
     }
     out.flush();
   }
@@ -59,6 +78,7 @@ final class CatalogImageFormat {
     var history = new JobHistoryImage.Reader();
     Map<String, TableVersionSet> versionSets = new TreeMap<>();
     var tables = new TableVersionSetFormat.Decoder();
+    var schemas = new CatalogImage.SchemaImage(new ArrayList<>(), new ArrayList<>());
     while (!in.isAtEnd()) {
       ImagePart part = nextPart(in);
       switch (part.getKindCase()) {
@@ -66,12 +86,18 @@ final class CatalogImageFormat {
         case RECORD_BLOCK -> history.add(part.getRecordBlock());
         case VERSION_SET -> {
           TableVersionSet versionSet = tables.decode(part.getVersionSet());
-          versionSets.put(versionSet.versions().getFirst().table().name(), versionSet);
+          versionSets.put(
+              part.getVersionSet().hasPrivateKey()
+                  ? part.getVersionSet().getPrivateKey()
+                  : versionSet.versions().getFirst().table().name(),
+              versionSet);
         }
+        case DEFINITION -> schemas.definitions().add(DEFINITION.fromMessage(part.getDefinition()));
+        case WORKSPACE -> schemas.workspaces().add(WORKSPACE.fromMessage(part.getWorkspace()));
         case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
       }
     }
-    return new CatalogImage(head, jobs, history.image(), versionSets);
+    return new CatalogImage(head, jobs, history.image(), versionSets, schemas);
   }
 
   private static ImagePart nextPart(CodedInputStream in) throws IOException {

@@ -15,9 +15,17 @@ import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.SessionQuery;
+import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.catalog.schema.CatalogObjects;
+import io.stowage.catalog.schema.Namespace;
+import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.schema.ObjectDefinitionStore;
+import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
 import io.stowage.catalog.table.ReplicaRepairFinder;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -28,6 +36,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -36,6 +45,7 @@ import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -43,6 +53,7 @@ import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +71,8 @@ public final class CatalogState {
   private final NodeRegistry nodes;
   private final TableMetadataStore tables;
   private final AccessControl accessControl;
+  private final ObjectDefinitionStore definitions;
+  private final WorkspaceRegistry workspaces;
   private final JobRecordStore jobStore;
   private final JobCommandProcessor jobs;
   private final ReplicaTracker replicas;
@@ -80,15 +93,23 @@ public final class CatalogState {
     nodes = new NodeRegistry(image.head.nodes(), sequence);
     garbageHints = new GarbageHintLog(image.head.garbageHints(), sequence);
     tables = new TableMetadataStore(image.lineages, garbageHints::add);
+    definitions = new ObjectDefinitionStore(image.schemas.definitions());
     accessControl =
         new AccessControl(
             image.head.users(),
             image.head.owners(),
             image.head.grants(),
-            name -> tables.table(name).isPresent());
+            key -> tables.table(key).isPresent() || definitions.has(key));
+    workspaces =
+        new WorkspaceRegistry(
+            image.schemas.workspaces(),
+            new CatalogObjects(tables, definitions, accessControl, sequence::next),
+            nodes::isAlive);
     accessControl.locations().restore(image.head.locations());
     jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history);
-    jobs = new JobCommandProcessor(sequence, nodes, tables, jobStore, garbageHints, accessControl);
+    jobs =
+        new JobCommandProcessor(
+            sequence, nodes, tables, jobStore, garbageHints, accessControl, workspaces);
     replicas =
         new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, jobs.liveAttempts());
   }
@@ -110,7 +131,15 @@ public final class CatalogState {
         head,
         List.copyOf(jobStore.unfinished()),
         jobStore.historyImage(),
-        new TreeMap<>(tables.versionSets()));
+        allVersionSets(),
+        new CatalogImage.SchemaImage(List.copyOf(definitions.all().values()), workspaces.image()));
+  }
+
+  /** The published tables and the private ones, by key. */
+  private Map<String, TableVersionSet> allVersionSets() {
+    Map<String, TableVersionSet> all = new TreeMap<>(tables.versionSets());
+    all.putAll(tables.privateVersionSets());
+    return all;
   }
 
   /**
@@ -127,14 +156,20 @@ public final class CatalogState {
           case JobCatalogCommand<?> job -> jobs.apply(job, now);
           case MembershipCatalogCommand<?> node -> applyToNodes(node, now.millis());
           case ReplicaCatalogCommand copy -> replicas.apply(copy);
+          case WorkspaceCommand workspace -> workspaces.apply(workspace);
         };
     return (R) reply;
   }
 
   @SuppressWarnings("unchecked") // Each case answers with the type that its query declares.
-  public <R> R read(CatalogQuery<R> query) {
+  public <R> R read(CatalogRead<R> request) {
     originState.requireNoPredecessor();
-    return (R) prepare(query).get();
+    Supplier<?> answer =
+        switch (request) {
+          case CatalogQuery<R> query -> prepare(query, SessionScope.NONE);
+          case SessionQuery<R> scoped -> prepare(scoped.query(), scoped.scope());
+        };
+    return (R) answer.get();
   }
 
   /** Empty until a node has registered. It never falls, and reading it takes no lock. */
@@ -167,10 +202,15 @@ public final class CatalogState {
       }
       case MembershipCatalogCommand.RegisterCoordinator register -> {
         originState = originState.founded(new CatalogOrigin(now, register.token()));
-        yield nodes.register(register);
+        CoordinatorId id = nodes.register(register);
+        workspaces.closeOrphans();
+        yield id;
       }
-      case MembershipCatalogCommand.DeclareCoordinatorDead(CoordinatorId id) ->
-          nodes.declareDead(id);
+      case MembershipCatalogCommand.DeclareCoordinatorDead(CoordinatorId id) -> {
+        long version = nodes.declareDead(id);
+        workspaces.closeOrphans();
+        yield version;
+      }
       case MembershipCatalogCommand.RaiseClusterVersion(int version) ->
           nodes.raiseClusterVersion(version);
     };
@@ -185,15 +225,21 @@ public final class CatalogState {
     return nodes.admit(worker, now);
   }
 
-  private synchronized Supplier<?> prepare(CatalogQuery<?> query) {
+  private synchronized Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope) {
+    Namespace names = workspaces.namespaceOf(scope);
+    NamespaceReader reader = new NamespaceReader(names);
     return switch (query) {
       case CatalogQuery.ReadTables(UserIdentity user, List<RequiredPrivilege> needs) ->
-          tablesFor(user, needs);
-      case CatalogQuery.ReadManifest(String name) -> manifest(name);
+          tablesFor(reader.require(user, needs));
+      case CatalogQuery.ReadManifest(String name) -> manifest(names.keyOf(name));
       case CatalogQuery.ListManifests(String after) -> manifests(after);
-      case CatalogQuery.ListTables(String after, int limit) -> summaries(after, limit);
-      case CatalogQuery.ListPartitions(String name) -> partitions(name);
-      case CatalogQuery.ListSecondLayouts(Optional<String> table) -> secondLayouts(table);
+      case CatalogQuery.ListTables(String after, int limit) ->
+          summaries(names.tableKeysAfter(after), limit);
+      case CatalogQuery.ListPartitions(String name) -> partitions(names.keyOf(name));
+      case CatalogQuery.ListSecondLayouts(Optional<String> table) ->
+          secondLayouts(table.map(names::keyOf));
+      case CatalogQuery.ListSchemaObjects(String after) -> ready(reader.schemaObjectsAfter(after));
+      case CatalogQuery.ResolveNames resolve -> ready(reader.resolve(resolve));
       case CatalogQuery.SumTableBytes() ->
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
       case CatalogQuery.FindLayoutsWithSameRouting(Layout layout) -> alike(layout);
@@ -207,9 +253,8 @@ public final class CatalogState {
       case CatalogQuery.ListLocations(UserIdentity user) ->
           ready(accessControl.locations().usableBy(accessControl.requireUser(user)));
       case CatalogQuery.ListUsers() -> ready(accessControl.users());
-      case CatalogQuery.ListGrants() -> ready(accessControl.grants());
-      case CatalogQuery.ReadVisibility(UserIdentity user) ->
-          ready(accessControl.visibilityFor(user));
+      case CatalogQuery.ListGrants() -> ready(reader.grants());
+      case CatalogQuery.ReadVisibility(UserIdentity user) -> ready(reader.visibilityFor(user));
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.FindFragmentedTables(int limit) ->
@@ -222,15 +267,14 @@ public final class CatalogState {
     };
   }
 
-  private Supplier<ReadTablesReply> tablesFor(UserIdentity user, List<RequiredPrivilege> needs) {
-    accessControl.require(user, needs);
-    List<TableVersionSet> found =
-        needs.stream().map(RequiredPrivilege::table).distinct().map(tables::versionsOf).toList();
+  private Supplier<ReadTablesReply> tablesFor(NamespaceReader.RequiredObjects required) {
+    List<TableVersionSet> found = required.tableKeys().stream().map(tables::versionsOf).toList();
     ClusterTopology topology = nodes.topology();
     return () ->
         new ReadTablesReply(
             found.stream().flatMap(table -> table.forPlanning(topology).stream()).toList(),
-            topology.version());
+            topology.version(),
+            required.views());
   }
 
   private Supplier<List<SecondLayoutSummary>> secondLayouts(Optional<String> table) {
@@ -268,15 +312,11 @@ public final class CatalogState {
         .toList();
   }
 
-  private Supplier<List<TableSummary>> summaries(String after, int limit) {
-    List<TableVersionSet> page = tablesAfter(after, Math.clamp(limit, 0, CatalogQuery.MAX_PAGE));
+  private Supplier<List<TableSummary>> summaries(Stream<String> allKeys, int limit) {
+    List<String> keys = allKeys.limit(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE)).toList();
+    List<TableVersionSet> page = keys.stream().map(tables::versionsOf).toList();
     ClusterTopology topology = nodes.topology();
-    List<String> owners =
-        page.stream()
-            .map(
-                versionSet ->
-                    accessControl.ownerOf(versionSet.current().orElseThrow().table().name()))
-            .toList();
+    List<String> owners = keys.stream().map(accessControl::ownerOf).toList();
     return () ->
         IntStream.range(0, page.size())
             .mapToObj(i -> TableSummaryBuilder.table(page.get(i), owners.get(i), topology))
@@ -317,7 +357,7 @@ public final class CatalogState {
       repairFinder = new ReplicaRepairFinder(nodes.topology());
     }
     ReplicaRepairFinder current = repairFinder;
-    List<TableVersionSet> versionSets = List.copyOf(tables.versionSets().values());
+    List<TableVersionSet> versionSets = List.copyOf(allVersionSets().values());
     BiPredicate<WorkerId, FileId> barred = replicas.barred();
     long asOf = sequence.last();
     return () -> new ReplicaRepairList(asOf, current.find(versionSets, limit, barred));

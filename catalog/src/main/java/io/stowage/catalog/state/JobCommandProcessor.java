@@ -15,22 +15,33 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.Namespace;
+import io.stowage.catalog.schema.NamespaceEditor;
+import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.schema.SchemaCommandExecutor;
+import io.stowage.catalog.schema.TransactionCommitter;
+import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.CommitConflictDetector;
 import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.WorkerId;
@@ -42,6 +53,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Applies the job commands, from Submit to Commit or Abort. Every check comes before the first
@@ -54,6 +66,7 @@ final class JobCommandProcessor {
   private final JobRecordStore jobStore;
   private final GarbageHintLog garbageHints;
   private final AccessControl accessControl;
+  private final WorkspaceRegistry workspaces;
   private final UserQuotaChecker quotas;
   private final SortedMap<Long, JobAttempt> liveAttempts = new TreeMap<>();
 
@@ -63,7 +76,9 @@ final class JobCommandProcessor {
       TableMetadataStore tables,
       JobRecordStore jobStore,
       GarbageHintLog garbageHints,
-      AccessControl accessControl) {
+      AccessControl accessControl,
+      WorkspaceRegistry workspaces) {
+    this.workspaces = workspaces;
     this.accessControl = accessControl;
     this.garbageHints = garbageHints;
     this.sequence = sequence;
@@ -107,6 +122,26 @@ final class JobCommandProcessor {
   }
 
   private SubmitReply addJob(JobCatalogCommand.NewJob newJob, CatalogTime now) {
+    if (!(newJob instanceof JobCatalogCommand.RunSchemaCommand run
+        && run.schemaCommand() instanceof SchemaCommand.CommitTransaction)) {
+      return admitAndStart(newJob, now);
+    }
+    var committer = new TransactionCommitter(workspaces.namespaceOf(run.submission()));
+    ClusterTopology topology = nodes.topology();
+    if (committer
+            .writtenFiles()
+            .anyMatch(file -> topology.liveMachines(file.holders()).size() < Copyset.SAFE_COPIES)
+        && jobStore.holderOfKey(run.submission(), now).isEmpty()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the transaction's rows are no longer on two live machines; send it again when more workers are up");
+    }
+    SubmitReply reply = admitAndStart(newJob, now);
+    committer.close();
+    return reply;
+  }
+
+  private SubmitReply admitAndStart(JobCatalogCommand.NewJob newJob, CatalogTime now) {
     return admit(
         newJob.submission(),
         now,
@@ -127,9 +162,17 @@ final class JobCommandProcessor {
               case JobCatalogCommand.RunAccessCommand(
                       JobSubmission _,
                       AccessCommand accessCommand) ->
-                  new SubmitReply.Recorded(
-                      job.ended() ? job : runAccessCommand(job, accessCommand, now),
-                      Optional.empty());
+                  runAtOnce(job, () -> runAccessCommand(job, accessCommand, now), now);
+              case JobCatalogCommand.RunSchemaCommand(
+                      JobSubmission submission,
+                      SchemaCommand command) ->
+                  runAtOnce(
+                      job,
+                      () ->
+                          new SchemaCommandExecutor(
+                                  workspaces.namespaceOf(submission), submission.principal())
+                              .execute(command),
+                      now);
               case JobCatalogCommand.Refuse(JobSubmission _, JobFailure reason) ->
                   new SubmitReply.Recorded(
                       end(job, JobState.REFUSED, Optional.of(reason), JobMetrics.NONE, now),
@@ -137,7 +180,7 @@ final class JobCommandProcessor {
             });
   }
 
-  private JobRecord runAccessCommand(JobRecord job, AccessCommand accessCommand, CatalogTime now) {
+  private void runAccessCommand(JobRecord job, AccessCommand accessCommand, CatalogTime now) {
     AccessCommandExecutor executor =
         new AccessCommandExecutor(
             accessControl,
@@ -145,13 +188,29 @@ final class JobCommandProcessor {
             (other, reason) ->
                 end(other, JobState.CANCELLED, Optional.of(reason), JobMetrics.NONE, now));
 
+    editorFor(job).onKeys(accessCommand).ifPresent(command -> executor.execute(command, job));
+  }
+
+  /** Does all the work of a job that needs no workers and ends it, unless it has ended already. */
+  private SubmitReply runAtOnce(JobRecord job, Runnable work, CatalogTime now) {
+    Optional<JobFailure> failure = Optional.empty();
     try {
-      executor.execute(accessCommand, job);
+      if (!job.ended()) {
+        work.run();
+      }
     } catch (StowageException e) {
-      return end(job, JobState.FAILED, Optional.of(JobFailure.of(e)), JobMetrics.NONE, now);
+      failure = Optional.of(JobFailure.of(e));
     }
+    JobState state = failure.isPresent() ? JobState.FAILED : JobState.DONE;
     // It may have cancelled itself.
-    return end(jobStore.get(job.id()), JobState.DONE, Optional.empty(), JobMetrics.NONE, now);
+    JobRecord latest = job.ended() ? job : jobStore.get(job.id());
+    return new SubmitReply.Recorded(
+        end(latest, state, failure, JobMetrics.NONE, now), Optional.empty());
+  }
+
+  private NamespaceEditor editorFor(JobRecord job) {
+    return new NamespaceEditor(
+        workspaces.namespaceOf(job.submission()), job.submission().principal());
   }
 
   private Optional<SubmitReply> addJobOfBatch(JobCatalogCommand.NewJob newJob, CatalogTime now) {
@@ -201,32 +260,23 @@ final class JobCommandProcessor {
     }
     var _ = accessControl.requireUser(job.submission().principal());
     JobReadWriteSet readWriteSet = command.readWriteSet();
-    List<String> stale =
-        readWriteSet.assumptions().stream()
-            .filter(
-                assumption ->
-                    tables.table(assumption.table()).filter(assumption::holdsFor).isEmpty()
-                        || !accessControl.mayPin(
-                            job.submission().principal(),
-                            assumption.table(),
-                            readWriteSet.target()))
-            .map(TableVersionAssumption::table)
-            .distinct()
-            .toList();
+    Namespace names = workspaces.namespaceOf(job.submission());
+    List<String> stale = staleObjects(readWriteSet, names, job.submission().principal());
     if (!stale.isEmpty()) {
       return new BeginReply.Stale(stale);
     }
-    if (readWriteSet.target().isPresent()) {
+    Optional<String> target = readWriteSet.target().map(names::keyForChange);
+    if (target.isPresent()) {
       nodes.fixPlacement();
     }
     List<JobAttempt.PinnedInput> inputs =
         readWriteSet.assumptions().stream()
             .map(TableVersionAssumption::table)
             .distinct()
+            .map(names::keyOf)
             .map(
-                name ->
-                    new JobAttempt.PinnedInput(
-                        name, tables.table(name).orElseThrow().dataVersion()))
+                key ->
+                    new JobAttempt.PinnedInput(key, tables.table(key).orElseThrow().dataVersion()))
             .toList();
     JobAttempt attempt =
         new JobAttempt(
@@ -234,7 +284,7 @@ final class JobCommandProcessor {
             command.owner(),
             command.turn(),
             now.millis(),
-            readWriteSet.target(),
+            target,
             inputs,
             readWriteSet.purpose());
     open(attempt);
@@ -243,14 +293,39 @@ final class JobCommandProcessor {
     return begun(job, attempt, readWriteSet);
   }
 
+  /** The tables and views that are not as the plan assumes, or no longer the user's to read. */
+  private List<String> staleObjects(JobReadWriteSet plan, Namespace names, UserIdentity user) {
+    List<String> conflicting =
+        Stream.concat(
+                plan.assumptions().stream().map(TableVersionAssumption::table),
+                plan.target().stream())
+            .filter(table -> names.conflictOver(table).isPresent())
+            .toList();
+    if (!conflicting.isEmpty()) {
+      // Planning again reports the conflict.
+      return conflicting;
+    }
+    NamespaceReader reader = new NamespaceReader(names);
+    Stream<String> staleTables =
+        plan.assumptions().stream()
+            .filter(
+                assumption -> {
+                  Optional<Table> table = tables.table(names.keyForReading(assumption.table()));
+                  return table.filter(assumption::holdsFor).isEmpty()
+                      || !reader.mayPin(user, assumption.table(), plan);
+                })
+            .map(TableVersionAssumption::table);
+    return Stream.concat(staleTables, reader.staleViews(user, plan.views())).distinct().toList();
+  }
+
   private BeginReply begun(JobRecord job, JobAttempt attempt, JobReadWriteSet readWriteSet) {
     Map<String, TableManifest> inputs = new TreeMap<>();
     for (JobAttempt.PinnedInput input : attempt.inputs()) {
-      String table = input.table();
+      String table = StorageKeys.nameOf(input.table());
       inputs.put(
           table,
           tables.pinnedManifest(
-              table, attempt.number(), layout -> readWriteSet.readsLayout(table, layout)));
+              input.table(), attempt.number(), layout -> readWriteSet.readsLayout(table, layout)));
     }
     return new BeginReply.Begun(
         attempt.number(),
@@ -280,15 +355,18 @@ final class JobCommandProcessor {
               .formatted(job.id()));
     }
     String target = attempt.target().get();
+    String name = StorageKeys.nameOf(target);
+    NamespaceEditor editor = editorFor(job);
+    editor.names().requireOpenTransaction();
     Optional<String> conflict =
         new CommitConflictDetector(tables, attempt).conflict(command.change());
     if (conflict.isPresent()) {
       return new CommitReply.Conflict(conflict.get());
     }
     if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
-      return new CommitReply.Conflict(
-          "the right to change table \"%s\" was lost".formatted(target));
+      return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));
     }
+    editor.checkChange(name, command.change());
     quotas.requireRoom(job.submission().user(), target, command.change());
     Optional<JobRecord> awaited =
         jobStore.unfinished().stream()
@@ -316,7 +394,7 @@ final class JobCommandProcessor {
     }
     Optional<TableManifest> next =
         TableChangeApplier.next(
-            target,
+            name,
             Suppliers.memoize(() -> tables.manifest(target).orElseThrow()),
             () -> tables.pinnedManifest(target, attempt.number()),
             change,
@@ -324,7 +402,9 @@ final class JobCommandProcessor {
     long version = sequence.next();
     nodes.fixPlacement();
     accessControl.recordChange(job.submission().user(), target, command.change());
-    next.ifPresentOrElse(manifest -> tables.publish(manifest, version), () -> tables.drop(target));
+    next.ifPresentOrElse(
+        manifest -> tables.publish(target, manifest, version), () -> tables.drop(target));
+    editor.afterChange(name, change);
     return new CommitReply.Published(
         end(job, JobState.DONE, Optional.empty(), command.metrics(), now));
   }

@@ -143,10 +143,9 @@ final class ReplicaTracker {
             .filter(
                 copy ->
                     tables
-                        .tableOf(copy.file())
-                        .map(oldestReader::get)
-                        .filter(reader -> reader < copy.at())
-                        .isEmpty())
+                        .tablesOf(copy.file())
+                        .noneMatch(
+                            table -> oldestReader.getOrDefault(table, Long.MAX_VALUE) < copy.at()))
             .map(RevokedReplica::file)
             .toList();
     return new GarbageFileList(sequence.last(), dead, unread, unlisted, suspects);

@@ -4,11 +4,15 @@ import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -70,12 +74,26 @@ record UserQuotaChecker(
               TableChange.DropLayout _ ->
               0;
         };
-    if (growth > 0 && growth > limit - accessControl.ownedBy(name).mapToLong(tables::bytes).sum()) {
+    if (growth > 0 && growth > limit - storedBytesOf(name)) {
       throw new StowageException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "with table \"%s\", user \"%s\" would own more than %,d bytes; drop some tables; %s"
-              .formatted(table, name, limit, UserLimit.MAX_STORED_BYTES.advice(name)));
+              .formatted(
+                  StorageKeys.nameOf(table), name, limit, UserLimit.MAX_STORED_BYTES.advice(name)));
     }
+  }
+
+  /** A transaction's copy shares its table's files, so only the larger of the two counts. */
+  private long storedBytesOf(String user) {
+    Map<String, Long> bytes = new HashMap<>();
+    accessControl
+        .ownedBy(user)
+        .forEach(
+            key -> {
+              String name = StorageKeys.nameOf(key);
+              bytes.merge(ObjectNames.isTemporary(name) ? key : name, tables.bytes(key), Math::max);
+            });
+    return bytes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private static Optional<JobFailure> refusal(String message) {

@@ -1,5 +1,7 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Streams;
+import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.Value;
 import java.util.Collections;
@@ -10,8 +12,22 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Merges a field's statistics with those of rows that are appended to the table. */
-final class AppendStatisticsMerger {
+public final class AppendStatisticsMerger {
   private AppendStatisticsMerger() {}
+
+  /** One append with the rows of two, which were written in the same layout. */
+  public static TableChange.Append combine(TableChange.Append first, TableChange.Append second) {
+    return new TableChange.Append(
+        first.layoutVersion(),
+        first.layout(),
+        List.of(),
+        Streams.zip(
+                first.statistics().stream(),
+                second.statistics().stream(),
+                AppendStatisticsMerger::statistics)
+            .toList(),
+        Stream.concat(first.files().stream(), second.files().stream()).toList());
+  }
 
   static FieldStatistics statistics(FieldStatistics old, FieldStatistics added) {
     long nulls = old.nulls() + added.nulls();

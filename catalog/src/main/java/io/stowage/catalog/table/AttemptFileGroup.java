@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -170,6 +171,22 @@ public final class AttemptFileGroup {
     List<List<WorkerId>> changed = new ArrayList<>(holders);
     changes.forEach((index, workers) -> changed.set(index, MetadataInterner.holders(workers)));
     return new AttemptFileGroup(attempt, edges, columns, changed);
+  }
+
+  /** The same files. Those without holders here get them from another table's group. */
+  AttemptFileGroup withMissingHoldersFrom(AttemptFileGroup other) {
+    return new AttemptFileGroup(
+        attempt,
+        edges,
+        columns,
+        IntStream.range(0, size())
+            .mapToObj(i -> holders(i).isEmpty() ? other.holders(i) : holders(i))
+            .toList());
+  }
+
+  /** The holders of each file. */
+  List<List<WorkerId>> holderLists() {
+    return holders;
   }
 
   private static long name(FileId id) {

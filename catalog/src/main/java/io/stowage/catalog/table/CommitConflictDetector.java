@@ -2,6 +2,7 @@ package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
@@ -46,7 +47,8 @@ public final class CommitConflictDetector {
             : change instanceof TableChange.Create ? "created" : "changed";
     return applies
         ? Optional.empty()
-        : Optional.of("table \"%s\" was %s by another job".formatted(name, event));
+        : Optional.of(
+            "table \"%s\" was %s by another job".formatted(StorageKeys.nameOf(name), event));
   }
 
   private boolean appliesTo(Table table, TableChange change) {

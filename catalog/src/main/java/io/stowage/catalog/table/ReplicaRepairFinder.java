@@ -106,6 +106,8 @@ public final class ReplicaRepairFinder {
             .sorted(Comparator.comparing(Ranked::urgency))
             .toList();
     List<ReplicaRepairList.FileRepair> found = new ArrayList<>();
+    // A transaction's copy of a table has the same files as the table.
+    Set<FileId> seen = new HashSet<>();
     for (Ranked next : unsettled) {
       if (found.size() == limit
           && (limit == 0 || Urgency.of(found.getLast()).compareTo(next.urgency()) <= 0)) {
@@ -113,6 +115,7 @@ public final class ReplicaRepairFinder {
       }
       repairs(next.versionSet()).stream()
           .flatMap(repair -> without(barred, repair).stream())
+          .filter(repair -> seen.add(repair.file().id()))
           .forEach(found::add);
       found.sort(Comparator.comparing(Urgency::of));
       found.subList(Math.min(limit, found.size()), found.size()).clear();

@@ -3,6 +3,8 @@ package io.stowage.catalog.table;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,18 +29,20 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Stores the tables, the pins on their versions, and the holders of their files. A file is
  * <em>live</em> while a current or pinned version includes it.
+ *
+ * <p>A table is found by its key, which is its name unless only one session sees it (see {@link
+ * StorageKeys}).
  */
 public final class TableMetadataStore {
   private final NavigableMap<String, TableVersionSet> versionSets = new TreeMap<>();
-  private final Map<Long, String> tableOfAttempt = new HashMap<>();
+  private final NavigableMap<String, TableVersionSet> privateVersionSets = new TreeMap<>();
+  private final LiveFileIndex liveFiles = new LiveFileIndex(this::versionsOf);
   private final Multiset<Long> pins = HashMultiset.create();
-  private final Multiset<WorkerId> replicaCounts = HashMultiset.create();
 
   /**
    * A cache of the tables' sizes. It is filled on demand, since only some tables count against a
@@ -53,13 +58,22 @@ public final class TableMetadataStore {
     stored.forEach(this::store);
   }
 
-  /** A view, by name. */
+  /** A view of the published tables, by name. */
   public NavigableMap<String, TableVersionSet> versionSets() {
     return Collections.unmodifiableNavigableMap(versionSets);
   }
 
+  /** A view of the temporary tables and of transactions' copies, by key. */
+  public NavigableMap<String, TableVersionSet> privateVersionSets() {
+    return Collections.unmodifiableNavigableMap(privateVersionSets);
+  }
+
   public TableVersionSet versionsOf(String name) {
-    return versionSets.getOrDefault(name, TableVersionSet.EMPTY);
+    return setsFor(name).getOrDefault(name, TableVersionSet.EMPTY);
+  }
+
+  private Map<String, TableVersionSet> setsFor(String key) {
+    return StorageKeys.isPrivate(key) ? privateVersionSets : versionSets;
   }
 
   public Optional<Table> table(String name) {
@@ -112,19 +126,20 @@ public final class TableMetadataStore {
   }
 
   /**
-   * Makes a new version current. Each of its files is either in the present version, or was written
-   * by the attempt that is being committed.
+   * Makes a new version current. Each of its files is either live, or was written by the attempt
+   * that is being committed.
    *
    * @param number a number from the catalog's sequence that nothing else has
    */
-  public void publish(TableManifest manifest, long number) {
+  public void publish(String key, TableManifest manifest, long number) {
     Table table = manifest.table();
-    sizes.remove(table.name());
     List<AttemptFileGroup> written = new ArrayList<>(newGroups(manifest));
     for (SecondLayout layout : table.secondLayouts()) {
       written.addAll(newGroups(manifest.part(new TablePart.InLayout(layout.name()))));
     }
-    TableVersionSet versionSet = versionsOf(table.name()).with(written);
+    List<AttemptFileGroup> shared =
+        sharedGroups(key, manifest.allFiles().map(file -> file.id().attempt()));
+    TableVersionSet versionSet = versionsOf(key).with(written).with(shared);
     Function<List<DataFile>, StoredFileSet> asSet =
         files -> StoredFileSet.of(files.stream().map(DataFile::id), versionSet::group);
     Map<String, TableVersion.LayoutFileSets> layouts =
@@ -141,7 +156,35 @@ public final class TableMetadataStore {
             asSet.apply(manifest.files()),
             DeletionVectorIndex.of(manifest.files(), versionSet::group),
             layouts);
-    store(table.name(), versionSet.succeededBy(Optional.of(version)).pruned(this::isPinned));
+    makeCurrent(key, versionSet, version, !shared.isEmpty());
+  }
+
+  /**
+   * Makes the current version of one table the current version of another too. No file is copied,
+   * and the versions that plans rely on stay the same.
+   */
+  public void copy(String from, String to, long number) {
+    TableVersion version =
+        versionsOf(from).current().orElseThrow().copiedAs(StorageKeys.nameOf(to), number);
+    Stream<Long> attempts =
+        version.allFiles().flatMap(files -> files.positions().keySet().stream());
+    makeCurrent(to, versionsOf(to).with(sharedGroups(to, attempts)), version, true);
+  }
+
+  /** The groups of those attempts whose files another table has too. */
+  private List<AttemptFileGroup> sharedGroups(String key, Stream<Long> attempts) {
+    return attempts
+        .distinct()
+        .filter(attempt -> !liveFiles.keysOf(attempt).stream().allMatch(key::equals))
+        .flatMap(attempt -> liveFiles.group(attempt).stream())
+        .toList();
+  }
+
+  private void makeCurrent(
+      String key, TableVersionSet versionSet, TableVersion version, boolean hasOthersFiles) {
+    TableVersionSet next = versionSet.succeededBy(Optional.of(version)).pruned(this::isPinned);
+    sizes.remove(key);
+    store(key, hasOthersFiles ? next.trimmed() : next);
   }
 
   private List<AttemptFileGroup> newGroups(TableManifest manifest) {
@@ -173,7 +216,8 @@ public final class TableMetadataStore {
         if (!versionSet.isHeld(version, layout, mayServe)) {
           long number = sequence.getAsLong();
           TableManifest current = manifest(version.table().name()).orElseThrow();
-          publish(SecondLayoutChanges.emptied(current, layout, number), number);
+          publish(
+              version.table().name(), SecondLayoutChanges.emptied(current, layout, number), number);
         }
       }
     }
@@ -188,7 +232,7 @@ public final class TableMetadataStore {
 
   /** Whether a file is live, and belongs to a second layout. */
   public boolean isInSecondLayout(FileId file) {
-    return tableOf(file).filter(name -> versionsOf(name).isInSecondLayout(file)).isPresent();
+    return tablesOf(file).anyMatch(name -> versionsOf(name).isInSecondLayout(file));
   }
 
   public void drop(String name) {
@@ -197,25 +241,24 @@ public final class TableMetadataStore {
   }
 
   public boolean hasFilesOf(long attempt) {
-    return tableOfAttempt.containsKey(attempt);
+    return liveFiles.attempts().contains(attempt);
   }
 
-  /** The table that a live file belongs to. */
-  public Optional<String> tableOf(FileId file) {
-    return Optional.ofNullable(tableOfAttempt.get(file.attempt()))
+  /** The tables that a file is live in. */
+  public Stream<String> tablesOf(FileId file) {
+    return liveFiles.keysOf(file.attempt()).stream()
         .filter(name -> versionsOf(name).holders(file).isPresent());
   }
 
   /** Empty unless the file is live. */
   public Optional<List<WorkerId>> holders(FileId file) {
-    return Optional.ofNullable(tableOfAttempt.get(file.attempt()))
-        .flatMap(name -> versionsOf(name).holders(file));
+    return liveFiles.holders(file);
   }
 
   /** How many live files each worker holds. */
   public Map<WorkerId, Long> replicaCounts() {
     Map<WorkerId, Long> counts = new TreeMap<>();
-    replicaCounts.forEachEntry((worker, count) -> counts.put(worker, (long) count));
+    liveFiles.replicaCounts().forEachEntry((worker, count) -> counts.put(worker, (long) count));
     return counts;
   }
 
@@ -229,34 +272,35 @@ public final class TableMetadataStore {
     files.stream()
         .collect(Collectors.groupingBy(FileId::attempt, TreeMap::new, Collectors.toList()))
         .forEach(
-            (attempt, ids) -> {
-              String name = tableOfAttempt.get(attempt);
-              if (name != null) {
-                changed.addAll(changeHolders(name, versionsOf(name).group(attempt), ids, change));
-              }
-            });
+            (attempt, ids) ->
+                liveFiles
+                    .group(attempt)
+                    .ifPresent(group -> changed.addAll(changeHolders(group, ids, change))));
     return changed;
   }
 
   private List<FileId> changeHolders(
-      String name,
       AttemptFileGroup group,
       List<FileId> files,
       BiFunction<FileId, List<WorkerId>, List<WorkerId>> change) {
-    TableVersionSet versionSet = versionsOf(name);
     Map<Integer, List<WorkerId>> changes = new TreeMap<>();
     for (FileId file : files) {
       int index = group.indexOf(file);
-      if (versionSet.needs(group.attempt, index)) {
+      if (holders(file).isPresent()) {
         List<WorkerId> holders = change.apply(file, group.holders(index));
         if (!holders.equals(group.holders(index)) && changes.put(index, holders) == null) {
-          group.holders(index).forEach(replicaCounts::remove);
-          replicaCounts.addAll(holders);
+          liveFiles.uncount(group.holders(index));
+          liveFiles.replicaCounts().addAll(holders);
         }
       }
     }
-    if (!changes.isEmpty()) {
-      versionSets.put(name, versionSet.with(List.of(group.withHolders(changes))));
+    for (String key : liveFiles.keysOf(group.attempt)) {
+      TableVersionSet versionSet = versionsOf(key);
+      var own = Maps.filterKeys(changes, index -> versionSet.needs(group.attempt, index));
+      if (!own.isEmpty()) {
+        setsFor(key)
+            .put(key, versionSet.with(List.of(versionSet.group(group.attempt).withHolders(own))));
+      }
     }
     return changes.keySet().stream().map(group::id).toList();
   }
@@ -269,20 +313,22 @@ public final class TableMetadataStore {
   public List<FileId> missingFrom(WorkerId worker, Set<FileId> present) {
     // Compare the counts first, so that restarting a cluster does not scan all files for each
     // worker.
-    if (present.stream().filter(file -> tableOf(file).isPresent()).count()
-        == replicaCounts.count(worker)) {
+    if (present.stream().filter(file -> holders(file).isPresent()).count()
+        == liveFiles.replicaCounts().count(worker)) {
       return List.of();
     }
     List<FileId> missing = new ArrayList<>();
-    tableOfAttempt.forEach(
-        (attempt, name) -> {
-          AttemptFileGroup group = versionsOf(name).group(attempt);
-          for (int i = 0; i < group.size(); i++) {
-            if (group.holders(i).contains(worker) && !present.contains(group.id(i))) {
-              missing.add(group.id(i));
-            }
-          }
-        });
+    liveFiles
+        .attempts()
+        .forEach(
+            attempt -> {
+              AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
+              for (int i = 0; i < group.size(); i++) {
+                if (group.holders(i).contains(worker) && !present.contains(group.id(i))) {
+                  missing.add(group.id(i));
+                }
+              }
+            });
     return missing;
   }
 
@@ -290,30 +336,29 @@ public final class TableMetadataStore {
     return pins.contains(version.number());
   }
 
-  private void store(String name, TableVersionSet next) {
-    Map<Long, AttemptFileGroup> before = versionsOf(name).groups();
-    before.forEach(
-        (attempt, group) -> {
-          if (!group.equals(next.groups().get(attempt))) {
+  private void store(String key, TableVersionSet next) {
+    Map<Long, AttemptFileGroup> old = versionsOf(key).groups();
+    Map<Long, Optional<AttemptFileGroup>> changed = new HashMap<>();
+    for (long attempt : Sets.union(old.keySet(), next.groups().keySet())) {
+      if (!Objects.equals(old.get(attempt), next.groups().get(attempt))) {
+        changed.put(attempt, liveFiles.group(attempt));
+      }
+    }
+    setsFor(key).compute(key, (_, _) -> next.versions().isEmpty() ? null : next);
+    changed.forEach(
+        (attempt, before) -> {
+          boolean shared = liveFiles.keysOf(attempt).size() > 1;
+          liveFiles.setHas(key, attempt, next.groups().containsKey(attempt));
+          Optional<AttemptFileGroup> after = liveFiles.group(attempt);
+          liveFiles.recount(before, after);
+          boolean keptElsewhere =
+              shared
+                  && before
+                      .map(AttemptFileGroup::holderLists)
+                      .equals(after.map(AttemptFileGroup::holderLists));
+          if (old.containsKey(attempt) && !keptElsewhere) {
             onLoss.accept(attempt);
-            tableOfAttempt.remove(attempt);
-            IntStream.range(0, group.size())
-                .forEach(i -> group.holders(i).forEach(replicaCounts::remove));
           }
         });
-    next.groups()
-        .forEach(
-            (attempt, group) -> {
-              if (!group.equals(before.get(attempt))) {
-                tableOfAttempt.put(attempt, name);
-                IntStream.range(0, group.size())
-                    .forEach(i -> replicaCounts.addAll(group.holders(i)));
-              }
-            });
-    if (next.versions().isEmpty()) {
-      versionSets.remove(name);
-    } else {
-      versionSets.put(name, next);
-    }
   }
 }

@@ -46,8 +46,13 @@ public final class TableVersion {
    * When it was published, in the catalog's sequence. This is the table's data version, unless a
    * compaction or a change of a second layout has come since the rows last changed.
    */
-  long number() {
+  public long number() {
     return number;
+  }
+
+  /** The same state under another name, as if it were published now. */
+  TableVersion copiedAs(String name, long newNumber) {
+    return new TableVersion(table.named(name), newNumber, files, deletionVectors, layouts);
   }
 
   StoredFileSet files() {

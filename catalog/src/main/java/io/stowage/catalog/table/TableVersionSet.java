@@ -22,9 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Everything that is stored under one table name: the current version, the older versions that are
- * still pinned, and the files of all of them. It is immutable, so snapshots and long reads need no
- * lock.
+ * Everything that is stored under one key: the current version, the older versions that are still
+ * pinned, and the files of all of them. It is immutable, so snapshots and long reads need no lock.
  */
 public final class TableVersionSet {
   static final TableVersionSet EMPTY = new TableVersionSet(Optional.empty(), List.of(), Map.of());
@@ -186,11 +185,15 @@ public final class TableVersionSet {
   /** Forgets the retired versions that are not pinned, and the files that only they had. */
   TableVersionSet pruned(Predicate<TableVersion> pinned) {
     List<TableVersion> kept = retired.stream().filter(pinned).toList();
-    if (kept.size() == retired.size()) {
-      return this;
-    }
+    return kept.size() == retired.size()
+        ? this
+        : new TableVersionSet(current, kept, groups).trimmed();
+  }
+
+  /** Forgets the files that no version has. */
+  TableVersionSet trimmed() {
     Map<Long, BitSet> needed = new HashMap<>();
-    Stream.concat(current.stream(), kept.stream())
+    versions().stream()
         .flatMap(TableVersion::allFiles)
         .forEach(
             files ->
@@ -211,6 +214,6 @@ public final class TableVersionSet {
           }
           remaining.put(attempt, unheld.isEmpty() ? group : group.withHolders(unheld));
         });
-    return new TableVersionSet(current, kept, remaining);
+    return new TableVersionSet(current, retired, remaining);
   }
 }

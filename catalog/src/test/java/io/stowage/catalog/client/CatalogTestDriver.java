@@ -104,6 +104,7 @@ public final class CatalogTestDriver {
         List.of(),
         false,
         Map.of("planner", "aware"),
+        Optional.empty(),
         Optional.empty());
   }
 

@@ -34,6 +34,7 @@ class JobHistoryPagerTest {
           List.of(),
           false,
           Map.of(),
+          Optional.empty(),
           Optional.empty());
 
   private final AtomicInteger calls = new AtomicInteger();

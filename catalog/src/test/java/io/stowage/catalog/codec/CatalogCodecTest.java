@@ -7,6 +7,7 @@ import com.google.common.reflect.TypeToken;
 import com.google.protobuf.UnknownFieldSet;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.SessionQuery;
 import io.stowage.protocol.wire.ModelProto;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -29,7 +30,9 @@ class CatalogCodecTest {
       assertThat(new String(bytes, StandardCharsets.ISO_8859_1))
           .doesNotContain(request.getClass().getSimpleName());
       var replyType =
-          TypeToken.of(request.getClass()).resolveType(CatalogRequest.class.getTypeParameters()[0]);
+          TypeToken.of(
+                  (request instanceof SessionQuery<?> scoped ? scoped.query() : request).getClass())
+              .resolveType(CatalogRequest.class.getTypeParameters()[0]);
       for (Object reply : samples.of(replyType)) {
         assertThat(
                 CatalogRequestCodec.decodeReply(

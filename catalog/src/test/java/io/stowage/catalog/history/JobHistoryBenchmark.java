@@ -118,7 +118,8 @@ final class JobHistoryBenchmark {
         List.of(),
         false,
         Map.of("planner", "aware", "broadcast", "true", "engine", "native"),
-        Optional.of(target));
+        Optional.of(target),
+        Optional.empty());
   }
 
   private JobMetrics figures() {

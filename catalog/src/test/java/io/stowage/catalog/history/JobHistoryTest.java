@@ -181,7 +181,8 @@ class JobHistoryTest {
             List.of(),
             false,
             Map.of(),
-            Optional.of("table" + id % 7));
+            Optional.of("table" + id % 7),
+            Optional.empty());
     return JobRecord.queued(id, submission, id * 1000)
         .endedWith(new JobOutcome(state, 0, Optional.empty(), JobMetrics.NONE));
   }

@@ -19,6 +19,7 @@ import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.state.CatalogState;
@@ -229,7 +230,7 @@ class StoredLogCompatibilityTest {
     public <R> R call(CatalogRequest<R> request) {
       return switch (request) {
         case CatalogCommand<R> command -> state.apply(command, CatalogTime.exactly(NOW));
-        case CatalogQuery<R> query -> state.read(query);
+        case CatalogRead<R> query -> state.read(query);
       };
     }
   }
@@ -252,7 +253,7 @@ class StoredLogCompatibilityTest {
       return switch (request) {
         case CatalogCommand<R> command ->
             replica.apply(command, CatalogTime.exactly(NOW)).orElseThrow();
-        case CatalogQuery<R> query -> replica.currentState().orElseThrow().read(query);
+        case CatalogRead<R> query -> replica.currentState().orElseThrow().read(query);
       };
     }
 

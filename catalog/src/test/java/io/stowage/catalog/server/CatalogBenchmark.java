@@ -10,6 +10,7 @@ import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
@@ -195,7 +196,7 @@ final class CatalogBenchmark {
               public <R> R call(CatalogRequest<R> request) {
                 return request instanceof CatalogCommand<R> command
                     ? state.apply(command, CatalogTime.exactly(0))
-                    : state.read((CatalogQuery<R>) request);
+                    : state.read((CatalogRead<R>) request);
               }
             },
             600);

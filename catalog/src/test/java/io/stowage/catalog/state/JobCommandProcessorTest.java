@@ -162,7 +162,9 @@ class JobCommandProcessorTest {
         JobHistoryImage.of(
             new JobHistory(JobHistoryImage.EMPTY), new IdempotencyKeyStore(image.history));
     catalog.state =
-        new CatalogState(new CatalogImage(image.head, image.unfinished, onlyKeys, image.lineages));
+        new CatalogState(
+            new CatalogImage(
+                image.head, image.unfinished, onlyKeys, image.lineages, image.schemas));
 
     assertThat(catalog.allJobs()).isEmpty();
     JobRecord first = ((SubmitReply.Repeated) submit("a", "k")).job();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.request.CatalogCommand;
-import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.time.CatalogTime;
@@ -53,7 +53,7 @@ final class ReplayCheckingCatalog implements Catalog {
     return switch (request) {
       case CatalogCommand<R> command ->
           on.apply(command, new CatalogTime(now, now - doubt, now + doubt));
-      case CatalogQuery<R> query -> on.read(query);
+      case CatalogRead<R> query -> on.read(query);
     };
   }
 

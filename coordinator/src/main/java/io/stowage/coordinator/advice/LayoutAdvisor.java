@@ -254,7 +254,7 @@ public final class LayoutAdvisor {
       }
     }
     String statement =
-        "ALTER TABLE " + SqlIdentifiers.quote(table.name()) + " " + change.action(table);
+        "ALTER TABLE " + SqlIdentifiers.quoteTable(table.name()) + " " + change.action(table);
     return new Trial(
         change,
         new LayoutAdvice(

@@ -17,6 +17,7 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SchemaCommand;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -161,6 +162,13 @@ public final class JobCatalogClient {
   public JobRecord runAccessCommand(AccessCommand accessCommand) {
     return jobWithOutcome(
             send(own -> new JobCatalogCommand.RunAccessCommand(own, accessCommand), catalog::call))
+        .orElseThrow();
+  }
+
+  /** Likewise for a schema command, such as CREATE VIEW or COMMIT. */
+  public JobRecord runSchemaCommand(SchemaCommand command) {
+    return jobWithOutcome(
+            send(own -> new JobCatalogCommand.RunSchemaCommand(own, command), catalog::call))
         .orElseThrow();
   }
 

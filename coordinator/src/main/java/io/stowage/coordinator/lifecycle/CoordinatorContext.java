@@ -54,8 +54,14 @@ record CoordinatorContext(
     return new JobCatalogClient(submission, catalog, batchedRequests, clusterView);
   }
 
-  PlanningSnapshot snapshot(SqlStatement statement, UserIdentity user, Instant now) {
-    return PlanningSnapshot.read(statement, user, now, catalog, clusterView::topology);
+  /** The catalog with a session's temporary tables, and what its transaction has written. */
+  Catalog catalogFor(JobSettings settings) {
+    return catalog.within(settings.scope());
+  }
+
+  PlanningSnapshot snapshot(SqlStatement statement, JobSettings settings, Instant now) {
+    return PlanningSnapshot.read(
+        statement, settings.user(), now, catalogFor(settings), clusterView::topology);
   }
 
   PlannedStatement prepare(
@@ -67,15 +73,16 @@ record CoordinatorContext(
       SystemTableReadLimiter.Reader reader) {
     // A statement that was only skimmed is parsed here.
     var _ = metrics.planning(request.statement()::reads);
+    PlanningSnapshot snapshot = snapshot(request.statement(), request.jobSettings(), now);
     StatementPlanner planner =
         new StatementPlanner(
-            metrics.excludedFromPlanningTime(catalog),
+            metrics.excludedFromPlanningTime(catalogFor(request.jobSettings())),
             workload,
             activity,
-            snapshot(request.statement(), request.jobSettings().user(), now),
+            snapshot,
             settings,
             reader);
-    return metrics.planning(() -> planner.plan(request, input));
+    return metrics.planning(() -> planner.plan(request, input)).through(snapshot.views());
   }
 
   /**

@@ -124,8 +124,7 @@ final class JobLifecycle {
    * broken connection to a worker, since this job is known to have published nothing.
    */
   static StowageException asDefiniteFailure(StowageException error) {
-    boolean soundsUnknown = error.state().code().matches("08...|57P0.|40003");
-    return soundsUnknown
+    return error.state().leavesOutcomeUnknown()
         ? new StowageException(
             SqlState.IO_ERROR, error.getMessage() + "; nothing was published", error)
         : error;

@@ -111,7 +111,14 @@ final class JobRecovery implements AutoCloseable {
   }
 
   private void finishInBackground(JobCatalogClient jobClient, Runnable work) {
-    if (!jobClient.wasSent() || threads.isShutdown()) {
+    if (jobClient.wasSent()) {
+      finishInBackground(work);
+    }
+  }
+
+  /** Repeats work until the catalog has answered it. */
+  void finishInBackground(Runnable work) {
+    if (threads.isShutdown()) {
       return;
     }
     if (!inDoubt.tryAcquire()) {

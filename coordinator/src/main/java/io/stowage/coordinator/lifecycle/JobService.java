@@ -23,6 +23,7 @@ import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
@@ -32,13 +33,13 @@ import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
-import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -151,7 +152,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
 
   @Override
   public StatementDescription describe(
-      UserIdentity user, SqlStatement statement, List<Optional<DataType>> declared) {
+      JobSettings jobSettings, SqlStatement statement, List<Optional<DataType>> declared) {
     SqlStatement subject =
         statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
     boolean needsBinding =
@@ -161,7 +162,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     StatementDescription bound =
         needsBinding
             ? context
-                .snapshot(statement, user, Instant.now())
+                .snapshot(statement, jobSettings, Instant.now())
                 .binder()
                 .describe(statement, declared)
             : StatementDescription.NOTHING;
@@ -175,6 +176,9 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
     if (request.statement() instanceof SqlStatement.Administer administer) {
       return runAccessCommand(request, administer.decree(), cancellation);
+    }
+    if (SchemaStatementRunner.runs(request.statement())) {
+      return new SchemaStatementRunner(context, request, cancellation).run();
     }
     if (!StatementRequest.isJob(request.statement())) {
       try (AdmissionQueue.Ticket ticket = lookups.enter(request.jobSettings().user().name())) {
@@ -205,7 +209,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         SystemTableReadLimiter.Reader reader = context.largeReads().newReader()) {
       cancellation.during(ticket::await);
       return cancellation.polled(
-          () -> work.apply(new CatalogDatabaseListing(catalog, jobSettings.user(), reader)));
+          () ->
+              work.apply(
+                  new CatalogDatabaseListing(
+                      context.catalogFor(jobSettings), jobSettings.user(), reader)));
     }
   }
 
@@ -216,6 +223,13 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   /** What past jobs of all coordinators wanted from layouts. */
   public WorkloadProfileUpdater workload() {
     return context.workload();
+  }
+
+  @Override
+  public Optional<SessionWorkspaces> workspaces() {
+    return context.clusterView().topology().clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION
+        ? Optional.of(new CatalogSessionWorkspaces(context, recovery))
+        : Optional.empty();
   }
 
   @Override
@@ -298,7 +312,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     try {
       int columns =
           context
-              .snapshot(request.statement(), request.jobSettings().user(), Instant.now())
+              .snapshot(request.statement(), request.jobSettings(), Instant.now())
               .inputFields(request.statement())
               .size();
       return receive(request, options, columns, cancellation);

@@ -44,6 +44,7 @@ final class ReplyBuilder {
       return new StatementReply.Rows(ResultRowStream.of(note.fields(), note.rows()));
     }
     if (statement.writes().isEmpty()
+        && !(statement instanceof SqlStatement.ChangeSchema)
         && !(statement instanceof SqlStatement.Administer)
         && !(statement instanceof SqlStatement.CopyToLocation)) {
       throw new StowageException(

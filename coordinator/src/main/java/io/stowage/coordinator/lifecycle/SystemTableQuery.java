@@ -58,7 +58,7 @@ record SystemTableQuery(
     for (TableVersionAssumption assumption : planned.readWriteSet().assumptions()) {
       Optional<TableManifest> input =
           context
-              .catalog()
+              .catalogFor(request.jobSettings())
               .call(new CatalogQuery.ReadManifest(assumption.table()))
               .filter(found -> assumption.holdsFor(found.table()));
       if (input.isEmpty()) {

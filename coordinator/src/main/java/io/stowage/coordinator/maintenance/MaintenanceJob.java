@@ -10,6 +10,7 @@ import io.stowage.model.table.SqlIdentifiers;
 public record MaintenanceJob(String table, String sql) {
   /** The statement {@code ALTER TABLE table action}. */
   public static MaintenanceJob alterTable(String table, String action) {
-    return new MaintenanceJob(table, "ALTER TABLE " + SqlIdentifiers.quote(table) + " " + action);
+    return new MaintenanceJob(
+        table, "ALTER TABLE " + SqlIdentifiers.quoteTable(table) + " " + action);
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.reply;
 
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.OptionalLong;
@@ -23,6 +24,15 @@ public record CommandTag(String command, OptionalLong rows) {
       case SqlStatement.CopyToLocation _ -> counting("COPY", rows);
       case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
       case SqlStatement.DropTable _ -> plain("DROP TABLE");
+      case SqlStatement.CreateView _ -> plain("CREATE VIEW");
+      case SqlStatement.ChangeSchema change -> plain(commandOf(change.command()));
+      case SqlStatement.Savepoint savepoint ->
+          plain(
+              switch (savepoint.action()) {
+                case SET -> "SAVEPOINT";
+                case RELEASE -> "RELEASE";
+                case ROLL_BACK_TO -> "ROLLBACK";
+              });
       case SqlStatement.SetLayout _,
           SqlStatement.SplitPartition _,
           SqlStatement.AlterColumns _,
@@ -57,6 +67,17 @@ public record CommandTag(String command, OptionalLong rows) {
       case AccessCommand.GrantPrivileges _ -> "GRANT";
       case AccessCommand.RevokePrivileges _ -> "REVOKE";
       case AccessCommand.CancelJob _ -> "CANCEL JOB";
+    };
+  }
+
+  private static String commandOf(SchemaCommand command) {
+    return switch (command) {
+      case SchemaCommand.CreateSchema _ -> "CREATE SCHEMA";
+      case SchemaCommand.CreateView _ -> "CREATE VIEW";
+      case SchemaCommand.DropObjects drop -> "DROP " + drop.kind();
+      case SchemaCommand.RenameObject rename -> "ALTER " + rename.kind();
+      case SchemaCommand.SetComment _ -> "COMMENT";
+      case SchemaCommand.CommitTransaction _ -> "COMMIT";
     };
   }
 

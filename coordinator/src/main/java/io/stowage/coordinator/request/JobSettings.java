@@ -1,12 +1,18 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
 import java.util.Optional;
 
-/** The user of a job, and the session settings that it runs under. */
+/**
+ * The user of a job, and the session settings that it runs under.
+ *
+ * @param resolution what the unqualified names in its text meant when it was sent
+ */
 public record JobSettings(
     UserIdentity user,
     Optional<String> key,
@@ -14,12 +20,40 @@ public record JobSettings(
     boolean broadcast,
     boolean secondLayouts,
     TransformationMode transformations,
-    String engine) {
+    String engine,
+    SessionScope scope,
+    NameResolution resolution) {
   public static final String NATIVE = "native";
 
   public static JobSettings defaultsFor(UserIdentity user) {
     return new JobSettings(
-        user, Optional.empty(), PlannerMode.AWARE, true, true, TransformationMode.ON, NATIVE);
+        user,
+        Optional.empty(),
+        PlannerMode.AWARE,
+        true,
+        true,
+        TransformationMode.ON,
+        NATIVE,
+        SessionScope.NONE,
+        NameResolution.PUBLIC);
+  }
+
+  public JobSettings withKey(Optional<String> other) {
+    return new JobSettings(
+        user, other, planner, broadcast, secondLayouts, transformations, engine, scope, resolution);
+  }
+
+  public JobSettings within(SessionScope otherScope, NameResolution otherResolution) {
+    return new JobSettings(
+        user,
+        key,
+        planner,
+        broadcast,
+        secondLayouts,
+        transformations,
+        engine,
+        otherScope,
+        otherResolution);
   }
 
   /** Whether the system runs the job for itself, at low priority. */

@@ -8,6 +8,9 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
@@ -19,11 +22,13 @@ import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +41,11 @@ public final class JobSubmissionCodec {
   private static final String BROADCAST = "broadcast";
   private static final String TRANSFORMATIONS = "transformations";
   private static final String SECOND_LAYOUTS = "second_layouts";
+
+  private static final String CURRENT_SCHEMA = "current_schema";
+
+  /** Followed by an unqualified name, whose schema is the setting's value. */
+  private static final String SCHEMA_OF = "schema of ";
 
   private JobSubmissionCodec() {}
 
@@ -61,6 +71,16 @@ public final class JobSubmissionCodec {
         jobSettings, text, List.of(), Optional.empty(), Optional.empty(), coordinator);
   }
 
+  /** A short text that is the same for two requests with the same text and parameters. */
+  public static String identityOf(StatementRequest request) {
+    SubmissionFingerprint own =
+        fingerprint(
+            request.statement().text(),
+            request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
+            Optional.empty());
+    return own.statement() + own.data().orElse("");
+  }
+
   /** The submission must not be abridged. */
   public static StatementRequest requestOf(JobSubmission submission) {
     Map<String, String> settings = submission.settings();
@@ -73,13 +93,16 @@ public final class JobSubmissionCodec {
             Boolean.parseBoolean(settings.getOrDefault(SECOND_LAYOUTS, "true")),
             TransformationMode.valueOf(
                 settings.getOrDefault(TRANSFORMATIONS, "on").toUpperCase(Locale.ROOT)),
-            settings.getOrDefault(ENGINE, JobSettings.NATIVE));
+            settings.getOrDefault(ENGINE, JobSettings.NATIVE),
+            submission.scope().orElse(SessionScope.NONE),
+            resolutionIn(settings));
     List<ParameterValue> parameters =
         submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
     // An unsound query must fail in an attempt, where failures are recorded.
     return new StatementRequest(
         jobSettings,
-        StatementParser.parseLazily(submission.text()).getFirst(),
+        StatementParser.resolve(
+            StatementParser.parseLazily(submission.text()).getFirst(), jobSettings.resolution()),
         parameters,
         Duration.ZERO);
   }
@@ -128,7 +151,8 @@ public final class JobSubmissionCodec {
             parameters,
             false,
             settings(jobSettings),
-            target)
+            target,
+            Optional.of(jobSettings.scope()).filter(scope -> !scope.equals(SessionScope.NONE)))
         .within(JobSubmission.MAX_CHARS);
   }
 
@@ -159,17 +183,37 @@ public final class JobSubmissionCodec {
   }
 
   private static Map<String, String> settings(JobSettings jobSettings) {
-    return Map.of(
-        PLANNER,
-        jobSettings.planner().name().toLowerCase(Locale.ROOT),
-        BROADCAST,
-        Boolean.toString(jobSettings.broadcast()),
-        SECOND_LAYOUTS,
-        Boolean.toString(jobSettings.secondLayouts()),
-        TRANSFORMATIONS,
-        jobSettings.transformations().name().toLowerCase(Locale.ROOT),
-        ENGINE,
-        jobSettings.engine());
+    Map<String, String> settings =
+        new HashMap<>(
+            Map.of(
+                PLANNER,
+                jobSettings.planner().name().toLowerCase(Locale.ROOT),
+                BROADCAST,
+                Boolean.toString(jobSettings.broadcast()),
+                SECOND_LAYOUTS,
+                Boolean.toString(jobSettings.secondLayouts()),
+                TRANSFORMATIONS,
+                jobSettings.transformations().name().toLowerCase(Locale.ROOT),
+                ENGINE,
+                jobSettings.engine()));
+    NameResolution resolution = jobSettings.resolution();
+    if (!resolution.equals(NameResolution.PUBLIC)) {
+      settings.put(CURRENT_SCHEMA, resolution.currentSchema().orElse(""));
+      resolution.schemas().forEach((name, schema) -> settings.put(SCHEMA_OF + name, schema));
+    }
+    return settings;
+  }
+
+  private static NameResolution resolutionIn(Map<String, String> settings) {
+    return new NameResolution(
+        settings.entrySet().stream()
+            .filter(setting -> setting.getKey().startsWith(SCHEMA_OF))
+            .collect(
+                Collectors.toMap(
+                    setting -> setting.getKey().substring(SCHEMA_OF.length()),
+                    Map.Entry::getValue)),
+        Optional.of(settings.getOrDefault(CURRENT_SCHEMA, ObjectNames.PUBLIC_SCHEMA))
+            .filter(schema -> !schema.isEmpty()));
   }
 
   /** The type, if it has one, and then "=" and the text, unless it is NULL. */

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.StatementDescription;
@@ -17,7 +16,7 @@ import java.util.function.Function;
  */
 public interface StatementExecutor {
   StatementDescription describe(
-      UserIdentity user, SqlStatement statement, List<Optional<DataType>> declared);
+      JobSettings jobSettings, SqlStatement statement, List<Optional<DataType>> declared);
 
   StatementReply execute(StatementRequest request, StatementCancellation cancellation);
 
@@ -26,6 +25,9 @@ public interface StatementExecutor {
       JobSettings jobSettings,
       StatementCancellation cancellation,
       Function<DatabaseListing, T> work);
+
+  /** Empty until the cluster's version has schemas and transactions. */
+  Optional<SessionWorkspaces> workspaces();
 
   /** Whether a job that came just now would probably wait long, or be refused. */
   boolean isCrowded();

@@ -38,18 +38,11 @@ public record StatementRequest(
    * free for another try.
    */
   public StatementRequest withoutKey() {
-    return new StatementRequest(
-        new JobSettings(
-            jobSettings.user(),
-            Optional.empty(),
-            jobSettings.planner(),
-            jobSettings.broadcast(),
-            jobSettings.secondLayouts(),
-            jobSettings.transformations(),
-            jobSettings.engine()),
-        statement,
-        parameters,
-        parsing);
+    return with(jobSettings.withKey(Optional.empty()));
+  }
+
+  public StatementRequest with(JobSettings other) {
+    return new StatementRequest(other, statement, parameters, parsing);
   }
 
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */

@@ -3,15 +3,12 @@ package io.stowage.coordinator.session;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import java.nio.ByteBuffer;
-import java.util.function.Supplier;
 
 /** The input of a COPY, which its session closes if the client goes before it is complete. */
-record CancellableCopyInSink(
-    CopyInSink sink, OpenStatements.OpenStatement entry, Supplier<CommandTag> job)
+record CancellableCopyInSink(CopyInSink sink, OpenStatements.OpenStatement entry)
     implements CopyInSink {
-  static CopyInSink of(
-      CopyInSink sink, OpenStatements.OpenStatement entry, Supplier<CommandTag> job) {
-    CopyInSink open = new CancellableCopyInSink(sink, entry, job);
+  static CopyInSink of(CopyInSink sink, OpenStatements.OpenStatement entry) {
+    CopyInSink open = new CancellableCopyInSink(sink, entry);
     entry.holding(open::close);
     return open;
   }
@@ -23,7 +20,7 @@ record CancellableCopyInSink(
 
   @Override
   public CommandTag finish() {
-    return entry.resume(job);
+    return entry.resume(sink::finish);
   }
 
   @Override

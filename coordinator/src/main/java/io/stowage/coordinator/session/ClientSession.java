@@ -4,12 +4,15 @@ import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
@@ -34,7 +37,8 @@ public final class ClientSession implements AutoCloseable {
   private final UserIdentity user;
   private final StatementExecutor executor;
   private final SessionSettings settings = new SessionSettings();
-  private final TransactionBlock transaction = new TransactionBlock();
+  private final TransactionBlock transaction;
+  private final SessionNameResolver names;
   private final OpenStatements openStatements = new OpenStatements();
   private final PgCatalogQueries catalogQueries;
 
@@ -48,6 +52,8 @@ public final class ClientSession implements AutoCloseable {
     this.user = user;
     this.executor = executor;
     catalogQueries = new PgCatalogQueries(user, settings, executor);
+    this.transaction = new TransactionBlock(user, executor, settings);
+    this.names = new SessionNameResolver(executor);
   }
 
   public String user() {
@@ -69,9 +75,46 @@ public final class ClientSession implements AutoCloseable {
     return settings.reported();
   }
 
-  /** Whether a BEGIN has not been ended. An error does not spoil the block. */
+  /** Whether a BEGIN has not been ended. */
   public boolean inTransaction() {
     return transaction.isOpen();
+  }
+
+  /** Whether the transaction has had an error, and now accepts nothing but a rollback. */
+  public boolean inFailedTransaction() {
+    return transaction.hasFailed();
+  }
+
+  /** Says that the client has been sent an error, which fails its transaction as in PostgreSQL. */
+  public void noteError() {
+    transaction.fail();
+  }
+
+  /** Runs one statement to its end, by way of {@link #execute}. */
+  public interface StatementRunner<E extends Exception> {
+    void run(SqlStatement statement) throws E;
+  }
+
+  /** Runs the statements of one message, as one transaction where that is needed and safe. */
+  public <E extends Exception> void runMessage(
+      List<SqlStatement> statements, StatementRunner<E> runner) throws E {
+    try {
+      for (int i = 0; i < statements.size(); i++) {
+        if ((i == 0 || ImplicitTransactionRule.endsTransaction(statements.get(i - 1)))
+            && !settings.hasKey()
+            && ImplicitTransactionRule.appliesTo(statements.subList(i, statements.size()))) {
+          transaction.beginImplicitly();
+        }
+        runner.run(statements.get(i));
+      }
+      if (transaction.isImplicit()) {
+        commit();
+      }
+    } finally {
+      if (transaction.isImplicit()) {
+        transaction.rollBack();
+      }
+    }
   }
 
   /**
@@ -89,6 +132,7 @@ public final class ClientSession implements AutoCloseable {
       return statements;
     } catch (StowageException e) {
       executor.recordFailure(settings.take(user, true), PasswordHashing.cutFrom(text), e);
+      transaction.fail();
       throw e;
     }
   }
@@ -110,15 +154,17 @@ public final class ClientSession implements AutoCloseable {
    * the reply.
    */
   public StatementDescription describe(SqlStatement statement, List<Optional<DataType>> declared) {
+    transaction.requireAccepted(statement);
     if (statement instanceof SqlStatement.ShowSetting show) {
       return StatementDescription.ofResult(SessionSettings.fields(show));
     }
     Optional<LazilyParsedQuery> ofCatalogs = PgCatalogQueries.queryOf(statement);
     if (ofCatalogs.isPresent()) {
-      return catalogQueries.describe(settings.take(user, false), ofCatalogs.get(), declared);
+      return catalogQueries.describe(settingsInScope(), ofCatalogs.get(), declared);
     }
     try {
-      return executor.describe(user, statement, declared);
+      var resolved = resolve(statement, settings.take(user, false));
+      return executor.describe(resolved.settings(), resolved.statement(), declared);
     } catch (StowageException e) {
       if (StatementRequest.isJob(statement) && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
         executor.recordFailure(settings.take(user, true), statement.text(), e);
@@ -129,14 +175,32 @@ public final class ClientSession implements AutoCloseable {
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
   public StatementReply execute(SqlStatement statement, List<ParameterValue> parameters) {
+    transaction.requireAccepted(statement);
+    try {
+      return dispatch(statement, parameters);
+    } catch (RuntimeException e) {
+      transaction.fail();
+      throw e;
+    }
+  }
+
+  private StatementReply dispatch(SqlStatement statement, List<ParameterValue> parameters) {
     switch (statement) {
-      case SqlStatement.SetSetting set -> settings.set(set.name(), set.value());
+      case SqlStatement.SetSetting set -> settings.set(set.name(), set.value(), set.local());
       case SqlStatement.ResetSetting reset -> settings.reset(reset.name());
       case SqlStatement.Begin _ -> transaction.begin();
-      case SqlStatement.Commit _ -> transaction.commit();
+      case SqlStatement.Commit _ -> {
+        if (transaction.hasFailed()) {
+          return dispatch(new SqlStatement.Rollback(statement.text()), parameters);
+        }
+        commit();
+      }
+      case SqlStatement.Savepoint savepoint -> transaction.apply(savepoint);
       case SqlStatement.Rollback _ -> transaction.rollBack();
-      case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) ->
-          settings.reset(Optional.empty());
+      case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> {
+        settings.reset(Optional.empty());
+        names.dropTemporaryTables();
+      }
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
       case SqlStatement.OnConnection _, SqlStatement.Empty _ -> {}
       case SqlStatement.ShowSetting show -> {
@@ -149,22 +213,14 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.CreateTableFrom _,
           SqlStatement.CopyIn _,
           SqlStatement.DropTable _,
+          SqlStatement.CreateView _,
+          SqlStatement.ChangeSchema _,
           SqlStatement.Administer _,
           SqlStatement.CompactTable _,
           SqlStatement.AlterColumns _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
-        StatementRequest request =
-            new StatementRequest(
-                settings.take(
-                    user,
-                    PgCatalogQueries.queryOf(statement).isEmpty()
-                        && StatementRequest.isJob(statement)),
-                statement,
-                parameters,
-                parsing);
-        parsing = Duration.ZERO;
-        return submit(request);
+        return transaction.run(requestFor(statement, parameters), this::submit);
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
@@ -172,7 +228,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** The texts of the values in a select list without FROM, such as the arguments of EXECUTE. */
   public List<Optional<String>> evaluate(LazilyParsedQuery selectList) {
-    return catalogQueries.evaluate(settings.take(user, false), selectList);
+    return catalogQueries.evaluate(settingsInScope(), selectList);
   }
 
   /**
@@ -195,6 +251,49 @@ public final class ClientSession implements AutoCloseable {
   @Override
   public void close() {
     openStatements.close();
+    transaction.abandon();
+    names.shutDown();
+  }
+
+  private StatementRequest requestFor(SqlStatement statement, List<ParameterValue> parameters) {
+    JobSettings own =
+        settings.take(
+            user,
+            PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement));
+    Duration parsed = parsing;
+    parsing = Duration.ZERO;
+    try {
+      var resolved = resolve(statement, own);
+      return new StatementRequest(resolved.settings(), resolved.statement(), parameters, parsed);
+    } catch (StowageException e) {
+      if (!e.state().leavesOutcomeUnknown()) {
+        executor.recordFailure(own, statement.text(), e);
+      }
+      throw e;
+    }
+  }
+
+  private SessionNameResolver.ResolvedStatement resolve(SqlStatement statement, JobSettings own) {
+    return names.resolve(statement, own, settings.searchPath(user), transaction.workspace());
+  }
+
+  /** For work that is not the next job, and has no unqualified names. */
+  private JobSettings settingsInScope() {
+    return settings
+        .take(user, false)
+        .within(names.scope(transaction.workspace()), NameResolution.PUBLIC);
+  }
+
+  private void commit() {
+    var statement = new SqlStatement.ChangeSchema("COMMIT", new SchemaCommand.CommitTransaction());
+    transaction.commit(
+        (key, writes) ->
+            submit(
+                new StatementRequest(
+                    settingsInScope().withKey(key),
+                    statement,
+                    List.of(new ParameterValue.Untyped(Optional.of(writes))),
+                    Duration.ZERO)));
   }
 
   private StatementReply run(StatementRequest request, StatementCancellation cancellation) {
@@ -212,8 +311,7 @@ public final class ClientSession implements AutoCloseable {
         openStatements.start(request.jobSettings().key().isPresent());
     settings.timeout().ifPresent(entry::limitTo);
     try {
-      return switch (transaction.run(
-          request.statement(), () -> run(request, entry.cancellation()))) {
+      return switch (run(request, entry.cancellation())) {
         case StatementReply.Done done -> {
           entry.end();
           yield done;
@@ -223,10 +321,7 @@ public final class ClientSession implements AutoCloseable {
         case StatementReply.CopyOut(ResultRowStream rows) ->
             new StatementReply.CopyOut(CancellableRowStream.of(rows, entry));
         case StatementReply.CopyIn(int columns, CopyInSink sink) ->
-            new StatementReply.CopyIn(
-                columns,
-                CancellableCopyInSink.of(
-                    sink, entry, () -> transaction.run(request.statement(), sink::finish)));
+            new StatementReply.CopyIn(columns, CancellableCopyInSink.of(sink, entry));
       };
     } catch (RuntimeException e) {
       entry.end();

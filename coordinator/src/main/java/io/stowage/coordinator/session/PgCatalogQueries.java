@@ -106,7 +106,7 @@ final class PgCatalogQueries implements CatalogSession {
 
   @Override
   public List<String> searchPath() {
-    return List.of("public");
+    return settings.searchPath(user);
   }
 
   @Override
@@ -121,7 +121,7 @@ final class PgCatalogQueries implements CatalogSession {
 
   @Override
   public void set(String name, String value, boolean local) {
-    settings.set(name, value);
+    settings.set(name, value, local);
   }
 
   @Override

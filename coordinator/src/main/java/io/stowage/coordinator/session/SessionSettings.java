@@ -5,6 +5,8 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -31,7 +33,13 @@ final class SessionSettings {
   /** What the client sent when it connected, and so what RESET goes back to. */
   private final Map<String, String> atLogin = new HashMap<>();
 
-  void set(String name, String value) {
+  /** The values to return to if the transaction is rolled back, and if it is committed. */
+  private record SavedValues(Map<String, String> atBegin, Map<String, String> withoutLocals) {}
+
+  private Optional<SavedValues> saved = Optional.empty();
+
+  /** A local value lasts until the transaction ends. */
+  void set(String name, String value, boolean local) {
     if (values.size() >= MOST_SETTINGS || name.length() + value.length() > MOST_CHARS) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -40,11 +48,14 @@ final class SessionSettings {
     }
     SettingDefinition setting = SettingDefinition.named(name);
     values.put(setting.name(), setting.accept(value));
+    if (!local) {
+      saved.ifPresent(own -> own.withoutLocals().put(setting.name(), get(setting)));
+    }
   }
 
   /** A job key is for one job, and no RESET brings it back. */
   void setAtLogin(String name, String value) {
-    set(name, value);
+    set(name, value, false);
     SettingDefinition setting = SettingDefinition.named(name);
     if (!setting.equals(SettingDefinition.JOB_KEY)) {
       atLogin.put(setting.name(), get(setting));
@@ -53,7 +64,47 @@ final class SessionSettings {
 
   /** Resets one setting, or all of them if no name is given. */
   void reset(Optional<String> name) {
-    name.ifPresentOrElse(one -> values.remove(SettingDefinition.named(one).name()), values::clear);
+    Stream.concat(Stream.of(values), saved.stream().map(SavedValues::withoutLocals))
+        .forEach(
+            each ->
+                name.ifPresentOrElse(
+                    one -> each.remove(SettingDefinition.named(one).name()), each::clear));
+  }
+
+  void beginTransaction() {
+    saved = Optional.of(new SavedValues(new HashMap<>(values), new HashMap<>(values)));
+  }
+
+  /** A job key that has been used does not come back. */
+  void endTransaction(boolean committed) {
+    saved.ifPresent(
+        own -> {
+          values.clear();
+          values.putAll(committed ? own.withoutLocals() : own.atBegin());
+        });
+    saved = Optional.empty();
+  }
+
+  /** The schemas in which unqualified names are looked for, in order. */
+  List<String> searchPath(UserIdentity user) {
+    return Stream.of(get(SettingDefinition.SEARCH_PATH).split(","))
+        .map(schema -> schema.strip().replaceAll("^\"|\"$", ""))
+        .map(schema -> schema.equals("$user") ? user.name() : schema)
+        .filter(schema -> !schema.isEmpty() && !schema.contains("."))
+        .toList();
+  }
+
+  boolean hasKey() {
+    return !get(SettingDefinition.JOB_KEY).isEmpty();
+  }
+
+  /** Consumes the job key. */
+  Optional<String> takeKey() {
+    Optional<String> key =
+        Optional.of(get(SettingDefinition.JOB_KEY)).filter(own -> !own.isEmpty());
+    reset(Optional.of(SettingDefinition.JOB_KEY.name()));
+    saved.ifPresent(own -> own.atBegin().remove(SettingDefinition.JOB_KEY.name()));
+    return key;
   }
 
   static List<Field> fields(SqlStatement.ShowSetting show) {
@@ -96,16 +147,17 @@ final class SessionSettings {
 
   /** The settings for the next statement. A job consumes the job key. */
   JobSettings take(UserIdentity user, boolean isJob) {
-    Optional<String> key =
-        Optional.ofNullable(isJob ? values.remove(SettingDefinition.JOB_KEY.name()) : null);
+
     return new JobSettings(
         user,
-        key.filter(text -> !text.isEmpty()),
+        isJob ? takeKey() : Optional.empty(),
         PlannerMode.valueOf(get(SettingDefinition.PLANNER).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.BROADCAST).equals("on"),
         get(SettingDefinition.SECOND_LAYOUTS).equals("on"),
         TransformationMode.valueOf(get(SettingDefinition.TRANSFORMATIONS).toUpperCase(Locale.ROOT)),
-        get(SettingDefinition.ENGINE));
+        get(SettingDefinition.ENGINE),
+        SessionScope.NONE,
+        NameResolution.PUBLIC);
   }
 
   String get(SettingDefinition setting) {

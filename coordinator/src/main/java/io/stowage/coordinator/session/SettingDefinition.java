@@ -30,6 +30,7 @@ record SettingDefinition(
   static final SettingDefinition SECOND_LAYOUTS = flag("second_layouts", "on");
   static final SettingDefinition TRANSFORMATIONS = oneOf("transformations", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
+  static final SettingDefinition SEARCH_PATH = free("search_path", "public");
   static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE, "spark");
   static final SettingDefinition TIMEOUT =
       new SettingDefinition(
@@ -62,7 +63,7 @@ record SettingDefinition(
           free("IntervalStyle", "postgres").reportedToClient(),
           free("application_name", "").reportedToClient(),
           free("extra_float_digits", "1"),
-          free("search_path", "public"),
+          SEARCH_PATH,
           free("client_min_messages", "notice"),
           free("bytea_output", "hex"),
           free("lock_timeout", "0"),

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +19,11 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
   /** What runs once Begin has verified the plan's assumptions. It publishes nothing itself. */
   public interface Body {
     AttemptResult run(AttemptContext attemptContext) throws InterruptedException;
+  }
+
+  /** The same, with Begin verifying the views that the plan was made from. */
+  public PlannedStatement through(List<View> views) {
+    return new PlannedStatement(readWriteSet.through(views), memoryEstimate, body);
   }
 
   /** A statement that reads no table, and whose result is known already. */

@@ -22,6 +22,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.View;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.bind.PlanSizeLimit;
@@ -37,13 +38,15 @@ import java.util.function.LongFunction;
  *
  * @param now the job's current time, which stays the same through all its attempts
  * @param external opens the external tables that {@code tables} is asked for
+ * @param views those among {@code tables} that the statement reads
  */
 public record PlanningSnapshot(
     TableLookup tables,
     ClusterTopology topology,
     Instant now,
     UserIdentity user,
-    ExternalTableResolver external) {
+    ExternalTableResolver external,
+    List<View> views) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -61,22 +64,18 @@ public record PlanningSnapshot(
       LongFunction<ClusterTopology> topologies) {
     List<RequiredPrivilege> needs = RequiredPrivileges.of(statement);
     ReadTablesReply read =
-        needs.isEmpty()
-            ? new ReadTablesReply(List.of(), 0)
-            : catalog.call(new ReadTables(user, needs));
+        needs.isEmpty() ? ReadTablesReply.NOTHING : catalog.call(new ReadTables(user, needs));
     TableLookup stored = TableLookup.of(read.tables());
     ClusterTopology topology = topologies.apply(read.topologyVersion());
     ExternalTableResolver external = new ExternalTableResolver(catalog, user, topology);
-    return new PlanningSnapshot(
+    TableLookup tables =
         name ->
             stored
                 .find(name)
                 .or(() -> SystemTableScanInliner.find(name))
-                .or(() -> external.find(name)),
-        topology,
-        now,
-        user,
-        external);
+                .or(() -> external.find(name));
+    return new PlanningSnapshot(
+        tables.withViews(read.views()), topology, now, user, external, read.views());
   }
 
   public StatementBinder binder() {
@@ -85,6 +84,7 @@ public record PlanningSnapshot(
 
   /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */
   public List<Field> inputFields(SqlStatement statement) {
+    TableChangeBuilder.rejectView(statement, tables);
     if (statement instanceof SqlStatement.CopyIn copy) {
       return binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList();
     }
@@ -97,12 +97,9 @@ public record PlanningSnapshot(
 
   /** The same, with this table in place of any of its name. */
   PlanningSnapshot with(Table table) {
-    return new PlanningSnapshot(
-        name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name),
-        topology,
-        now,
-        user,
-        external);
+    TableLookup replaced =
+        name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name);
+    return new PlanningSnapshot(replaced.withViews(views), topology, now, user, external, views);
   }
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings settings) {
@@ -143,7 +140,7 @@ public record PlanningSnapshot(
                 .toList());
   }
 
-  void requireClusterVersion(int needed, String feature) {
+  public void requireClusterVersion(int needed, String feature) {
     if (topology.clusterVersion() < needed) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,

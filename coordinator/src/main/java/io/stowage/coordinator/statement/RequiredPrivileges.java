@@ -2,8 +2,10 @@ package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The privileges that a statement requires. EXPLAIN requires the same as running the statement. */
@@ -18,13 +20,22 @@ final class RequiredPrivileges {
     if (statement instanceof SqlStatement.ChangeRows change) {
       return ofChange(change);
     }
+    if (statement instanceof SqlStatement.ChangeSchema) {
+      // The catalog checks these as it executes them.
+      return List.of();
+    }
+    Optional<RequiredPrivilege> toCreate =
+        TableChangeBuilder.ifExists(statement)
+            .flatMap(_ -> statement.writes())
+            .flatMap(ObjectNames::requiredSchema)
+            .map(schema -> new RequiredPrivilege(schema, RequiredPrivilege.Right.CREATE));
+    return Stream.concat(toCreate.stream(), onTables(statement)).toList();
+  }
+
+  private static Stream<RequiredPrivilege> onTables(SqlStatement statement) {
     return Stream.concat(
-            statement
-                .writes()
-                .map(table -> new RequiredPrivilege(table, toWrite(statement)))
-                .stream(),
-            toRead(statement))
-        .toList();
+        statement.writes().map(table -> new RequiredPrivilege(table, toWrite(statement))).stream(),
+        toRead(statement));
   }
 
   private static List<RequiredPrivilege> ofChange(SqlStatement.ChangeRows change) {
@@ -50,9 +61,10 @@ final class RequiredPrivileges {
       return RequiredPrivilege.Right.INSERT;
     }
     boolean onlyCreates =
-        TableChangeBuilder.ifExists(statement)
-            .filter(choice -> choice != SqlStatement.IfExists.REPLACE)
-            .isPresent();
+        statement instanceof SqlStatement.CreateView
+            || TableChangeBuilder.ifExists(statement)
+                .filter(choice -> choice != SqlStatement.IfExists.REPLACE)
+                .isPresent();
     return onlyCreates ? RequiredPrivilege.Right.NONE : RequiredPrivilege.Right.OWNERSHIP;
   }
 }

@@ -167,7 +167,7 @@ record SplitPartitionPlanner(
                     keys.size(),
                     k ->
                         SqlIdentifiers.quote(table.fields().get(keys.get(k)).name()) + " AS k" + k),
-                SqlIdentifiers.quote(table.name()),
+                SqlIdentifiers.quoteTable(table.name()),
                 part.table().statistics().rows());
     LogicalQuery query =
         snapshot.binder().bind((SqlStatement.Planned) StatementParser.parseOne(text));

@@ -70,6 +70,7 @@ public final class StatementPlanner {
     if (targets.isNeedless(statement)) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
+    TableChangeBuilder.rejectView(statement, snapshot.tables());
     return switch (statement) {
       case SqlStatement.ChangeRows change ->
           changePlanner(change, request).planStatement(_ -> StatementRows.NONE);
@@ -98,6 +99,9 @@ public final class StatementPlanner {
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
           new CopyFromPlanner(snapshot, settings, targets, statement).plan(input.orElseThrow());
       case SqlStatement.Administer _,
+          SqlStatement.CreateView _,
+          SqlStatement.ChangeSchema _,
+          SqlStatement.Savepoint _,
           SqlStatement.SetSetting _,
           SqlStatement.ResetSetting _,
           SqlStatement.ShowSetting _,

@@ -15,8 +15,10 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -26,10 +28,26 @@ import java.util.Optional;
 record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
   /** Whether IF EXISTS or IF NOT EXISTS leaves the statement nothing to do. */
   boolean isNeedless(SqlStatement statement) {
-    boolean exists = statement.writes().flatMap(snapshot.tables()::find).isPresent();
+    TableLookup tables = snapshot.tables();
+    boolean exists =
+        statement.writes().flatMap(tables::find).isPresent()
+            || statement.writes().flatMap(tables::findView).isPresent();
     return exists
         ? ifExists(statement).equals(Optional.of(SqlStatement.IfExists.SKIP))
         : statement instanceof SqlStatement.DropTable drop && drop.ifExists();
+  }
+
+  /** Throws if the statement would write to a view, or create a table in its place. */
+  static void rejectView(SqlStatement statement, TableLookup tables) {
+    SqlStatement subject =
+        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+    Optional<String> view = subject.writes().filter(name -> tables.findView(name).isPresent());
+    if (view.isPresent()) {
+      throw ifExists(subject).equals(Optional.of(SqlStatement.IfExists.FAIL))
+          ? new StowageException(
+              SqlState.DUPLICATE_TABLE, ObjectKind.VIEW.describe(view.get()) + " already exists")
+          : ObjectKind.VIEW.isNot(ObjectKind.TABLE, view.get());
+    }
   }
 
   /** Fails early where Commit would refuse to create the table. */
@@ -57,7 +75,8 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
 
   TableChange drop(SqlStatement.DropTable drop) {
     var _ = snapshot.tables().get(drop.table());
-    return new TableChange.Drop();
+    return new TableChange.Drop(
+        drop.cascade() && snapshot.topology().clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION);
   }
 
   /**

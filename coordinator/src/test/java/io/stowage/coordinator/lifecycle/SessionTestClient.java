@@ -12,10 +12,10 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.sql.bind.ParameterValue;
-import io.stowage.sql.statement.SqlStatement;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,18 +29,19 @@ public record SessionTestClient(ClientSession session) {
    * bars.
    */
   public String run(String sql, ParameterValue... parameters) {
-    String last = "";
-    for (SqlStatement statement : session.parse(sql)) {
-      last =
-          switch (session.execute(statement, List.of(parameters))) {
-            case StatementReply.Done(CommandTag tag) -> tag.toString();
-            case StatementReply.Rows(ResultRowStream rows) -> read(rows);
-            case StatementReply.CopyOut(ResultRowStream rows) ->
-                new String(copied(rows), StandardCharsets.UTF_8);
-            case StatementReply.CopyIn _ -> throw new IllegalArgumentException("use copy()");
-          };
-    }
-    return last;
+    List<String> answers = new ArrayList<>();
+    session.runMessage(
+        session.parse(sql),
+        statement ->
+            answers.add(
+                switch (session.execute(statement, List.of(parameters))) {
+                  case StatementReply.Done(CommandTag tag) -> tag.toString();
+                  case StatementReply.Rows(ResultRowStream rows) -> read(rows);
+                  case StatementReply.CopyOut(ResultRowStream rows) ->
+                      new String(copied(rows), StandardCharsets.UTF_8);
+                  case StatementReply.CopyIn _ -> throw new IllegalArgumentException("use copy()");
+                }));
+    return answers.getLast();
   }
 
   CompletableFuture<String> start(String sql) {

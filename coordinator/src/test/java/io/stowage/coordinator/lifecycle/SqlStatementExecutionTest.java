@@ -151,7 +151,8 @@ class SqlStatementExecutionTest extends InMemoryClusterTestBase {
   @Test
   void rollbackIsAnErrorOnlyAfterAWrite() {
     assertThat(client.run("BEGIN; SELECT 1; ROLLBACK")).isEqualTo("ROLLBACK");
-    assertThat(client.error("BEGIN; CREATE TABLE t (k BIGINT); ROLLBACK")).contains("cannot undo");
+    assertThat(client.error("BEGIN; SET job_key = 'k'; CREATE TABLE t (k BIGINT); ROLLBACK"))
+        .contains("cannot undo");
     assertThat(client.session().inTransaction()).isFalse();
     assertThat(client.run("BEGIN; DROP TABLE t; COMMIT; ROLLBACK")).isEqualTo("ROLLBACK");
   }

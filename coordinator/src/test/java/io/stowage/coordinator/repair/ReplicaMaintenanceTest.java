@@ -179,6 +179,7 @@ class ReplicaMaintenanceTest {
             List.of(),
             false,
             Map.of(),
+            Optional.empty(),
             Optional.empty());
     var recorded =
         (SubmitReply.Recorded)

@@ -80,14 +80,16 @@ public final class ClientMessageLoop {
   }
 
   private void execute(List<SqlStatement> statements) throws IOException {
-    for (SqlStatement statement : statements) {
-      try (StatementPortal portal = extended.portalFor(statement)) {
-        Optional<List<ResultColumn>> fields = portal.fields();
-        if (fields.isPresent()) {
-          out.fields(fields.get(), ValueFormatCodes.TEXT);
-        }
-        portal.execute(StatementPortal.ALL_ROWS);
+    client.session().runMessage(statements, this::execute);
+  }
+
+  private void execute(SqlStatement statement) throws IOException {
+    try (StatementPortal portal = extended.portalFor(statement)) {
+      Optional<List<ResultColumn>> fields = portal.fields();
+      if (fields.isPresent()) {
+        out.fields(fields.get(), ValueFormatCodes.TEXT);
       }
+      portal.execute(StatementPortal.ALL_ROWS);
     }
   }
 
@@ -102,6 +104,7 @@ public final class ClientMessageLoop {
   private boolean attempt(MessageHandler handler, FrontendMessage message) throws IOException {
     Optional<StowageException> error = StatementErrors.of(() -> handler.handle(message));
     if (error.isPresent()) {
+      client.session().noteError();
       out.error(error.get());
     }
     return error.isEmpty();
@@ -117,6 +120,6 @@ public final class ClientMessageLoop {
         out.setting(setting.getKey(), setting.getValue());
       }
     }
-    out.ready(client.session().inTransaction());
+    out.ready(client.session().inTransaction(), client.session().inFailedTransaction());
   }
 }

@@ -79,8 +79,8 @@ public final class BackendMessageWriter {
     send('S', new MessageBodyBuilder().string(name).string(value));
   }
 
-  public void ready(boolean inTransaction) throws IOException {
-    send('Z', new MessageBodyBuilder().letter(inTransaction ? 'T' : 'I'));
+  public void ready(boolean inTransaction, boolean failed) throws IOException {
+    send('Z', new MessageBodyBuilder().letter(failed ? 'E' : inTransaction ? 'T' : 'I'));
     flush();
   }
 

@@ -9,6 +9,7 @@ import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
@@ -130,7 +131,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
 
   @Override
   public StatementDescription describe(
-      UserIdentity user, SqlStatement statement, List<Optional<DataType>> declared) {
+      JobSettings jobSettings, SqlStatement statement, List<Optional<DataType>> declared) {
     List<DataType> types = declared.stream().map(type -> type.orElse(DataType.TEXT)).toList();
     List<DataType> result = statement.reads().contains("echo") ? types : List.of(shifting);
     return new StatementDescription(
@@ -167,6 +168,11 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
             new InMemoryCatalog(InstantSource.system()),
             jobSettings.user(),
             new SystemTableReadLimiter(Duration.ZERO).newReader()));
+  }
+
+  @Override
+  public Optional<SessionWorkspaces> workspaces() {
+    return Optional.empty();
   }
 
   @Override

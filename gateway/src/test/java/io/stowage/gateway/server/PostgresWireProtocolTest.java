@@ -55,7 +55,7 @@ final class PostgresWireProtocolTest {
         message('Q', "COMMIT"),
         message('Q', " ;"));
     assertThat(List.of(client.answers(), client.answers(), client.answers()))
-        .containsExactly("C T D C E:42P01 Z:T", "C Z:I", "I Z:I");
+        .containsExactly("C T D C E:42P01 Z:E", "C Z:I", "I Z:I");
     assertThat(server.published).isEmpty();
   }
 

@@ -56,7 +56,7 @@ final class ClientSocketTest {
   void aWriteAfterCloseNotifyFailsAsOnAnyClosedSocket() throws IOException {
     client.shutdownOutput();
     assertThatThrownBy(server.in()::nextHeader).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> server.out().ready(false)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> server.out().ready(false, false)).isInstanceOf(IOException.class);
   }
 
   @Test
@@ -68,7 +68,7 @@ final class ClientSocketTest {
             () -> {
               server.out().flush();
               server.out().copyData(data, 0, data.length);
-              server.out().ready(false);
+              server.out().ready(false, false);
               return true;
             });
     Thread.sleep(200);

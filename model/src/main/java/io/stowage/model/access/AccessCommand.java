@@ -54,7 +54,30 @@ public sealed interface AccessCommand {
   /**
    * Every listed privilege, on every listed table, for every listed grantee.
    *
-   * @param tables empty to mean all tables, including those created later
+   * @param tables empty to mean all tables of the schema public, including those created later. Any
+   *     other schema among them stands for itself if the privileges are those of schemas, and
+   *     otherwise for the tables and views that it has now.
    */
   record Privileges(List<Privilege> kinds, List<String> tables, List<String> grantees) {}
+
+  /** The tables, views and schemas whose owners or grants the command changes. */
+  default List<String> objects() {
+    if (this instanceof SetOwner change) {
+      return List.of(change.table());
+    }
+    return changedPrivileges().stream()
+        .flatMap(privileges -> privileges.tables().stream())
+        .filter(table -> !table.equals(Privilege.JOBS))
+        .toList();
+  }
+
+  /** What a GRANT or a REVOKE names. */
+  default Optional<Privileges> changedPrivileges() {
+    if (this instanceof GrantPrivileges grant) {
+      return Optional.of(grant.privileges());
+    }
+    return this instanceof RevokePrivileges revoke
+        ? Optional.of(revoke.privileges())
+        : Optional.empty();
+  }
 }

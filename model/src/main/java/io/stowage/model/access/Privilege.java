@@ -10,7 +10,12 @@ public enum Privilege {
   CANCEL,
   UPDATE,
   DELETE,
-  TRUNCATE;
+  TRUNCATE,
+  USAGE,
+  CREATE;
+
+  /** Those that are granted on a schema itself. */
+  public static final List<Privilege> ON_SCHEMA = List.of(USAGE, CREATE);
 
   /**
    * Every user may see and cancel their own jobs. Privileges on this table apply to other users'

@@ -8,4 +8,9 @@ public final class SqlIdentifiers {
   public static String quote(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
+
+  /** The catalog's name of a table or view, with its schema unless that is public. */
+  public static String quoteTable(String name) {
+    return quote(name).replace(".", "\".\"");
+  }
 }

@@ -75,6 +75,11 @@ public record Table(
     return layoutVersion == EXTERNAL_VERSION;
   }
 
+  public Table named(String other) {
+    return new Table(
+        other, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, secondLayouts);
+  }
+
   public Table withSecondLayouts(List<SecondLayout> others) {
     return new Table(
         name, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, others);

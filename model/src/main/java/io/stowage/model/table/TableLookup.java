@@ -12,6 +12,28 @@ import java.util.stream.Collectors;
 public interface TableLookup {
   Optional<Table> find(String name);
 
+  /** A table and a view never have the same name. */
+  default Optional<View> findView(String name) {
+    return Optional.empty();
+  }
+
+  /** The same tables, and these views. */
+  default TableLookup withViews(Collection<View> views) {
+    Map<String, View> byName = views.stream().collect(Collectors.toMap(View::name, view -> view));
+    TableLookup tables = this;
+    return new TableLookup() {
+      @Override
+      public Optional<Table> find(String name) {
+        return tables.find(name);
+      }
+
+      @Override
+      public Optional<View> findView(String name) {
+        return Optional.ofNullable(byName.get(name));
+      }
+    };
+  }
+
   default Table get(String name) {
     return find(name)
         .orElseThrow(

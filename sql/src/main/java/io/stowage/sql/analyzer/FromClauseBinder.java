@@ -9,7 +9,6 @@ import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
-import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
@@ -114,9 +113,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     if (withQuery != null) {
       return new QueryBinder(context).read(withQuery);
     }
-    String table = CanonicalTableName.of(name.stream().map(SqlToken::value).toList());
-    return BoundQuery.scan(
-        name.getFirst().locateErrors(() -> context.environment.tables().get(table)), context.ids);
+    return name.getFirst().locateErrors(() -> new RelationBinder(context).bind(name));
   }
 
   private BoundQuery rowsOf(FromClauseItem.TableFunction function, FromClauseNamespace before) {

@@ -1,13 +1,20 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.table.View;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.subquery.SharedSubplanRegistry;
 import io.stowage.sql.subquery.SubqueryDecorrelator;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /** What all the queries of one statement share while they are bound. */
 final class StatementBindingContext {
   final BindingEnvironment environment;
+
+  /** The views whose queries are being bound just now, the innermost first. */
+  final Deque<View> expanding = new ArrayDeque<>();
+
   final ColumnIdAllocator ids = new ColumnIdAllocator();
   final ConstantColumnInliner constants = new ConstantColumnInliner();
   final SubqueryPlaceholders subqueries = new SubqueryPlaceholders(ids);

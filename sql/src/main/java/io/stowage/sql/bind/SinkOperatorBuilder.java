@@ -186,7 +186,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
         .toList();
   }
 
-  private static List<String> names(List<SqlToken> given, List<String> own) {
+  static List<String> names(List<SqlToken> given, List<String> own) {
     if (given.size() > own.size()) {
       throw given
           .get(own.size())

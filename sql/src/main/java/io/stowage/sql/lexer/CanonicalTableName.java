@@ -1,14 +1,55 @@
 package io.stowage.sql.lexer;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
-/** The one name under which a table is known, however it was qualified. */
+/**
+ * Gives the one name under which the catalog knows a table or a view, however it was written.
+ * {@code stowage.public.t} and {@code public.t} are {@code t}, and {@code sales.t} keeps its dot.
+ */
 public final class CanonicalTableName {
   private CanonicalTableName() {}
 
-  /** {@code public.t} is {@code t}; {@code system.jobs} keeps its dot. */
-  public static String of(List<String> parts) {
-    boolean inPublic = parts.size() == 2 && parts.getFirst().equals("public");
-    return inPublic ? parts.getLast() : String.join(".", parts);
+  /** The name of something that exists. Without a schema, it is found on the search path. */
+  public static String of(List<SqlToken> parts) {
+    return of(parts, NameResolution::existing);
+  }
+
+  /** The name of something to be created. Without a schema, it goes into the current one. */
+  public static String ofNew(List<SqlToken> parts) {
+    return of(parts, NameResolution::created);
+  }
+
+  /** The parts as they were written, joined by dots. */
+  public static String spelling(List<SqlToken> parts) {
+    return parts.stream().map(SqlToken::value).collect(Collectors.joining("."));
+  }
+
+  /** The value of one part of a name. */
+  public static String part(SqlToken token) {
+    if (token.value().contains(".")) {
+      throw token.unsupported("a dot within the name of a table, a view or a schema");
+    }
+    return token.value();
+  }
+
+  private static String of(
+      List<SqlToken> parts, BiFunction<NameResolution, String, String> unqualified) {
+    SqlToken first = parts.getFirst();
+    if (parts.size() > 3) {
+      throw first.error(SqlState.SYNTAX_ERROR, "a table's name has three parts at most");
+    }
+    if (parts.size() == 3 && !first.value().equals(ObjectNames.DATABASE)) {
+      throw first.unsupported(
+          "a table of another database", "the only one is " + ObjectNames.DATABASE);
+    }
+    String name = part(parts.getLast());
+    return parts.size() == 1
+        ? first.locateErrors(() -> unqualified.apply(first.resolution(), name))
+        : ObjectNames.of(part(parts.get(parts.size() - 2)), name);
   }
 }

@@ -2,6 +2,7 @@ package io.stowage.sql.lexer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.sql.lexer.SqlToken.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -221,7 +222,7 @@ final class SqlLexer {
   }
 
   private SqlToken token(Kind kind, String value) {
-    return new SqlToken(kind, value, source, start, next);
+    return new SqlToken(kind, value, source, start, next, NameResolution.PUBLIC);
   }
 
   private SqlTextException error(String message) {

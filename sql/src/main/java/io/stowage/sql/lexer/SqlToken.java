@@ -2,6 +2,7 @@ package io.stowage.sql.lexer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -11,8 +12,10 @@ import java.util.function.Supplier;
  * @param value its meaning: a name folded to lower case or without its quotes, or a string with its
  *     escapes resolved
  * @param source the whole text that the user sent
+ * @param resolution what the token means if it is an unqualified name of a table
  */
-public record SqlToken(Kind kind, String value, String source, int start, int end) {
+public record SqlToken(
+    Kind kind, String value, String source, int start, int end, NameResolution resolution) {
   /** What a token is. */
   public enum Kind {
     /** A keyword, or a name without quotes. */
@@ -47,7 +50,12 @@ public record SqlToken(Kind kind, String value, String source, int start, int en
 
   /** A token that the user did not write, at this one's place. */
   public SqlToken synthetic(Kind kind, String value) {
-    return new SqlToken(kind, value, source, start, end);
+    return new SqlToken(kind, value, source, start, end, resolution);
+  }
+
+  /** The same token, in a statement whose unqualified names mean something else. */
+  public SqlToken under(NameResolution other) {
+    return new SqlToken(kind, value, source, start, end, other);
   }
 
   public SqlTextException error(SqlState state, String message) {

@@ -5,7 +5,9 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.grammar.QueryGrammarParser;
 import io.stowage.sql.syntax.QueryExpression;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.RecognitionException;
@@ -15,9 +17,10 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 /**
  * A query's syntax tree.
  *
- * @param tables the tables that it names, not counting WITH queries
+ * @param references the catalog's name for each table or view that it names, by its spelling in the
+ *     query. WITH queries do not count.
  */
-public record ParsedQuery(QueryExpression tree, Set<String> tables) {
+public record ParsedQuery(QueryExpression tree, Map<String, String> references) {
   /**
    * The error for a chain of operators, joins or WITH queries that is too long to process
    * recursively.
@@ -49,6 +52,11 @@ public record ParsedQuery(QueryExpression tree, Set<String> tables) {
     } catch (StackOverflowError e) {
       throw query.getFirst().error(SqlState.STATEMENT_TOO_COMPLEX, TOO_DEEP);
     }
+  }
+
+  /** The catalog's names of the tables and views that it names, in order. */
+  public Set<String> tables() {
+    return new TreeSet<>(references.values());
   }
 
   /** Stops at the first error, and never falls back to prediction with the full context. */

@@ -41,9 +41,9 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the syntax tree of a query from its parse tree, and notes the tables that it names. */
@@ -53,7 +53,7 @@ final class QueryAstBuilder {
   private final AntlrTokenAdapter tokens;
   private final SyntaxDepthLimit depth = new SyntaxDepthLimit();
   private final ExpressionAstBuilder expressions;
-  private final Set<String> tables = new TreeSet<>();
+  private final Map<String, String> tables = new TreeMap<>();
   private final List<String> withNames = new ArrayList<>();
 
   QueryAstBuilder(AntlrTokenAdapter tokens) {
@@ -65,8 +65,8 @@ final class QueryAstBuilder {
     return expressions;
   }
 
-  Set<String> tables() {
-    return Collections.unmodifiableSet(tables);
+  Map<String, String> tables() {
+    return Collections.unmodifiableMap(tables);
   }
 
   QueryExpression query(QueryContext query) {
@@ -286,7 +286,7 @@ final class QueryAstBuilder {
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {
     List<SqlToken> name = expressions.parts(written);
     if (name.size() > 1 || !withNames.contains(name.getFirst().value())) {
-      tables.add(CanonicalTableName.of(name.stream().map(SqlToken::value).toList()));
+      tables.put(CanonicalTableName.spelling(name), CanonicalTableName.of(name));
     }
     return new FromClauseItem.NamedTable(name, alias(alias));
   }

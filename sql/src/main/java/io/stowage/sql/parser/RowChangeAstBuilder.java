@@ -24,6 +24,7 @@ import io.stowage.sql.syntax.RowChangeSyntax.WhenClause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,8 @@ final class RowChangeAstBuilder {
                   clauses(merge));
           default -> throw tokens.first(statement).syntaxError();
         };
-    return new ParsedRowChange(tree, queries.tables(), namesColumns(statement.change()));
+    return new ParsedRowChange(
+        tree, Set.copyOf(queries.tables().values()), namesColumns(statement.change()));
   }
 
   private RowChangeSyntax tree(

@@ -7,6 +7,7 @@ import io.stowage.model.access.ScramVerifier;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.PasswordHashing;
 import io.stowage.sql.lexer.SqlToken;
@@ -188,12 +189,21 @@ final class AccessCommandParser {
     boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
     List<Privilege> named = all ? List.of() : commaSeparated(this::privilege);
     tokens.expect("on");
-    List<String> tables = tables();
-    List<Privilege> possible = Privilege.on(tables.stream().findFirst());
+    boolean onSchemas = tokens.accept("schema");
+    List<String> tables =
+        onSchemas
+            ? commaSeparated(
+                () ->
+                    verb.is("grant")
+                        ? TargetNameParser.schema(tokens)
+                        : TargetNameParser.changeableSchema(tokens))
+            : tables();
+    List<Privilege> possible =
+        onSchemas ? Privilege.ON_SCHEMA : Privilege.on(tables.stream().findFirst());
     if (!possible.containsAll(named) || (tables.size() > 1 && tables.contains(Privilege.JOBS))) {
       throw first.error(
           SqlState.INVALID_GRANT_OPERATION,
-          "tables have SELECT, INSERT, UPDATE, DELETE and TRUNCATE; system.jobs, named alone, has SELECT and CANCEL");
+          "tables have SELECT, INSERT, UPDATE, DELETE and TRUNCATE; schemas have USAGE and CREATE; system.jobs, named alone, has SELECT and CANCEL");
     }
     tokens.expect(preposition);
     List<String> grantees = commaSeparated(this::user);
@@ -239,13 +249,16 @@ final class AccessCommandParser {
             () ->
                 word.unsupported(
                     "this privilege or role",
-                    "there are SELECT, INSERT, UPDATE, DELETE, TRUNCATE and CANCEL"));
+                    "there are SELECT, INSERT, UPDATE, DELETE, TRUNCATE, USAGE, CREATE and CANCEL"));
   }
 
   private List<String> tables() {
     if (tokens.accept("all", "tables")) {
-      tokens.accept("in", "schema", "public");
-      return List.of();
+      return tokens.accept("in", "schema")
+          ? Stream.of(TargetNameParser.schema(tokens))
+              .filter(schema -> !ObjectNames.schemaOf(schema).equals(ObjectNames.PUBLIC_SCHEMA))
+              .toList()
+          : List.of();
     }
     tokens.accept("table");
     return commaSeparated(

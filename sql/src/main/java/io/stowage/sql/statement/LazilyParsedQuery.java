@@ -4,6 +4,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.syntax.QueryExpression;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,17 @@ public final class LazilyParsedQuery {
   /** The tables that the query names, not counting WITH queries. Throws on a syntax error. */
   public Set<String> tables() {
     return parsed().tables();
+  }
+
+  /** The same names, by their spelling in the query. */
+  public Map<String, String> references() {
+    return parsed().references();
+  }
+
+  /** The query's own text. */
+  public String text() {
+    SqlToken first = tokens.getFirst();
+    return first.source().substring(first.start(), tokens.get(tokens.size() - 2).end());
   }
 
   /** The syntax tree. Throws on a syntax error. */

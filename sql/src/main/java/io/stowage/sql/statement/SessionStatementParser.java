@@ -32,20 +32,20 @@ final class SessionStatementParser {
 
           case "begin", "start" -> skippingModes(new SqlStatement.Begin(text));
           case "commit", "end" -> skippingModes(new SqlStatement.Commit(text));
-          case "rollback", "abort" -> skippingModes(new SqlStatement.Rollback(text));
+          case "rollback", "abort" -> rollback();
+          case "savepoint" -> savepoint(SqlStatement.Savepoint.Action.SET);
+          case "release" -> savepoint(SqlStatement.Savepoint.Action.RELEASE);
           default -> null;
         });
   }
 
   private SqlStatement set() {
-    if (!tokens.accept("session")) {
-      tokens.accept("local");
-    }
+    boolean local = !tokens.accept("session") && tokens.accept("local");
     if (tokens.accept("transaction") || tokens.accept("characteristics", "as", "transaction")) {
       return skippingModes(
-          new SqlStatement.SetSetting(text, "transaction_isolation", "serializable"));
+          new SqlStatement.SetSetting(text, "transaction_isolation", "read committed", local));
     }
-    String name = setting();
+    String name = tokens.accept("schema") ? "search_path" : setting();
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
@@ -56,7 +56,19 @@ final class SessionStatementParser {
     do {
       values.add((tokens.accept("-") ? "-" : "") + tokens.take().value());
     } while (tokens.accept(","));
-    return new SqlStatement.SetSetting(text, name, values.toString());
+    return new SqlStatement.SetSetting(text, name, values.toString(), local);
+  }
+
+  private SqlStatement rollback() {
+    SqlStatement whole = skippingModes(new SqlStatement.Rollback(text));
+    return tokens.accept("to") ? savepoint(SqlStatement.Savepoint.Action.ROLL_BACK_TO) : whole;
+  }
+
+  private SqlStatement savepoint(SqlStatement.Savepoint.Action action) {
+    if (action != SqlStatement.Savepoint.Action.SET && tokens.peek(1).isName()) {
+      tokens.accept("savepoint");
+    }
+    return new SqlStatement.Savepoint(text, action, tokens.name().value());
   }
 
   private Optional<String> settingOrAll() {
@@ -80,9 +92,12 @@ final class SessionStatementParser {
     return name.toString();
   }
 
-  /** Every statement is atomic on its own, so a transaction's modes change nothing. */
+  /** Drivers send modes as a matter of course. Every transaction is READ COMMITTED all the same. */
   private SqlStatement skippingModes(SqlStatement statement) {
     tokens.takeUntil(token -> !token.isOneOf(TRANSACTION_WORDS));
+    if (tokens.peek(-1).is("chain") && !tokens.peek(-2).is("no")) {
+      throw tokens.peek(-1).unsupported("AND CHAIN", "send BEGIN");
+    }
     return statement;
   }
 }

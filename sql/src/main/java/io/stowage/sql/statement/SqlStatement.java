@@ -1,6 +1,7 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.SqlToken;
@@ -111,7 +112,16 @@ public sealed interface SqlStatement {
   }
 
   /** DROP TABLE. */
-  record DropTable(String text, String table, boolean ifExists) implements SqlStatement {}
+  record DropTable(String text, String table, boolean ifExists, boolean cascade)
+      implements SqlStatement {}
+
+  /** CREATE VIEW, in which {@code columns} rename the query's first columns. */
+  record CreateView(
+      String text, String view, boolean orReplace, List<SqlToken> columns, LazilyParsedQuery query)
+      implements SqlStatement {}
+
+  /** Any other statement that the catalog executes as a schema command. */
+  record ChangeSchema(String text, SchemaCommand command) implements SqlStatement {}
 
   /** ALTER TABLE ... SET, which binds to a Write of all the table's rows that replaces them. */
   record SetLayout(String text, String table, LayoutClauses layout) implements Planned {}
@@ -159,7 +169,8 @@ public sealed interface SqlStatement {
       implements SqlStatement {}
 
   /** SET, with the name in lower case. Several values are joined by ", ". */
-  record SetSetting(String text, String name, String value) implements SqlStatement {}
+  record SetSetting(String text, String name, String value, boolean local)
+      implements SqlStatement {}
 
   /** RESET or SET ... TO DEFAULT; without a name, RESET ALL. */
   record ResetSetting(String text, Optional<String> name) implements SqlStatement {}
@@ -179,6 +190,16 @@ public sealed interface SqlStatement {
   /** ROLLBACK or ABORT. */
   record Rollback(String text) implements SqlStatement {}
 
+  /** SAVEPOINT, RELEASE or ROLLBACK TO. */
+  record Savepoint(String text, Action action, String name) implements SqlStatement {
+    /** Which of the three it is. */
+    public enum Action {
+      SET,
+      RELEASE,
+      ROLL_BACK_TO
+    }
+  }
+
   /** A text with nothing but space, comments and semicolons. */
   record Empty(String text) implements SqlStatement {}
 
@@ -193,6 +214,9 @@ public sealed interface SqlStatement {
       case Truncate truncate -> Optional.of(truncate.table());
       case CopyIn copy -> Optional.of(copy.table());
       case DropTable drop -> Optional.of(drop.table());
+      case CreateView create -> Optional.of(create.view());
+      case ChangeSchema change -> change.command().objects().stream().findFirst();
+      case Savepoint _ -> Optional.empty();
       case SetLayout alter -> Optional.of(alter.table());
       case AlterColumns alter -> Optional.of(alter.table());
       case SplitPartition alter -> Optional.of(alter.table());
@@ -217,6 +241,8 @@ public sealed interface SqlStatement {
               .collect(Collectors.toCollection(TreeSet::new));
       case Truncate _ -> Set.of();
       case CopyToLocation copy -> copy.query().tables();
+      case CreateView create -> create.query().tables();
+      case ChangeSchema _, Savepoint _ -> Set.of();
       case SetLayout alter -> Set.of(alter.table());
       case AlterColumns _ -> Set.of();
       case SplitPartition alter -> Set.of(alter.table());
@@ -227,5 +253,21 @@ public sealed interface SqlStatement {
       case Administer _, SetSetting _, ResetSetting _ -> Set.of();
       case ShowSetting _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Set.of();
     };
+  }
+
+  /** The tables, views and schemas that running it changes, if only in their owners or grants. */
+  default List<String> changes() {
+    if (this instanceof ChangeSchema change) {
+      return change.command().objects();
+    }
+    return this instanceof Administer administer
+        ? administer.decree().objects()
+        : writes().stream().toList();
+  }
+
+  /** All the tables, views and schemas that it names. */
+  default Stream<String> names() {
+    SqlStatement subject = this instanceof Explain explain ? explain.statement() : this;
+    return Stream.concat(subject.changes().stream(), subject.reads().stream());
   }
 }

@@ -1,8 +1,8 @@
 package io.stowage.sql.statement;
 
-import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
@@ -21,7 +21,7 @@ import java.util.Set;
 public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
-      SqlToken.words("savepoint release vacuum analyze call do listen lock comment");
+      SqlToken.words("vacuum analyze call do listen lock");
 
   private final TokenCursor tokens;
   private final String text;
@@ -57,6 +57,19 @@ public final class StatementParser {
       }
     } while (script.accept(";"));
     return statements.isEmpty() ? List.of(new SqlStatement.Empty("")) : List.copyOf(statements);
+  }
+
+  /**
+   * Parses a statement again, with its unqualified names meaning what the session's search path
+   * makes of them. Errors then give line and column within the statement's own text.
+   */
+  public static SqlStatement resolve(SqlStatement statement, NameResolution resolution) {
+    if (resolution.equals(NameResolution.PUBLIC)) {
+      return statement;
+    }
+    List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
+    return new StatementParser(tokens.stream().map(token -> token.under(resolution)).toList())
+        .statement();
   }
 
   /** The only statement of a text. */
@@ -95,8 +108,9 @@ public final class StatementParser {
       case "create" -> create();
       case "insert" -> insert();
       case "copy" -> copy();
-      case "drop" -> drop();
-      case "alter" -> alter();
+      case "drop" -> new SchemaStatementParser(tokens, text).drop();
+      case "alter" -> new SchemaStatementParser(tokens, text).alter(this::alter);
+      case "comment" -> new SchemaStatementParser(tokens, text).comment();
       case "explain" -> explain();
       default ->
           new SessionStatementParser(tokens, text)
@@ -113,12 +127,25 @@ public final class StatementParser {
   }
 
   private SqlStatement create() {
+    if (tokens.accept("schema")) {
+      return new SchemaStatementParser(tokens, text).createSchema();
+    }
     IfExists ifExists = tokens.accept("or", "replace") ? IfExists.REPLACE : IfExists.FAIL;
-    expectTable("CREATE");
+    boolean temporary = acceptTemporary();
+    if (tokens.accept("view")) {
+      String view = TargetNameParser.created(tokens, temporary);
+      List<SqlToken> columns = columns();
+      tokens.expect("as");
+      return new SqlStatement.CreateView(
+          text, view, ifExists == IfExists.REPLACE, columns, query());
+    }
+    if (!tokens.accept("table")) {
+      throw tokens.name().unsupported("CREATE " + tokens.peek(-1));
+    }
     if (ifExists == IfExists.FAIL && tokens.accept("if", "not", "exists")) {
       ifExists = IfExists.SKIP;
     }
-    String table = target();
+    String table = TargetNameParser.created(tokens, temporary);
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
       List<Field> fields =
@@ -135,6 +162,15 @@ public final class StatementParser {
     LayoutClauses layout = layout();
     tokens.expect("as");
     return new SqlStatement.CreateTableAs(text, table, ifExists, columns, layout, queryWithData());
+  }
+
+  /** UNLOGGED only allows a table to be less durable, and is ignored. */
+  private boolean acceptTemporary() {
+    if (tokens.accept("unlogged")) {
+      return false;
+    }
+    var _ = tokens.accept("local") || tokens.accept("global");
+    return tokens.accept("temporary") || tokens.accept("temp");
   }
 
   private SqlStatement insert() {
@@ -196,24 +232,7 @@ public final class StatementParser {
     tokens.expect(stream);
   }
 
-  private SqlStatement drop() {
-    expectTable("DROP");
-    boolean ifExists = tokens.accept("if", "exists");
-    String table = target();
-    if (tokens.peek().is(",")) {
-      throw tokens.peek().unsupported("dropping several tables in one statement");
-    }
-    if (!tokens.accept("cascade")) {
-      tokens.accept("restrict");
-    }
-    return new SqlStatement.DropTable(text, table, ifExists);
-  }
-
-  private SqlStatement alter() {
-    expectTable("ALTER");
-    boolean tableIfExists = tokens.accept("if", "exists");
-    tokens.accept("only");
-    String table = target();
+  private SqlStatement alter(String table, boolean tableIfExists) {
     if (tokens.accept("split", "partition")) {
       return new SqlStatement.SplitPartition(
           text, table, tokens.integer("the partition's index", 0, Integer.MAX_VALUE));
@@ -233,10 +252,6 @@ public final class StatementParser {
     if (tokens.accept("drop", "layout")) {
       boolean ifExists = tokens.accept("if", "exists");
       return new SqlStatement.DropLayout(text, table, tokens.name().value(), ifExists);
-    }
-    if (tokens.accept("owner", "to")) {
-      return new SqlStatement.Administer(
-          text, new AccessCommand.SetOwner(table, tokens.name().value()), Optional.empty());
     }
     ColumnActionParser columnActions = new ColumnActionParser(tokens);
     if (columnActions.isAtAction()) {
@@ -270,26 +285,12 @@ public final class StatementParser {
     throw first.syntaxError("a statement that runs a query");
   }
 
-  private void expectTable(String verb) {
-    if (!tokens.accept("table")) {
-      throw tokens.name().unsupported(verb + " " + tokens.peek(-1));
-    }
-  }
-
   private String target() {
     return target(tokens);
   }
 
   static String target(TokenCursor tokens) {
-    tokens.accept("public", ".");
-    SqlToken name = tokens.name();
-    if (name.is("system") && tokens.peek().is(".")) {
-      throw name.error(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
-    }
-    if (tokens.peek().is(".") || name.value().contains(".")) {
-      throw name.unsupported("a table outside the schema public, or with a dot in its name,");
-    }
-    return name.value();
+    return TargetNameParser.existing(TargetNameParser.parts(tokens));
   }
 
   private List<SqlToken> columns() {
@@ -307,6 +308,11 @@ public final class StatementParser {
   }
 
   private LayoutClauses layout() {
+    if (tokens.accept("on", "commit") && !tokens.accept("preserve", "rows")) {
+      throw tokens
+          .peek()
+          .unsupported("ON COMMIT, other than PRESERVE ROWS,", "drop the table yourself");
+    }
     return new LayoutClauseParser(tokens).clauses();
   }
 

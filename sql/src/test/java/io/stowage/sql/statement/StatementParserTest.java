@@ -73,7 +73,7 @@ class StatementParserTest {
 
   @Test
   void readsTheShortStatements() {
-    check("DROP TABLE IF EXISTS t", text -> new SqlStatement.DropTable(text, "t", true));
+    check("DROP TABLE IF EXISTS t", text -> new SqlStatement.DropTable(text, "t", true, false));
     check(
         "ALTER TABLE t COMPACT",
         text -> new SqlStatement.CompactTable(text, "t", Optional.empty(), false));
@@ -82,11 +82,13 @@ class StatementParserTest {
         text -> new SqlStatement.CompactTable(text, "t", Optional.of("minor"), true));
     check("ALTER TABLE t SPLIT PARTITION 3", text -> new SqlStatement.SplitPartition(text, "t", 3));
     check(
-        "SET job_key = 'Night 1'", text -> new SqlStatement.SetSetting(text, "job_key", "Night 1"));
+        "SET job_key = 'Night 1'",
+        text -> new SqlStatement.SetSetting(text, "job_key", "Night 1", false));
     check(
         "SET SESSION DateStyle TO ISO, MDY",
-        text -> new SqlStatement.SetSetting(text, "datestyle", "iso, mdy"));
-    check("SET TIME ZONE 'UTC'", text -> new SqlStatement.SetSetting(text, "timezone", "UTC"));
+        text -> new SqlStatement.SetSetting(text, "datestyle", "iso, mdy", false));
+    check(
+        "SET TIME ZONE 'UTC'", text -> new SqlStatement.SetSetting(text, "timezone", "UTC", false));
     check(
         "SET planner TO DEFAULT",
         text -> new SqlStatement.ResetSetting(text, Optional.of("planner")));

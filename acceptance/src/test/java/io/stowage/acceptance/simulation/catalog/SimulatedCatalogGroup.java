@@ -7,6 +7,7 @@ import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.state.CatalogImage;
@@ -135,7 +136,7 @@ public final class SimulatedCatalogGroup {
   <R> byte[] apply(CatalogRequest<R> request, long millis) {
     R reply =
         switch (request) {
-          case CatalogQuery<R> query -> state.read(query);
+          case CatalogRead<R> query -> state.read(query);
           case CatalogCommand<R> command -> state.apply(command, CatalogTime.exactly(millis));
         };
     if (request instanceof CatalogCommand<R> command) {

@@ -1,0 +1,43 @@
+package io.stowage.catalog.client;
+
+import io.stowage.catalog.reply.SchemaObject;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** All schemas, views and comments, whoever may see them. The schema public is not listed. */
+public final class SchemaListing {
+  private final Map<String, SchemaObject> objects = new TreeMap<>();
+
+  private SchemaListing() {}
+
+  public static SchemaListing read(Catalog catalog, int clusterVersion) {
+    SchemaListing listing = new SchemaListing();
+    if (clusterVersion >= SoftwareRelease.SCHEMAS_VERSION) {
+      List<SchemaObject> page = catalog.call(new CatalogQuery.ListSchemaObjects(""));
+      while (!page.isEmpty()) {
+        page.forEach(object -> listing.objects.put(object.name(), object));
+        page = catalog.call(new CatalogQuery.ListSchemaObjects(page.getLast().name()));
+      }
+    }
+    return listing;
+  }
+
+  public List<SchemaObject> schemas() {
+    return objects.values().stream().filter(object -> ObjectNames.isSchema(object.name())).toList();
+  }
+
+  public List<SchemaObject> views() {
+    return objects.values().stream().filter(object -> object.view().isPresent()).toList();
+  }
+
+  /** The comment on a schema, a table or a view, or on one of its columns. */
+  public Optional<String> comment(String object, Optional<String> column) {
+    return Optional.ofNullable(objects.get(object))
+        .map(found -> found.comments().get(column.orElse(SchemaObject.ITSELF)));
+  }
+}

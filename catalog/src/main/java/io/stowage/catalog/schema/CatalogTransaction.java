@@ -1,0 +1,189 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.table.TableChangeApplier;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.table.TableVersion;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The writes of one transaction. It locks nothing: the first change to an object makes a private
+ * copy, statements work on that, and COMMIT swaps all the copies in unless an object has changed
+ * meanwhile.
+ *
+ * <pre>
+ * A: BEGIN; INSERT INTO t ...    A's copy of t has the files {1, 2}, of which 2 is new
+ * B: INSERT INTO t ...           t has {1, 3}
+ * A: COMMIT                      A only appended, so its copy catches up, and t has {1, 3, 2}
+ * </pre>
+ *
+ * Had A replaced or deleted rows, its copy could not catch up, and COMMIT would fail with 40001.
+ *
+ * @param committedKeyOf gives the key of what a name means outside the transaction
+ */
+record CatalogTransaction(
+    Workspace workspace, CatalogObjects objects, UnaryOperator<String> committedKeyOf) {
+  static StowageException lost() {
+    return new StowageException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the transaction was rolled back, because its client left or its coordinator was declared dead; send it again");
+  }
+
+  static StowageException conflict(String reason) {
+    return new StowageException(
+        SqlState.SERIALIZATION_FAILURE,
+        reason
+            + ", so this transaction cannot be published; send it again, under a new job key if it had one");
+  }
+
+  /** The names that the transaction has taken over. */
+  Set<String> names() {
+    return workspace.drafts.keySet();
+  }
+
+  Optional<String> keyOf(String name) {
+    return names().contains(name) ? Optional.of(privateKeyOf(name)) : Optional.empty();
+  }
+
+  /** Takes a name over, unless it has been already, and returns the key of the copy. */
+  String draft(String name) {
+    if (!names().contains(name)) {
+      String committed = committedKeyOf.apply(name);
+      objects.copy(committed, privateKeyOf(name));
+      workspace.put(
+          new Draft(
+              name,
+              objects.stateOf(committed),
+              versionOf(name).map(version -> new Draft.Origin(name, version, Optional.empty()))));
+    }
+    return privateKeyOf(name);
+  }
+
+  /** Notes a change that a job has made to the copy of a table. */
+  void noteChange(String name, TableChange change) {
+    Draft draft = draftOf(name);
+    Optional<Table> table = objects.tables().table(privateKeyOf(name));
+    workspace.put(
+        draft.withOrigin(
+            change instanceof TableChange.Append rows
+                    && rows.layoutVersion() == table.orElseThrow().layoutVersion()
+                ? draft.origin().map(origin -> origin.plus(rows))
+                : Optional.empty()));
+  }
+
+  void noteDrop(String name) {
+    workspace.put(draftOf(name).withOrigin(Optional.empty()));
+  }
+
+  void noteRename(String from, String to) {
+    workspace.put(draftOf(to).withOrigin(draftOf(from).origin()));
+    noteDrop(from);
+  }
+
+  /** The error to raise if what this name stands for can no longer be published. */
+  Optional<StowageException> conflictOver(String name) {
+    if (!names().contains(name)) {
+      return Optional.empty();
+    }
+    return Stream.concat(Stream.of(name), draftOf(name).origin().map(Draft.Origin::name).stream())
+        .filter(this::wasChangedByOthers)
+        .findFirst()
+        .map(changed -> conflict("\"%s\" was changed by another session".formatted(changed)));
+  }
+
+  /** Makes a copy again from the latest version of its origin. It must not have a conflict. */
+  void catchUp(String name) {
+    Draft draft = workspace.drafts.get(name);
+    if (draft == null || draft.origin().isEmpty()) {
+      return;
+    }
+    Draft.Origin origin = draft.origin().get();
+    long latest = versionOf(origin.name()).orElseThrow();
+    if (latest == origin.version()) {
+      return;
+    }
+    String committed = committedKeyOf.apply(origin.name());
+    TableMetadataStore tables = objects.tables();
+    long number = objects.sequence().getAsLong();
+    if (origin.appended().isEmpty()) {
+      tables.copy(committed, privateKeyOf(name), number);
+    } else {
+      TableManifest published = tables.manifest(committed).orElseThrow();
+      var renamed =
+          new TableManifest(published.table().named(name), published.files(), published.layouts());
+      tables.publish(
+          privateKeyOf(name),
+          TableChangeApplier.next(
+                  name, () -> renamed, () -> renamed, origin.appended().get(), number)
+              .orElseThrow(),
+          number);
+    }
+    workspace.put(
+        draft.withOrigin(Optional.of(new Draft.Origin(origin.name(), latest, origin.appended()))));
+    workspace.put(
+        new Draft(origin.name(), objects.stateOf(committed), draftOf(origin.name()).origin()));
+  }
+
+  /** The files that the transaction's tables have, and that no other table has. */
+  Stream<DataFile> writtenFiles() {
+    TableMetadataStore tables = objects.tables();
+    return names().stream()
+        .flatMap(name -> tables.manifest(privateKeyOf(name)).stream())
+        .flatMap(manifest -> manifest.files().stream())
+        .flatMap(DataFile::storedFiles)
+        .filter(file -> file.id().attempt() > workspace.number)
+        .filter(file -> tables.tablesOf(file.id()).allMatch(this::isOwnKey));
+  }
+
+  /** Puts copies in place of the objects that have their names. They must not have conflicts. */
+  void publish(List<String> names) {
+    names.forEach(this::catchUp);
+    names.forEach(name -> objects.copy(privateKeyOf(name), committedKeyOf.apply(name)));
+  }
+
+  private boolean wasChangedByOthers(String name) {
+    Optional<ObjectState> then = draftOf(name).replaced();
+    Optional<ObjectState> now = objects.stateOf(committedKeyOf.apply(name));
+    return !now.equals(then)
+        && !(now.isPresent()
+            && then.filter(now.get()::differsOnlyInRowsFrom).isPresent()
+            && isOrigin(name));
+  }
+
+  private boolean isOrigin(String name) {
+    return workspace.drafts.values().stream()
+        .flatMap(draft -> draft.origin().stream())
+        .anyMatch(origin -> origin.name().equals(name));
+  }
+
+  private Optional<Long> versionOf(String name) {
+    return objects
+        .tables()
+        .versionsOf(committedKeyOf.apply(name))
+        .current()
+        .map(TableVersion::number);
+  }
+
+  private Draft draftOf(String name) {
+    return Objects.requireNonNull(workspace.drafts.get(name));
+  }
+
+  private String privateKeyOf(String name) {
+    return StorageKeys.inWorkspace(workspace.number, name);
+  }
+
+  private boolean isOwnKey(String key) {
+    return key.startsWith(privateKeyOf(""));
+  }
+}

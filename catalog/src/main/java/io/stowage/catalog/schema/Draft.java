@@ -1,0 +1,35 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.table.AppendStatisticsMerger;
+import java.util.Optional;
+
+/**
+ * The record that a transaction has taken a name over. From then on the name means a private copy
+ * of the object, or nothing if the transaction dropped the object or has yet to create it.
+ *
+ * @param replaced the object that had the name, which must be unchanged at COMMIT
+ * @param origin present while the copy is a published table with, at most, rows appended. Such a
+ *     copy can be made again from a later version of that table, so other writers do not conflict.
+ */
+record Draft(String name, Optional<ObjectState> replaced, Optional<Origin> origin) {
+  /**
+   * The table that a copy was made from. It has another name if the transaction renamed it.
+   *
+   * @param version the number of its version that was copied
+   * @param appended all the rows that the transaction has added to it
+   */
+  record Origin(String name, long version, Optional<TableChange.Append> appended) {
+    Origin plus(TableChange.Append rows) {
+      return new Origin(
+          name,
+          version,
+          Optional.of(
+              appended.map(first -> AppendStatisticsMerger.combine(first, rows)).orElse(rows)));
+    }
+  }
+
+  Draft withOrigin(Optional<Origin> other) {
+    return new Draft(name, replaced, other);
+  }
+}

@@ -1,0 +1,180 @@
+package io.stowage.catalog.schema;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.View;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The objects that one session sees, by name. It translates names into {@linkplain StorageKeys
+ * keys}, and is all that the rest of the catalog needs to know of transactions and temporary
+ * tables.
+ *
+ * <p>For a session whose temporary tables are in workspace 7, and whose transaction in workspace 9
+ * has inserted into {@code t}:
+ *
+ * <pre>
+ * u           u              the published table
+ * t           .9.t           the transaction's copy, which has t's files and the new ones
+ * pg_temp.x   .7.pg_temp.x
+ * </pre>
+ */
+public final class Namespace {
+  private final SessionScope scope;
+  private final CatalogObjects objects;
+  private final WorkspaceRegistry workspaces;
+  private final Optional<CatalogTransaction> transaction;
+
+  Namespace(SessionScope scope, CatalogObjects objects, WorkspaceRegistry workspaces) {
+    this.scope = scope;
+    this.objects = objects;
+    this.workspaces = workspaces;
+    this.transaction =
+        workspaces
+            .find(scope.transaction())
+            .map(workspace -> new CatalogTransaction(workspace, objects, this::committedKeyOf));
+  }
+
+  public String keyOf(String name) {
+    return transaction.flatMap(own -> own.keyOf(name)).orElseGet(() -> committedKeyOf(name));
+  }
+
+  /** The name of a key, unless it is hidden from this session. */
+  public Optional<String> nameOf(String key) {
+    return Optional.of(StorageKeys.nameOf(key)).filter(name -> keyOf(name).equals(key));
+  }
+
+  /** The key to change an object under. A transaction makes its copy here. */
+  public String keyForChange(String name) {
+    requireOpenTransaction();
+    return transaction.map(own -> own.draft(name)).orElseGet(() -> committedKeyOf(name));
+  }
+
+  /**
+   * The key to read a table under. A transaction that has only appended to the table first gets the
+   * rows that others have published since.
+   */
+  public String keyForReading(String name) {
+    transaction.ifPresent(own -> own.catchUp(name));
+    return keyOf(name);
+  }
+
+  /** Why the session's transaction can no longer use this object, if it cannot. */
+  public Optional<StowageException> conflictOver(String name) {
+    return isTransactionLost()
+        ? Optional.of(CatalogTransaction.lost())
+        : transaction.flatMap(own -> own.conflictOver(name));
+  }
+
+  /** Throws if the transaction has been rolled back, as when its coordinator was declared dead. */
+  public void requireOpenTransaction() {
+    if (isTransactionLost()) {
+      throw CatalogTransaction.lost();
+    }
+  }
+
+  /** The keys of the session's tables whose names come after {@code after}, in their order. */
+  public Stream<String> tableKeysAfter(String after) {
+    return keysAfter(objects.tables().versionSets(), after)
+        .filter(key -> objects.tables().table(key).isPresent());
+  }
+
+  /** Likewise, the definitions of schemas and views, and of tables with comments. */
+  Stream<ObjectDefinition> definitionsAfter(String after) {
+    ObjectDefinitionStore definitions = objects.definitions();
+    return keysAfter(definitions.all(), after).filter(definitions::has).map(definitions::of);
+  }
+
+  CatalogObjects objects() {
+    return objects;
+  }
+
+  Optional<CatalogTransaction> transaction() {
+    return transaction;
+  }
+
+  void closeTransaction() {
+    workspaces.find(scope.transaction()).ifPresent(workspaces::close);
+  }
+
+  /** Whether the session has a place for temporary tables. */
+  boolean hasTemporaryWorkspace() {
+    return workspaces.find(scope.temporary()).isPresent();
+  }
+
+  boolean hasLostTemporaryTables() {
+    return scope.temporary() != 0 && !hasTemporaryWorkspace();
+  }
+
+  Optional<ObjectKind> kindOf(String name) {
+    return objects.kindOf(keyOf(name));
+  }
+
+  Optional<View> view(String name) {
+    return objects.view(keyOf(name));
+  }
+
+  /** The views that name a table or a view in their own queries. */
+  List<View> viewsReading(String name) {
+    return definitionsAfter("")
+        .flatMap(definition -> definition.view().stream())
+        .filter(view -> view.reads(name))
+        .toList();
+  }
+
+  /** The names of the tables and views in a schema, which is named as an object. */
+  List<String> membersOf(String schema) {
+    return Stream.concat(objects.keysStartingWith(schema).stream(), privateNames().stream())
+        .filter(name -> name.startsWith(schema) && !name.equals(schema))
+        .filter(name -> kindOf(name).isPresent())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private boolean isTransactionLost() {
+    return scope.transaction() != 0 && transaction.isEmpty();
+  }
+
+  /** The key of what the name means outside the transaction. */
+  private String committedKeyOf(String name) {
+    if (StorageKeys.isPrivate(name)) {
+      // SQL cannot spell such a name, but a filter on a system table can. Nothing has this key.
+      return StorageKeys.inWorkspace(0, name);
+    }
+    return ObjectNames.isTemporary(name) ? StorageKeys.inWorkspace(scope.temporary(), name) : name;
+  }
+
+  private NavigableSet<String> privateNames() {
+    NavigableSet<String> names = new TreeSet<>();
+    objects
+        .keysStartingWith(StorageKeys.inWorkspace(scope.temporary(), ""))
+        .forEach(key -> names.add(StorageKeys.nameOf(key)));
+    transaction.ifPresent(own -> names.addAll(own.names()));
+    return names;
+  }
+
+  private Stream<String> keysAfter(NavigableMap<String, ?> stored, String after) {
+    NavigableSet<String> own = privateNames();
+    Iterator<String> others =
+        Iterators.filter(
+            stored.navigableKeySet().tailSet(after, false).iterator(),
+            key -> !StorageKeys.isPrivate(key) && !own.contains(key));
+    return Streams.stream(
+            Iterators.mergeSorted(
+                List.of(others, own.tailSet(after, false).iterator()), Comparator.naturalOrder()))
+        .map(this::keyOf);
+  }
+}

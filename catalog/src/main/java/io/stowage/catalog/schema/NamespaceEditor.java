@@ -1,0 +1,153 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.View;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Creates, drops and renames a session's objects so that they stay consistent with each other:
+ * every object has its schema, and every view has its inputs. The methods that change something
+ * check nothing, so a caller first makes all its checks.
+ */
+public record NamespaceEditor(Namespace names, UserIdentity user) {
+  private static final String PUBLIC = ObjectNames.ofSchema(ObjectNames.PUBLIC_SCHEMA);
+
+  /** Throws unless a job's change to a table leaves the schemas and views consistent. */
+  public void checkChange(String table, TableChange change) {
+    if (change instanceof TableChange.Drop(boolean cascade)) {
+      var _ = withDependents(List.of(table), cascade);
+    } else if (!names.kindOf(table).equals(Optional.of(ObjectKind.TABLE))) {
+      requireFreeName(table);
+    }
+  }
+
+  /** Brings schemas and views into line with a change that has been checked and published. */
+  public void afterChange(String table, TableChange change) {
+    if (change instanceof TableChange.Drop) {
+      withDependents(List.of(table), true).forEach(this::drop);
+    } else {
+      names.transaction().ifPresent(own -> own.noteChange(table, change));
+    }
+  }
+
+  /**
+   * The same command, on the keys under which its objects are to be changed. Empty if it names only
+   * the tables of empty schemas.
+   */
+  public Optional<AccessCommand> onKeys(AccessCommand command) {
+    if (command instanceof AccessCommand.SetOwner(String name, String owner)) {
+      return Optional.of(new AccessCommand.SetOwner(names.keyForChange(name), owner));
+    }
+    if (command.objects().isEmpty()) {
+      return Optional.of(command);
+    }
+    AccessCommand.Privileges named = command.changedPrivileges().orElseThrow();
+    boolean onSchemas = Privilege.ON_SCHEMA.containsAll(named.kinds());
+    List<String> keys =
+        named.tables().stream()
+            // Everybody may use public and create in it, so granting that changes nothing.
+            .filter(name -> !name.equals(PUBLIC))
+            .flatMap(
+                name ->
+                    ObjectNames.isSchema(name) && !onSchemas && names.kindOf(name).isPresent()
+                        ? names.membersOf(name).stream()
+                        : Stream.of(name))
+            .map(names::keyForChange)
+            .toList();
+    var keyed = new AccessCommand.Privileges(named.kinds(), keys, named.grantees());
+    return keys.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            command instanceof AccessCommand.GrantPrivileges
+                ? new AccessCommand.GrantPrivileges(keyed)
+                : new AccessCommand.RevokePrivileges(keyed));
+  }
+
+  /** Throws unless the user may give this name to an object. */
+  void requireFreeName(String name) {
+    ObjectNames.requiredSchema(name)
+        .ifPresent(schema -> require(schema, RequiredPrivilege.Right.CREATE));
+    if (ObjectNames.isTemporary(name) && !names.hasTemporaryWorkspace()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the session that the temporary table \"%s\" was for has ended".formatted(name));
+    }
+    Optional<ObjectKind> taken = names.kindOf(name);
+    if (taken.isPresent()) {
+      throw new StowageException(
+          taken.get() == ObjectKind.SCHEMA ? SqlState.DUPLICATE_SCHEMA : SqlState.DUPLICATE_TABLE,
+          taken.get().describe(name) + " already exists");
+    }
+  }
+
+  void require(String name, RequiredPrivilege.Right right) {
+    new NamespaceReader(names).require(user, new RequiredPrivilege(name, right));
+  }
+
+  /**
+   * These objects and all that depends on them. Without {@code cascade}, it throws if that is any
+   * more than they.
+   */
+  Set<String> withDependents(List<String> objects, boolean cascade) {
+    Set<String> all = new LinkedHashSet<>(objects);
+    Deque<String> unvisited = new ArrayDeque<>(all);
+    while (!unvisited.isEmpty()) {
+      String name = unvisited.remove();
+      for (String dependent : dependentsOf(name)) {
+        if (all.add(dependent)) {
+          if (!cascade) {
+            throw new StowageException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop %s, because %s depends on it; add CASCADE to drop that too"
+                    .formatted(describe(name), describe(dependent)));
+          }
+          unvisited.add(dependent);
+        }
+      }
+    }
+    return all;
+  }
+
+  /** The tables and views in a schema, or the views that read a table or a view. */
+  List<String> dependentsOf(String name) {
+    return ObjectNames.isSchema(name)
+        ? names.membersOf(name)
+        : names.viewsReading(name).stream().map(View::name).toList();
+  }
+
+  void drop(String name) {
+    names.objects().remove(names.keyForChange(name));
+    names.transaction().ifPresent(own -> own.noteDrop(name));
+  }
+
+  /** The views that read the object, and the objects in a schema, follow it. */
+  void rename(String from, String to) {
+    CatalogObjects objects = names.objects();
+    List<String> members = ObjectNames.isSchema(from) ? names.membersOf(from) : List.of();
+    objects.copy(names.keyForChange(from), names.keyForChange(to));
+    objects.remove(names.keyOf(from));
+    names.transaction().ifPresent(own -> own.noteRename(from, to));
+    for (View view : names.viewsReading(from)) {
+      objects.putView(names.keyForChange(view.name()), view.withInputRenamed(from, to));
+    }
+    members.forEach(member -> rename(member, to + ObjectNames.localName(member)));
+  }
+
+  private String describe(String name) {
+    return names.kindOf(name).orElseThrow().describe(name);
+  }
+}

@@ -1,0 +1,184 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.access.SystemTableVisibility;
+import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.reply.SchemaObject;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.View;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Answers a session's questions about names, views and schemas, and checks its right to read. */
+public record NamespaceReader(Namespace names) {
+  private static final long PAGE_BYTES = 1 << 20;
+
+  /** The keys of the tables that a statement needs, and the views that it needs. */
+  public record RequiredObjects(List<String> tableKeys, List<View> views) {}
+
+  /**
+   * Finds what a statement names and, for each view that it reads, what the view names. Throws
+   * unless the user has the needed rights, and each view's owner may read what that view names.
+   */
+  public RequiredObjects require(UserIdentity user, List<RequiredPrivilege> needs) {
+    var _ = accessControl().requireUser(user);
+    Set<String> found = new LinkedHashSet<>();
+    Set<String> expanded = new HashSet<>();
+    Deque<View> toExpand = new ArrayDeque<>();
+    BiConsumer<UserIdentity, RequiredPrivilege> add =
+        (reader, need) -> {
+          require(reader, need);
+          found.add(need.table());
+          if (need.right() == RequiredPrivilege.Right.SELECT && expanded.add(need.table())) {
+            names.view(need.table()).ifPresent(toExpand::add);
+          }
+        };
+    needs.forEach(need -> add.accept(user, need));
+    while (!toExpand.isEmpty()) {
+      View view = toExpand.remove();
+      for (View.Input input : view.inputs()) {
+        add.accept(
+            ownerOf(view), new RequiredPrivilege(input.relation(), RequiredPrivilege.Right.SELECT));
+      }
+    }
+    return new RequiredObjects(
+        found.stream().map(names::keyOf).toList(),
+        found.stream().flatMap(name -> names.view(name).stream()).toList());
+  }
+
+  /** Whether a user's job may pin a table that its plan reads. */
+  public boolean mayPin(UserIdentity user, String table, JobReadWriteSet plan) {
+    return accessControl().mayPin(user, names.keyOf(table), plan.target().map(names::keyOf))
+        || mayRead(user, table, plan.views().keySet());
+  }
+
+  /** Whether a user may read a table or a view, directly or through one of these views. */
+  private boolean mayRead(UserIdentity user, String name, Collection<String> views) {
+    String key = names.keyOf(name);
+    return accessControl().mayRead(user, key)
+        || views.stream()
+            .flatMap(view -> names.view(view).stream())
+            .anyMatch(view -> view.reads(name) && accessControl().mayRead(ownerOf(view), key));
+  }
+
+  /** Those of these views that are no longer at these versions, or may no longer be read. */
+  public Stream<String> staleViews(UserIdentity user, Map<String, Long> versions) {
+    return new TreeSet<>(versions.keySet())
+        .stream()
+            .filter(
+                name ->
+                    !names
+                            .view(name)
+                            .map(View::version)
+                            .equals(Optional.ofNullable(versions.get(name)))
+                        || !mayRead(user, name, versions.keySet()));
+  }
+
+  public NameResolution resolve(CatalogQuery.ResolveNames query) {
+    if (names.hasLostTemporaryTables()) {
+      // Otherwise a name that meant a temporary table would now mean a published one.
+      throw new StowageException(
+          SqlState.ADMIN_SHUTDOWN,
+          "this session's temporary tables were dropped when its coordinator was declared dead; connect again");
+    }
+    List<String> usable =
+        query.searchPath().stream().filter(schema -> mayUse(query.user(), schema)).toList();
+    List<String> searched = new ArrayList<>(usable);
+    if (!searched.contains(ObjectNames.TEMPORARY_SCHEMA)) {
+      searched.addFirst(ObjectNames.TEMPORARY_SCHEMA);
+    }
+    var plain = new NameResolution(Map.of(), usable.stream().findFirst());
+    Map<String, String> schemas = new HashMap<>();
+    for (String name : query.names()) {
+      searched.stream()
+          .filter(schema -> names.kindOf(ObjectNames.of(schema, name)).isPresent())
+          .findFirst()
+          .filter(schema -> !ObjectNames.of(schema, name).equals(plain.existing(name)))
+          .ifPresent(schema -> schemas.put(name, schema));
+    }
+    return new NameResolution(schemas, plain.currentSchema());
+  }
+
+  public List<SchemaObject> schemaObjectsAfter(String after) {
+    List<SchemaObject> page = new ArrayList<>();
+    Iterator<ObjectDefinition> definitions = names.definitionsAfter(after).iterator();
+    for (long bytes = 0; bytes < PAGE_BYTES && definitions.hasNext(); ) {
+      ObjectDefinition next = definitions.next();
+      page.add(
+          new SchemaObject(
+              StorageKeys.nameOf(next.key()),
+              accessControl().ownerOf(next.key()),
+              next.view(),
+              next.comments()));
+      bytes += next.bytes();
+    }
+    return page;
+  }
+
+  public List<TableGrant> grants() {
+    return accessControl().grants().stream()
+        .flatMap(grant -> names.nameOf(grant.table()).map(grant::on).stream())
+        .sorted()
+        .toList();
+  }
+
+  public SystemTableVisibility visibilityFor(UserIdentity user) {
+    boolean hasSchemas =
+        names.definitionsAfter("").map(ObjectDefinition::key).anyMatch(ObjectNames::isSchema);
+    return accessControl().visibilityFor(user, names::nameOf, hasSchemas);
+  }
+
+  /** Throws unless the user has a right, on an object that the transaction can still use. */
+  void require(UserIdentity user, RequiredPrivilege need) {
+    String name = need.table();
+    Optional<StowageException> conflict = names.conflictOver(name);
+    if (conflict.isPresent()) {
+      throw conflict.get();
+    }
+    if (need.right() == RequiredPrivilege.Right.CREATE && names.kindOf(name).isEmpty()) {
+      throw ObjectKind.SCHEMA.missing(name);
+    }
+    accessControl().require(user, List.of(new RequiredPrivilege(names.keyOf(name), need.right())));
+  }
+
+  private boolean mayUse(UserIdentity user, String schema) {
+    return ObjectNames.requiredSchema(ObjectNames.of(schema, "any"))
+        .map(
+            name ->
+                names.kindOf(name).isPresent() && accessControl().mayUse(user, names.keyOf(name)))
+        .orElse(true);
+  }
+
+  private UserIdentity ownerOf(View view) {
+    return accessControl()
+        .find(accessControl().ownerOf(names.keyOf(view.name())))
+        .orElseThrow()
+        .principal();
+  }
+
+  private AccessControl accessControl() {
+    return names.objects().accessControl();
+  }
+}

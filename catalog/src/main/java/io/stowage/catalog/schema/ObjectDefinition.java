@@ -1,0 +1,57 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.model.table.View;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * What is stored of an object beside its rows and its rights. Every schema and view has one, and a
+ * table has one if it was ever commented on.
+ *
+ * @param comments as in {@link io.stowage.catalog.reply.SchemaObject}
+ */
+public record ObjectDefinition(String key, Optional<View> view, Map<String, String> comments) {
+  public ObjectDefinition {
+    comments = Collections.unmodifiableMap(new TreeMap<>(comments));
+  }
+
+  static ObjectDefinition empty(String key) {
+    return new ObjectDefinition(key, Optional.empty(), Map.of());
+  }
+
+  ObjectDefinition withView(View other) {
+    return new ObjectDefinition(key, Optional.of(other), comments);
+  }
+
+  ObjectDefinition withComment(String column, Optional<String> text) {
+    Map<String, String> changed = new TreeMap<>(comments);
+    changed.compute(column, (_, _) -> text.orElse(null));
+    return new ObjectDefinition(key, view, changed);
+  }
+
+  ObjectDefinition copiedTo(String otherKey) {
+    return new ObjectDefinition(
+        otherKey, view.map(own -> own.named(StorageKeys.nameOf(otherKey))), comments);
+  }
+
+  /** Roughly the memory that it takes. */
+  long bytes() {
+    int overhead = 100;
+    long columns =
+        view.stream()
+            .flatMapToLong(
+                own ->
+                    LongStream.concat(
+                        LongStream.of(own.fields().size()),
+                        own.inputs().stream().mapToLong(input -> input.columns().size())))
+            .sum();
+    return overhead * (1 + columns + comments.size())
+        + key.length()
+        + view.map(own -> own.query().length()).orElse(0)
+        + comments.values().stream().mapToLong(String::length).sum();
+  }
+}

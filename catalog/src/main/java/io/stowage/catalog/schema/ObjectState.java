@@ -1,0 +1,45 @@
+package io.stowage.catalog.schema;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.View;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Enough of an object to tell whether it has changed. Compactions and automatic layouts do not
+ * count as changes, since undoing one loses nothing.
+ *
+ * @param definitionVersion a table's layout version, or a view's version
+ * @param declaredLayouts the second layouts that users have added
+ * @param attributes a digest of the owner, the grants and the comments
+ */
+record ObjectState(
+    long definitionVersion, long dataVersion, List<String> declaredLayouts, String attributes) {
+  static ObjectState of(Optional<Table> table, ObjectDefinition definition, String rights) {
+    Hasher attributes = Hashing.sha256().newHasher().putUnencodedChars(rights);
+    definition
+        .comments()
+        .forEach(
+            (column, text) ->
+                attributes.putUnencodedChars(
+                    " " + SqlIdentifiers.quote(column) + " " + SqlIdentifiers.quote(text)));
+    return new ObjectState(
+        table.map(Table::layoutVersion).or(() -> definition.view().map(View::version)).orElse(0L),
+        table.map(Table::dataVersion).orElse(0L),
+        table.stream()
+            .flatMap(own -> own.secondLayouts().stream())
+            .filter(layout -> !layout.automatic())
+            .map(SecondLayout::name)
+            .toList(),
+        attributes.hash().toString());
+  }
+
+  /** Whether the two are the same table, with at most other rows and second layouts. */
+  boolean differsOnlyInRowsFrom(ObjectState other) {
+    return definitionVersion == other.definitionVersion && attributes.equals(other.attributes);
+  }
+}

@@ -1,0 +1,170 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.reply.SchemaObject;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.View;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Executes schema commands with one user's rights. Every check comes before the first change, so a
+ * command that fails changes nothing.
+ */
+public final class SchemaCommandExecutor {
+  private final Namespace names;
+  private final CatalogObjects objects;
+  private final NamespaceEditor editor;
+  private final CatalogUser actor;
+
+  public SchemaCommandExecutor(Namespace names, UserIdentity user) {
+    this.names = names;
+    this.objects = names.objects();
+    this.editor = new NamespaceEditor(names, user);
+    this.actor = objects.accessControl().requireUser(user);
+  }
+
+  public void execute(SchemaCommand command) {
+    names.requireOpenTransaction();
+    switch (command) {
+      case SchemaCommand.CreateSchema create -> createSchema(create);
+      case SchemaCommand.CreateView(View view, boolean orReplace) -> createView(view, orReplace);
+      case SchemaCommand.DropObjects drop -> drop(drop);
+      case SchemaCommand.RenameObject rename -> rename(rename);
+      case SchemaCommand.SetComment comment -> comment(comment);
+      case SchemaCommand.CommitTransaction _ -> new TransactionCommitter(names).commit(editor);
+    }
+  }
+
+  /** Anybody may create a schema, as anybody may create a table in public. */
+  private void createSchema(SchemaCommand.CreateSchema create) {
+    String name = create.name();
+    boolean isPublic = ObjectNames.schemaOf(name).equals(ObjectNames.PUBLIC_SCHEMA);
+    if (isPublic || names.kindOf(name).isPresent()) {
+      if (create.ifNotExists()) {
+        return;
+      }
+      throw new StowageException(
+          SqlState.DUPLICATE_SCHEMA, ObjectKind.SCHEMA.describe(name) + " already exists");
+    }
+    String owner = create.owner().orElse(actor.name());
+    if (!owner.equals(actor.name()) && !actor.superuser()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: only superusers may create a schema for another user");
+    }
+    if (objects.accessControl().find(owner).isEmpty()) {
+      throw new StowageException(
+          SqlState.UNDEFINED_OBJECT, "user \"%s\" does not exist".formatted(owner));
+    }
+    objects.definitions().requireRoomFor(ObjectDefinition.empty(name));
+    String key = names.keyForChange(name);
+    objects.definitions().put(ObjectDefinition.empty(key));
+    objects.accessControl().setOwner(key, owner);
+  }
+
+  private void createView(View view, boolean orReplace) {
+    String name = view.name();
+    boolean replaces = orReplace && names.kindOf(name).isPresent();
+    if (replaces) {
+      requireOwned(name, ObjectKind.VIEW);
+      requireSameFirstColumns(names.view(name).orElseThrow(), view);
+      if (editor.withDependents(List.of(name), true).stream().anyMatch(view::reads)) {
+        throw new StowageException(
+            SqlState.INVALID_OBJECT_DEFINITION, "view \"%s\" would read itself".formatted(name));
+      }
+    } else {
+      editor.requireFreeName(name);
+    }
+    for (View.Input input : view.inputs()) {
+      String relation = input.relation();
+      if (names.kindOf(relation).isEmpty() && !ObjectNames.isProvidedBySystem(relation)) {
+        throw ObjectKind.TABLE.missing(relation);
+      }
+    }
+    objects
+        .definitions()
+        .requireRoomFor(objects.definitions().of(names.keyOf(name)).withView(view));
+    String key = names.keyForChange(name);
+    objects.putView(key, view);
+    if (!replaces) {
+      objects.accessControl().setOwner(key, actor.name());
+    }
+  }
+
+  /** Other views may read the old columns, so they must stay. */
+  private static void requireSameFirstColumns(View old, View next) {
+    for (int i = 0; i < old.fields().size(); i++) {
+      Field field = old.fields().get(i);
+      if (i == next.fields().size() || !next.fields().get(i).equals(field)) {
+        throw new StowageException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "CREATE OR REPLACE VIEW can only add columns, and \"%s\" must remain column %d, of type %s; drop the view first"
+                .formatted(field.name(), i + 1, field.type()));
+      }
+    }
+  }
+
+  private void drop(SchemaCommand.DropObjects drop) {
+    List<String> named =
+        drop.names().stream()
+            .filter(name -> !drop.ifExists() || names.kindOf(name).isPresent())
+            .toList();
+    named.forEach(name -> requireOwned(name, drop.kind()));
+    editor.withDependents(named, drop.cascade()).forEach(editor::drop);
+  }
+
+  private void rename(SchemaCommand.RenameObject rename) {
+    String name = rename.name();
+    if (rename.ifExists() && names.kindOf(name).isEmpty()) {
+      return;
+    }
+    requireOwned(name, rename.kind() == ObjectKind.TABLE ? kindOfRelation(name) : rename.kind());
+    editor.requireFreeName(rename.newName());
+    editor.rename(name, rename.newName());
+  }
+
+  private void comment(SchemaCommand.SetComment comment) {
+    String name = comment.name();
+    requireOwned(name, comment.column().isPresent() ? kindOfRelation(name) : comment.kind());
+    comment.column().ifPresent(column -> requireColumn(name, column));
+    UnaryOperator<ObjectDefinition> change =
+        old -> old.withComment(comment.column().orElse(SchemaObject.ITSELF), comment.text());
+    ObjectDefinitionStore definitions = objects.definitions();
+    definitions.requireRoomFor(change.apply(definitions.of(names.keyOf(name))));
+    definitions.put(change.apply(definitions.of(names.keyForChange(name))));
+  }
+
+  private void requireColumn(String relation, String column) {
+    List<Field> fields =
+        names
+            .view(relation)
+            .map(View::fields)
+            .orElseGet(() -> objects.tables().table(names.keyOf(relation)).orElseThrow().fields());
+    if (fields.stream().noneMatch(field -> field.name().equals(column))) {
+      throw new StowageException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of \"%s\" does not exist".formatted(column, relation));
+    }
+  }
+
+  /** For the commands that take a table and a view alike. */
+  private ObjectKind kindOfRelation(String name) {
+    return names.kindOf(name).orElse(ObjectKind.TABLE);
+  }
+
+  private void requireOwned(String name, ObjectKind kind) {
+    ObjectKind actual = names.kindOf(name).orElseThrow(() -> kind.missing(name));
+    if (actual != kind) {
+      throw actual.isNot(kind, name);
+    }
+    editor.require(name, RequiredPrivilege.Right.OWNERSHIP);
+  }
+}

@@ -1,0 +1,104 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SessionScope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Stores the open workspaces. A workspace lives no longer than its coordinator's incarnation. */
+public final class WorkspaceRegistry {
+  private static final int MOST = 100_000;
+
+  private final CatalogObjects objects;
+  private final Predicate<CoordinatorId> isAlive;
+  private final Map<Long, Workspace> byNumber = new TreeMap<>();
+  private final Map<String, Workspace> byToken = new HashMap<>();
+
+  public WorkspaceRegistry(
+      List<Workspace.WorkspaceImage> stored,
+      CatalogObjects objects,
+      Predicate<CoordinatorId> isAlive) {
+    this.objects = objects;
+    this.isAlive = isAlive;
+    stored.forEach(this::add);
+  }
+
+  public List<Workspace.WorkspaceImage> image() {
+    return byNumber.values().stream().map(Workspace::image).toList();
+  }
+
+  public Namespace namespaceOf(SessionScope scope) {
+    return new Namespace(scope, objects, this);
+  }
+
+  public Namespace namespaceOf(JobSubmission submission) {
+    return namespaceOf(submission.scope().orElse(SessionScope.NONE));
+  }
+
+  public long apply(WorkspaceCommand command) {
+    return switch (command) {
+      case WorkspaceCommand.OpenWorkspace(String token, CoordinatorId coordinator) ->
+          open(token, coordinator);
+      case WorkspaceCommand.CloseWorkspace(String token) ->
+          byToken.containsKey(token) ? close(byToken.get(token)) : 0;
+    };
+  }
+
+  /** Rolls back the transactions of dead coordinators, and drops their temporary tables. */
+  public void closeOrphans() {
+    byNumber.values().stream()
+        .filter(workspace -> !isAlive.test(workspace.coordinator))
+        .toList()
+        .forEach(this::close);
+  }
+
+  Optional<Workspace> find(long number) {
+    return Optional.ofNullable(byNumber.get(number));
+  }
+
+  long close(Workspace workspace) {
+    byNumber.remove(workspace.number);
+    byToken.remove(workspace.token);
+    objects
+        .keysStartingWith(StorageKeys.inWorkspace(workspace.number, ""))
+        .forEach(objects::remove);
+    return workspace.number;
+  }
+
+  /**
+   * A command that arrives again after its workspace was closed opens one with another number, so
+   * no late statement can find a rolled-back transaction open again.
+   */
+  private long open(String token, CoordinatorId coordinator) {
+    Workspace known = byToken.get(token);
+    if (known != null) {
+      return known.number;
+    }
+    if (!isAlive.test(coordinator)) {
+      return 0;
+    }
+    if (byNumber.size() >= MOST) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "%,d sessions have transactions or temporary tables; try again later".formatted(MOST));
+    }
+    long number = objects.sequence().getAsLong();
+    add(new Workspace.WorkspaceImage(number, token, coordinator, List.of()));
+    return number;
+  }
+
+  private void add(Workspace.WorkspaceImage image) {
+    Workspace workspace = new Workspace(image);
+    byNumber.put(workspace.number, workspace);
+    byToken.put(workspace.token, workspace);
+  }
+}

@@ -1,0 +1,83 @@
+package io.stowage.catalog.table;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Finds the tables that have a file, and keeps its holders the same in all of them.
+ *
+ * <p>A file usually belongs to one table. It belongs to two while a transaction works on a private
+ * copy of the table, or while a job still reads a renamed table under its old name. Each of the two
+ * has its own {@link AttemptFileGroup}, in which only the files that it needs have holders.
+ */
+final class LiveFileIndex {
+  private final Map<Long, List<String>> keysOfAttempt = new HashMap<>();
+  private final Multiset<WorkerId> replicaCounts = HashMultiset.create();
+  private final Function<String, TableVersionSet> versionsOf;
+
+  LiveFileIndex(Function<String, TableVersionSet> versionsOf) {
+    this.versionsOf = versionsOf;
+  }
+
+  /** The attempts that wrote any live file. */
+  Set<Long> attempts() {
+    return keysOfAttempt.keySet();
+  }
+
+  /** The tables that have any of an attempt's files, in order. */
+  List<String> keysOf(long attempt) {
+    return keysOfAttempt.getOrDefault(attempt, List.of());
+  }
+
+  Multiset<WorkerId> replicaCounts() {
+    return replicaCounts;
+  }
+
+  /** Empty unless the file is live. */
+  Optional<List<WorkerId>> holders(FileId file) {
+    for (String key : keysOf(file.attempt())) {
+      Optional<List<WorkerId>> holders = versionsOf.apply(key).holders(file);
+      if (holders.isPresent()) {
+        return holders;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** An attempt's files, with the holders of all that are live in any table. */
+  Optional<AttemptFileGroup> group(long attempt) {
+    return keysOf(attempt).stream()
+        .map(key -> versionsOf.apply(key).group(attempt))
+        .reduce(AttemptFileGroup::withMissingHoldersFrom);
+  }
+
+  /** Notes whether a table now has any of an attempt's files. */
+  void setHas(String key, long attempt, boolean has) {
+    List<String> keys =
+        Stream.concat(
+                keysOf(attempt).stream().filter(other -> !other.equals(key)),
+                has ? Stream.of(key) : Stream.empty())
+            .sorted()
+            .toList();
+    keysOfAttempt.compute(attempt, (_, _) -> keys.isEmpty() ? null : List.copyOf(keys));
+  }
+
+  /** Updates the counts of replicas after an attempt's {@link #group} has changed. */
+  void recount(Optional<AttemptFileGroup> before, Optional<AttemptFileGroup> after) {
+    before.ifPresent(group -> group.holderLists().forEach(this::uncount));
+    after.ifPresent(group -> group.holderLists().forEach(replicaCounts::addAll));
+  }
+
+  void uncount(List<WorkerId> holders) {
+    holders.forEach(replicaCounts::remove);
+  }
+}

@@ -1,0 +1,83 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.PlanningSnapshot;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.bind.ViewDefinitionBinder;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * Runs the jobs that the catalog executes as one schema command. They need no worker and skip the
+ * queue, so a COMMIT never waits behind other jobs.
+ */
+record SchemaStatementRunner(
+    CoordinatorContext context, StatementRequest request, StatementCancellation cancellation) {
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
+  static boolean runs(SqlStatement statement) {
+    return statement instanceof SqlStatement.ChangeSchema
+        || statement instanceof SqlStatement.CreateView;
+  }
+
+  StatementReply run() {
+
+    JobCatalogClient jobClient =
+        context.newJobClient(JobSubmissionCodec.of(request, context.clusterView().self()));
+    JobRecord job;
+    try {
+      job = send(command(), jobClient);
+    } catch (CatalogUnreachableException e) {
+      throw e;
+    } catch (StowageException e) {
+      // The job's key may have another outcome already, which the client then gets.
+      job = jobClient.abort(e, JobMetrics.NONE);
+      if (job.failure().equals(Optional.of(JobFailure.of(e)))) {
+        throw e;
+      }
+    }
+    return ReplyBuilder.of(
+        request.statement(), new AttemptOutcome.Recorded(jobClient.await(job, cancellation)));
+  }
+
+  private SchemaCommand command() {
+    PlanningSnapshot snapshot =
+        context.snapshot(request.statement(), request.jobSettings(), Instant.now());
+    snapshot.requireClusterVersion(
+        SoftwareRelease.SCHEMAS_VERSION, CommandTag.of(request.statement(), 0).command());
+    return request.statement() instanceof SqlStatement.CreateView create
+        ? new SchemaCommand.CreateView(
+            new ViewDefinitionBinder(snapshot.binder()).bind(create), create.orReplace())
+        : ((SqlStatement.ChangeSchema) request.statement()).command();
+  }
+
+  /** A COMMIT waits while repair copies the transaction's files, if workers have died. */
+  private JobRecord send(SchemaCommand command, JobCatalogClient jobClient) {
+    RetryBackoff repair = new RetryBackoff(FIRST_PAUSE, LONGEST_PAUSE, context.patience());
+    while (true) {
+      try {
+        return jobClient.runSchemaCommand(command);
+      } catch (StowageException e) {
+        if (e.state() != SqlState.INSUFFICIENT_RESOURCES
+            || !repair.pauseUnlessExhausted(cancellation)) {
+          throw e;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.stowage.coordinator.request;
+
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.SessionScope;
+import java.util.List;
+
+/** What a session needs from the catalog for its search path, temporary tables and transactions. */
+public interface SessionWorkspaces {
+  /** A workspace that is open in the catalog. */
+  record WorkspaceHandle(long number, String token) {}
+
+  WorkspaceHandle open();
+
+  /** Drops what is in the workspace. If the catalog does not answer, it is asked again later. */
+  void close(WorkspaceHandle workspace);
+
+  NameResolution resolve(
+      UserIdentity user, SessionScope scope, List<String> searchPath, List<String> names);
+
+  /** Whether a job of this user has succeeded under the key. */
+  boolean hasSucceeded(UserIdentity user, String key);
+}

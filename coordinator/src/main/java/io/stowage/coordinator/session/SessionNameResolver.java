@@ -1,0 +1,74 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SessionScope;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Gives a statement's unqualified names their meaning under the session's search path, and keeps
+ * the session's temporary tables. The usual session has neither, and then the catalog is not asked.
+ */
+final class SessionNameResolver {
+  private static final List<String> ONLY_PUBLIC = List.of(ObjectNames.PUBLIC_SCHEMA);
+
+  /** A statement whose names are the catalog's, and the settings to run it under. */
+  record ResolvedStatement(SqlStatement statement, JobSettings settings) {}
+
+  private final StatementExecutor executor;
+  private final WorkspaceSlot temporaryTables;
+
+  SessionNameResolver(StatementExecutor executor) {
+    this.executor = executor;
+    this.temporaryTables = new WorkspaceSlot(executor);
+  }
+
+  /** What the session sees, given the workspace of its transaction. */
+  SessionScope scope(long transaction) {
+    return new SessionScope(temporaryTables.number(), transaction);
+  }
+
+  ResolvedStatement resolve(
+      SqlStatement statement, JobSettings settings, List<String> searchPath, long transaction) {
+    NameResolution resolution = resolution(statement, settings.user(), searchPath, transaction);
+    SqlStatement resolved = StatementParser.resolve(statement, resolution);
+    if (resolved.changes().stream().anyMatch(ObjectNames::isTemporary)) {
+      temporaryTables.open();
+    }
+    return new ResolvedStatement(resolved, settings.within(scope(transaction), resolution));
+  }
+
+  void dropTemporaryTables() {
+    temporaryTables.close();
+  }
+
+  /** Drops the temporary tables because the client has gone. Any thread may call this. */
+  void shutDown() {
+    temporaryTables.shutDown();
+  }
+
+  private NameResolution resolution(
+      SqlStatement statement, UserIdentity user, List<String> searchPath, long transaction) {
+    Optional<SessionWorkspaces> catalog = executor.workspaces();
+    if (catalog.isEmpty() || (searchPath.equals(ONLY_PUBLIC) && temporaryTables.number() == 0)) {
+      return NameResolution.PUBLIC;
+    }
+    // As parsed so far, a name without a schema looks like one in public.
+    List<String> names =
+        statement
+            .names()
+            .filter(name -> name.equals(ObjectNames.localName(name)))
+            .distinct()
+            .toList();
+    return names.isEmpty()
+        ? NameResolution.PUBLIC
+        : catalog.get().resolve(user, scope(transaction), searchPath, names);
+  }
+}

@@ -1,0 +1,127 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.reply.CopyInSink;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.statement.SqlStatement;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Counts the changes of one transaction, to tell what a rollback can undo. A statement counts
+ * unless it is known to have failed, and a COPY only once its input has arrived.
+ */
+final class TransactionChanges {
+  private static final int MOST_SAVEPOINTS = 10_000;
+
+  /** {@code changes} is how many had been made when it was set. */
+  private record Savepoint(String name, long changes) {}
+
+  private record CountedSink(CopyInSink sink, Runnable count) implements CopyInSink {
+    @Override
+    public void write(ByteBuffer bytes) {
+      sink.write(bytes);
+    }
+
+    @Override
+    public CommandTag finish() {
+      CommandTag tag = countingIfUnknown(sink::finish, count);
+      count.run();
+      return tag;
+    }
+
+    @Override
+    public void close() {
+      sink.close();
+    }
+  }
+
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private long changes;
+  private Optional<String> firstPublished = Optional.empty();
+
+  /** Describes the first change that was published at once, and so cannot be rolled back. */
+  Optional<String> firstPublished() {
+    return firstPublished;
+  }
+
+  StatementReply runPrivately(Supplier<StatementReply> job) {
+    return run(job, () -> changes++);
+  }
+
+  /** Runs a statement that is published when it returns, if it changes anything. */
+  StatementReply runPublished(SqlStatement statement, Supplier<StatementReply> job) {
+    Optional<String> change = describeChange(statement);
+    return run(
+        job,
+        () -> {
+          changes += change.isPresent() ? 1 : 0;
+          firstPublished = firstPublished.or(() -> change);
+        });
+  }
+
+  /** Empty if the statement changes nothing outside its session. */
+  static Optional<String> describeChange(SqlStatement statement) {
+    return statement instanceof SqlStatement.Administer
+            || statement instanceof SqlStatement.CopyToLocation
+        ? Optional.of(CommandTag.of(statement, 0).command())
+        : statement.writes().map("the change to table \"%s\""::formatted);
+  }
+
+  /** A savepoint can only be returned to over statements that failed or changed nothing. */
+  void apply(SqlStatement.Savepoint statement) {
+    switch (statement.action()) {
+      case SET -> {
+        if (savepoints.size() == MOST_SAVEPOINTS) {
+          savepoints.removeFirst();
+        }
+        savepoints.add(new Savepoint(statement.name(), changes));
+      }
+      case RELEASE -> savepoints.subList(positionOf(statement.name()), savepoints.size()).clear();
+      case ROLL_BACK_TO -> {
+        int position = positionOf(statement.name());
+        if (savepoints.get(position).changes() != changes) {
+          throw new StowageException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "ROLLBACK TO cannot undo a write that has succeeded; roll the whole transaction back");
+        }
+        savepoints.subList(position + 1, savepoints.size()).clear();
+      }
+    }
+  }
+
+  private static StatementReply run(Supplier<StatementReply> job, Runnable count) {
+    StatementReply reply = countingIfUnknown(job, count);
+    if (reply instanceof StatementReply.CopyIn(int columns, CopyInSink sink)) {
+      return new StatementReply.CopyIn(columns, new CountedSink(sink, count));
+    }
+    count.run();
+    return reply;
+  }
+
+  private static <T> T countingIfUnknown(Supplier<T> job, Runnable count) {
+    try {
+      return job.get();
+    } catch (StowageException e) {
+      if (e.state().leavesOutcomeUnknown()) {
+        count.run();
+      }
+      throw e;
+    }
+  }
+
+  private int positionOf(String savepoint) {
+    for (int i = savepoints.size() - 1; i >= 0; i--) {
+      if (savepoints.get(i).name().equals(savepoint)) {
+        return i;
+      }
+    }
+    throw new StowageException(
+        SqlState.INVALID_SAVEPOINT, "savepoint \"%s\" does not exist".formatted(savepoint));
+  }
+}

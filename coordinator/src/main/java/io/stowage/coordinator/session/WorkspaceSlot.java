@@ -1,0 +1,86 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.request.SessionWorkspaces.WorkspaceHandle;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Holds a session's workspace from its first use until it is closed. {@link #shutDown} may be
+ * called from another thread, and whichever thread takes the workspace out closes it.
+ */
+final class WorkspaceSlot {
+  private final StatementExecutor executor;
+  private final AtomicReference<Optional<WorkspaceHandle>> held =
+      new AtomicReference<>(Optional.empty());
+  private volatile long number;
+  private volatile boolean isShutDown;
+
+  WorkspaceSlot(StatementExecutor executor) {
+    this.executor = executor;
+  }
+
+  /**
+   * The workspace's number, or 0 if there is none. It outlasts a shutdown, so that a statement
+   * which races with that fails, and is not published outside its transaction.
+   */
+  long number() {
+    return number;
+  }
+
+  void open() {
+    if (number == 0) {
+      WorkspaceHandle opened = workspaces().open();
+      number = opened.number();
+      held.set(Optional.of(opened));
+      if (isShutDown) {
+        shutDown();
+      }
+    }
+  }
+
+  void close() {
+    number = 0;
+    take().ifPresent(workspace -> workspaces().close(workspace));
+  }
+
+  /**
+   * Runs a COMMIT, which closes the workspace itself if it succeeds. A client that leaves meanwhile
+   * does not interrupt it.
+   */
+  void closeBy(Runnable commit) {
+    Optional<WorkspaceHandle> taken = take();
+    try {
+      commit.run();
+    } catch (RuntimeException e) {
+      taken.ifPresent(workspace -> workspaces().close(workspace));
+      throw e;
+    } finally {
+      number = 0;
+    }
+  }
+
+  void shutDown() {
+    isShutDown = true;
+    take().ifPresent(workspace -> workspaces().close(workspace));
+  }
+
+  private Optional<WorkspaceHandle> take() {
+    return held.getAndSet(Optional.empty());
+  }
+
+  private SessionWorkspaces workspaces() {
+    return executor
+        .workspaces()
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "temporary tables need cluster version %d; upgrade every node, and then run `stowage upgrade --finalize`"
+                        .formatted(SoftwareRelease.SCHEMAS_VERSION)));
+  }
+}

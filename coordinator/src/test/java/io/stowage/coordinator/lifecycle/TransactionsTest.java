@@ -1,0 +1,264 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransactionsTest extends InMemoryClusterTestBase {
+  private static final String COUNT = "SELECT count(*) FROM t";
+  private static final String TABLES = "SELECT name FROM system.tables ORDER BY 1";
+
+  private SessionTestClient other;
+
+  @BeforeEach
+  void connectAnother() {
+    makeT("PARTITIONED BY HASH (k)");
+    other = elsewhere();
+  }
+
+  private Map<WorkerId, Long> replicas() {
+    return cluster.catalog().call(new CatalogQuery.CountReplicasByWorker());
+  }
+
+  private boolean isLive(DataFile file) {
+    return cluster
+        .catalog()
+        .call(new CatalogQuery.FindGarbage(file.holders().getFirst(), 0, List.of(file.id())))
+        .dead()
+        .isEmpty();
+  }
+
+  @Test
+  void writesArePrivateUntilTheyArePublishedTogether() {
+    client.run(
+        """
+        BEGIN; INSERT INTO t VALUES (0, 0); CREATE SCHEMA s; CREATE TABLE s.u AS TABLE t;
+        CREATE VIEW s.v AS TABLE s.u; ALTER TABLE s.u RENAME TO w""");
+    client.copy("COPY s.w FROM STDIN (FORMAT csv)", "-1,0\n");
+
+    assertThat(client.run("SELECT count(*) FROM s.v")).isEqualTo("1002");
+    assertThat(client.run(TABLES)).isEqualTo("s.w\nt");
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+    assertThat(other.run(TABLES)).isEqualTo("t");
+
+    assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
+    assertThat(other.run("SELECT (%s), count(*) FROM s.v".formatted(COUNT))).isEqualTo("1001|1002");
+    assertThat(rowsInPlace("t")).isEqualTo("1000");
+  }
+
+  @Test
+  void aRollbackUndoesEverything() {
+    List<DataFile> files = cluster.manifest("t").files();
+    client.run(
+        """
+        BEGIN; SET planner = naive; GRANT SELECT ON t TO PUBLIC; INSERT INTO t TABLE t;
+        ALTER TABLE t RENAME TO u; DROP TABLE u; CREATE TABLE t AS SELECT 1;
+        CREATE TEMP TABLE x AS SELECT 1; ROLLBACK""");
+
+    assertThat(client.run(COUNT)).isEqualTo("1000");
+    assertThat(client.run(TABLES)).isEqualTo("t");
+    assertThat(client.run("SELECT count(*) FROM system.grants")).isEqualTo("0");
+    assertThat(client.run("SHOW planner")).isEqualTo("aware");
+    assertThat(files).allMatch(this::isLive);
+    client.run("DROP TABLE t");
+    assertThat(replicas()).isEmpty();
+  }
+
+  @Test
+  void anErrorFailsTheTransaction() {
+    client.run("BEGIN; INSERT INTO t VALUES (0, 0)");
+    assertThat(client.error("SELECT 1 / 0")).startsWith("22012");
+
+    assertThat(client.error(COUNT)).startsWith("25P02");
+    assertThat(client.run("COMMIT")).isEqualTo("ROLLBACK");
+    assertThat(client.run(COUNT)).isEqualTo("1000");
+  }
+
+  @Test
+  void aSavepointRecoversFromAnErrorButUndoesNoWrite() {
+    client.run("BEGIN; INSERT INTO t VALUES (0, 0); SAVEPOINT a");
+    assertThat(client.error("INSERT INTO t SELECT k / v, v FROM t")).startsWith("22012");
+    client.run("ROLLBACK TO a; RELEASE a; COMMIT");
+    assertThat(other.run(COUNT)).isEqualTo("1001");
+
+    client.run("BEGIN; SAVEPOINT a; INSERT INTO t VALUES (0, 0)");
+    assertThat(client.error("ROLLBACK TO SAVEPOINT a")).startsWith("0A000");
+    assertThat(client.run("COMMIT")).isEqualTo("ROLLBACK");
+  }
+
+  @Test
+  void aLocalSettingEndsWithTheTransaction() {
+    client.run("BEGIN; SET broadcast = off; SET LOCAL planner = naive");
+    assertThat(client.run("SHOW planner")).isEqualTo("naive");
+
+    assertThat(client.run("COMMIT; SHOW planner")).isEqualTo("aware");
+    assertThat(client.run("SHOW broadcast")).isEqualTo("off");
+  }
+
+  @Test
+  void theStatementsOfOneMessageAreOneTransaction() {
+    assertThat(client.error("DROP TABLE t; CREATE TABLE t AS SELECT 1 / 0")).startsWith("22012");
+    assertThat(client.run(COUNT)).isEqualTo("1000");
+    assertThat(client.session().inTransaction()).isFalse();
+
+    client.error("INSERT INTO t VALUES (0, 0); COMMIT; INSERT INTO t VALUES (0, 0); SELECT 1 / 0");
+    assertThat(client.run(COUNT)).isEqualTo("1001");
+
+    client.error("SET job_key = 'k'; INSERT INTO t VALUES (0, 0); SELECT 1 / 0");
+    assertThat(client.run(COUNT)).isEqualTo("1002");
+  }
+
+  @Test
+  void appendsConflictNeitherWithAppendsNorWithCompaction() {
+    client.run("BEGIN; INSERT INTO t VALUES (1, 0); INSERT INTO t VALUES (2, 0)");
+    other.run("BEGIN; INSERT INTO t VALUES (3, 0); COMMIT");
+    assertThat(client.run(COUNT)).isEqualTo("1003");
+    client.run("ALTER TABLE t RENAME TO u");
+    other.run("INSERT INTO t VALUES (4, 0)");
+    other.run("ALTER TABLE t COMPACT");
+    other.run("ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v)");
+
+    client.run("COMMIT");
+
+    assertThat(rowsInPlace("u")).isEqualTo("1004");
+    assertThat(other.run("SELECT rows_behind FROM system.layouts")).isEqualTo("2");
+    assertThat(other.run("SELECT count(*) FROM u WHERE v = 0 GROUP BY v")).isEqualTo("104");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE OR REPLACE TABLE t AS TABLE t | INSERT INTO t VALUES (0, 0)
+          INSERT INTO t VALUES (0, 0)          | CREATE OR REPLACE TABLE t AS TABLE t
+          INSERT INTO t VALUES (0, 0)          | DROP TABLE t
+          INSERT INTO t VALUES (0, 0)          | ALTER TABLE t RENAME TO u
+          ALTER TABLE t RENAME TO u            | GRANT SELECT ON t TO PUBLIC
+          ALTER TABLE t SET UNPARTITIONED      | ALTER TABLE t ADD LAYOUT l PARTITIONED BY HASH (v)
+          CREATE TABLE u (k INTEGER)           | CREATE VIEW u AS SELECT 1
+          DROP TABLE t                         | CREATE VIEW v AS TABLE t
+          CREATE VIEW v AS TABLE t             | DROP TABLE t
+          CREATE TABLE s.u (k INTEGER)         | DROP SCHEMA s
+          DROP SCHEMA s                        | CREATE TABLE s.u (k INTEGER)
+          """)
+  void aConflictingChangePublishesNothing(String own, String theirs) {
+    client.run("CREATE SCHEMA s");
+    client.run("BEGIN; CREATE TABLE witness (k INTEGER); " + own);
+    other.run(theirs);
+
+    assertThat(client.error("COMMIT")).startsWith("40001");
+
+    assertThat(client.session().inTransaction()).isFalse();
+    assertThat(client.error("TABLE witness")).startsWith("42P01");
+  }
+
+  @Test
+  void aTransactionIsNotContinuedAfterItsCoordinatorWasDeclaredDead() {
+    Map<WorkerId, Long> before = replicas();
+    client.run("BEGIN; CREATE TABLE u AS SELECT 1; SAVEPOINT a");
+    cluster
+        .catalog()
+        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    assertThat(replicas().keySet()).isSubsetOf(before.keySet());
+
+    assertThat(client.error("INSERT INTO t VALUES (0, 0)")).startsWith("40001");
+    assertThat(client.error("ROLLBACK TO a; COMMIT")).startsWith("40001");
+    assertThat(other.run(TABLES)).isEqualTo("t");
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+  }
+
+  @Test
+  void aClientThatLeavesRollsBack() {
+    other.run("DROP TABLE t");
+    client.run("BEGIN; CREATE TABLE u AS SELECT 1");
+    assertThat(replicas()).isNotEmpty();
+
+    client.session().close();
+
+    assertThat(replicas()).isEmpty();
+  }
+
+  @Test
+  void aCommitNeedsTwoLiveMachinesForEveryNewFile() {
+    client.run("BEGIN; CREATE TABLE u AS SELECT 1");
+    cluster.engine().workers().stream().skip(1).forEach(cluster::killAndDeclareDead);
+
+    assertThat(client.error("COMMIT")).contains("53000", "two live machines");
+    assertThat(other.run(TABLES)).isEqualTo("t");
+  }
+
+  @Test
+  void aCommitWhoseReplyIsLostIsReportedOnce() {
+    client.run("BEGIN; INSERT INTO t VALUES (0, 0)");
+    AtomicBoolean lost = new AtomicBoolean();
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof JobCatalogCommand.RunSchemaCommand && !lost.getAndSet(true)) {
+            throw new StowageException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "lost");
+          }
+          return reply;
+        };
+
+    assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
+    assertThat(other.run(COUNT)).isEqualTo("1001");
+  }
+
+  @Test
+  void aKeyedJobThatStartsATransactionIsPublishedAtOnce() {
+    String job = "BEGIN; SET job_key = 'k'; INSERT INTO t VALUES (0, 0)";
+    client.run(job);
+    assertThat(other.run(COUNT)).isEqualTo("1001");
+
+    assertThat(client.error("ROLLBACK")).contains("0A000", "cannot undo");
+    assertThat(other.run(job)).isEqualTo("INSERT 0 1");
+    assertThat(other.run("COMMIT; " + COUNT)).isEqualTo("1001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET job_key = 'k'; BEGIN; CREATE TABLE u AS SELECT 1; INSERT INTO t VALUES (0, 0)",
+        "BEGIN; INSERT INTO t VALUES (0, 0); SET job_key = 'k'; CREATE TABLE u AS SELECT 1",
+        "BEGIN; INSERT INTO t VALUES (0, 0); SET job_key = 'k'"
+      })
+  void anyOtherKeyNamesTheWholeTransaction(String transaction) {
+    client.run(transaction + "; ROLLBACK");
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+
+    client.run(transaction + "; COMMIT");
+    assertThat(other.run(transaction + "; COMMIT")).isEqualTo("COMMIT");
+
+    assertThat(other.run(COUNT)).isEqualTo("1001");
+    assertThat(other.error(transaction.replace("(0, 0)", "(1, 1)") + "; COMMIT"))
+        .startsWith("22023");
+  }
+
+  @Test
+  void aTransactionThatIsSentAgainWhileTheFirstCommitsGetsItsOutcome() {
+    String start = "SET job_key = 'k'; BEGIN; INSERT INTO t VALUES (0, 0)";
+    String rest = "CREATE TABLE u AS SELECT 1; COMMIT";
+    client.run(start);
+    other.run(start);
+
+    client.run(rest);
+
+    assertThat(other.run(rest)).isEqualTo("COMMIT");
+    assertThat(other.run(COUNT)).isEqualTo("1001");
+  }
+}

@@ -1,0 +1,49 @@
+package io.stowage.model.schema;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What the unqualified names of one statement mean under its session's search path.
+ *
+ * @param schemas for each name that was found outside the current schema, the first schema on the
+ *     path that has it
+ * @param currentSchema the first schema on the path that exists, where new objects go
+ */
+public record NameResolution(Map<String, String> schemas, Optional<String> currentSchema) {
+  /** For the usual session, which has only public on its path and no temporary tables. */
+  public static final NameResolution PUBLIC =
+      new NameResolution(Map.of(), Optional.of(ObjectNames.PUBLIC_SCHEMA));
+
+  public NameResolution {
+    schemas = Collections.unmodifiableMap(new TreeMap<>(schemas));
+  }
+
+  /**
+   * The catalog's name for an object that a statement reads or changes. PostgreSQL's own tables,
+   * such as {@code pg_class}, keep their names on any path.
+   */
+  public String existing(String localName) {
+    String otherwise =
+        localName.startsWith("pg_")
+            ? ObjectNames.PUBLIC_SCHEMA
+            : currentSchema.orElse("pg_catalog");
+    return ObjectNames.of(schemas.getOrDefault(localName, otherwise), localName);
+  }
+
+  /** The catalog's name for an object that a statement creates. */
+  public String created(String localName) {
+    return ObjectNames.of(
+        currentSchema.orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.INVALID_SCHEMA_NAME,
+                    "no schema on the search path exists, so there is none to create \"%s\" in"
+                        .formatted(localName))),
+        localName);
+  }
+}

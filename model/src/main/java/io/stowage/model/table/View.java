@@ -1,0 +1,69 @@
+package io.stowage.model.table;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * A stored query. Its text never changes; what the names in it stand for is kept beside it, so that
+ * the view follows renames. After
+ *
+ * <pre>
+ * CREATE VIEW v AS SELECT * FROM t;     -- t has the columns a and b
+ * ALTER TABLE t RENAME TO u;
+ * ALTER TABLE u RENAME COLUMN a TO x;
+ * ALTER TABLE u ADD COLUMN c INTEGER;
+ * </pre>
+ *
+ * the view has the input "t means u, with a meaning x and b meaning b", and still has two columns.
+ *
+ * @param version changes with any other component; never reused
+ */
+public record View(
+    String name, String query, List<Field> fields, List<Input> inputs, long version) {
+  /**
+   * A table or view that the query names.
+   *
+   * @param written its name in the query, with the parts joined by dots
+   * @param relation its present name in the catalog
+   * @param columns those that it had when the view was created
+   */
+  public record Input(String written, String relation, List<InputColumn> columns) {}
+
+  /**
+   * A column of an input.
+   *
+   * @param field its name and type as the query knows them
+   * @param presentName empty if it has been dropped
+   * @param used whether the view's rows depend on it
+   */
+  public record InputColumn(Field field, Optional<String> presentName, boolean used) {}
+
+  public boolean reads(String relation) {
+    return inputs.stream().anyMatch(input -> input.relation().equals(relation));
+  }
+
+  public View named(String other) {
+    return new View(other, query, fields, inputs, version);
+  }
+
+  public View atVersion(long other) {
+    return new View(name, query, fields, inputs, other);
+  }
+
+  /** The same view after one of its inputs was renamed. */
+  public View withInputRenamed(String from, String to) {
+    return withInput(from, input -> new Input(input.written(), to, input.columns()));
+  }
+
+  private View withInput(String relation, UnaryOperator<Input> change) {
+    return new View(
+        name,
+        query,
+        fields,
+        inputs.stream()
+            .map(input -> input.relation().equals(relation) ? change.apply(input) : input)
+            .toList(),
+        version);
+  }
+}

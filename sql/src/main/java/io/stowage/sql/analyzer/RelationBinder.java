@@ -1,0 +1,94 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.View;
+import io.stowage.sql.lexer.CanonicalTableName;
+import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.typing.BoundExpression;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Binds the name of a table to a scan, and that of a view to the view's query. A view thus leaves
+ * no trace in the plan, and the optimizer reuses the layouts of the tables below it as in any
+ * subquery.
+ */
+record RelationBinder(StatementBindingContext context) {
+  private static final int MOST_NESTED_VIEWS = 64;
+
+  BoundQuery bind(List<SqlToken> name) {
+    View enclosing = context.expanding.peek();
+    if (enclosing == null) {
+      return bind(CanonicalTableName.of(name));
+    }
+    String written = CanonicalTableName.spelling(name);
+    return asKnownTo(
+        enclosing.inputs().stream()
+            .filter(input -> input.written().equals(written))
+            .findAny()
+            .orElseThrow());
+  }
+
+  private BoundQuery bind(String relation) {
+    TableLookup tables = context.environment.tables();
+    return tables
+        .findView(relation)
+        .map(this::expand)
+        .orElseGet(() -> BoundQuery.scan(tables.get(relation), context.ids));
+  }
+
+  private BoundQuery expand(View view) {
+    if (context.expanding.size() == MOST_NESTED_VIEWS) {
+      throw new StowageException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "views are nested more than %d deep; make a table of one of them"
+              .formatted(MOST_NESTED_VIEWS));
+    }
+    context.expanding.push(view);
+    try {
+      ParsedQuery parsed = ParsedQuery.parse(TokenCursor.of(view.query()).takeUntil(_ -> false));
+      return BoundQuery.of(
+          new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()).relation(),
+          view.fields().stream().map(Field::name).toList());
+    } catch (SqlTextException e) {
+      if (context.expanding.size() > 1) {
+        throw e;
+      }
+      // The error's position is in a view's text, which the client did not send.
+      throw new StowageException(
+          e.state(), "in view \"%s\": %s".formatted(view.name(), e.getMessage()), e);
+    } finally {
+      context.expanding.pop();
+    }
+  }
+
+  /** An input of a view, with the columns that it had when the view was created. */
+  private BoundQuery asKnownTo(View.Input input) {
+    BoundQuery present = bind(input.relation());
+    List<BoundExpression> fields = new ArrayList<>();
+    for (View.InputColumn column : input.columns()) {
+      int position = column.presentName().map(present.names()::indexOf).orElse(-1);
+      if (position < 0 && column.used()) {
+        throw new StowageException(
+            SqlState.UNDEFINED_COLUMN,
+            "table \"%s\" was replaced by one without the column \"%s\"; create the view again"
+                .formatted(input.relation(), column.presentName().orElse(column.field().name())));
+      }
+      fields.add(
+          position < 0
+              ? BoundExpression.of(Literal.nullOf(column.field().type()))
+              : present.fields().get(position));
+    }
+    return BoundQuery.of(
+        new RelationPlan(present.plan(), fields),
+        input.columns().stream().map(column -> column.field().name()).toList());
+  }
+}

@@ -1,0 +1,69 @@
+package io.stowage.sql.statement;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.lexer.CanonicalTableName;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the name of a table, view or schema that a statement changes, and gives the catalog's. */
+final class TargetNameParser {
+  private TargetNameParser() {}
+
+  static List<SqlToken> parts(TokenCursor tokens) {
+    List<SqlToken> parts = new ArrayList<>();
+    do {
+      parts.add(tokens.name());
+    } while (tokens.accept("."));
+    return parts;
+  }
+
+  static String existing(List<SqlToken> parts) {
+    return writable(CanonicalTableName.of(parts), parts.getFirst());
+  }
+
+  static String created(TokenCursor tokens, boolean temporary) {
+    List<SqlToken> parts = parts(tokens);
+    SqlToken first = parts.getFirst();
+    if (temporary && parts.size() == 1) {
+      return ObjectNames.of(ObjectNames.TEMPORARY_SCHEMA, CanonicalTableName.part(first));
+    }
+    String name = writable(CanonicalTableName.ofNew(parts), first);
+    if (temporary && !ObjectNames.isTemporary(name)) {
+      throw first.error(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "a temporary table or view cannot be in a schema; leave the schema out");
+    }
+    return name;
+  }
+
+  /** A schema as an object. It may be public, which the catalog does not store. */
+  static String schema(TokenCursor tokens) {
+    SqlToken name = tokens.name();
+    if (ObjectNames.isReserved(name.value())) {
+      throw name.error(
+          SqlState.RESERVED_NAME,
+          "the schema \"%s\" is reserved for the system".formatted(name.value()));
+    }
+    return ObjectNames.ofSchema(CanonicalTableName.part(name));
+  }
+
+  /** A schema other than public. */
+  static String changeableSchema(TokenCursor tokens) {
+    if (tokens.peek().value().equals(ObjectNames.PUBLIC_SCHEMA)) {
+      throw tokens
+          .peek()
+          .unsupported("changing the schema public", "it always exists, and is open to all");
+    }
+    return schema(tokens);
+  }
+
+  private static String writable(String name, SqlToken at) {
+    if (ObjectNames.isProvidedBySystem(name)) {
+      throw at.error(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
+    }
+    return name;
+  }
+}

@@ -16,6 +16,7 @@ import io.stowage.acceptance.fuzz.testbed.CatalogBackedTables;
 import io.stowage.acceptance.fuzz.testbed.FuzzClusterTestbed;
 import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.bench.reference.JdbcResultRows;
+import io.stowage.catalog.table.RangeGrowthPolicy;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
@@ -129,7 +130,7 @@ final class SecondLayoutFuzzScenario {
     List<SecondLayout> layouts = table(name).secondLayouts();
     String layout = layouts.isEmpty() ? "" : " LAYOUT " + random.among(layouts).name();
     String alter = "ALTER TABLE " + name;
-    switch (random.between(0, 22)) {
+    switch (random.between(0, 23)) {
       case 0, 1, 2, 3, 4, 5 -> load(name, random.oneOf(1, 1, 2, 5, 30));
       case 6, 7, 8 -> addLayout(name);
       case 9, 10, 11 -> writeIf(!layouts.isEmpty(), name, alter + " REFRESH" + layout);
@@ -144,7 +145,7 @@ final class SecondLayoutFuzzScenario {
       }
       case 20, 21 -> dropAndAddColumn(name);
       case 22 -> renameColumn(name);
-      case 17 -> split(name);
+      case 17, 23 -> split(name);
       case 18 ->
           write(name, alter + " SET " + RandomLayoutClauses.forTable(random, table(name).fields()));
       default -> replace(name);
@@ -221,6 +222,9 @@ final class SecondLayoutFuzzScenario {
           name,
           "ALTER TABLE %s SPLIT PARTITION %d"
               .formatted(name, random.between(0, partitioned.scheme().partitions() - 1)));
+    } else if (RangeGrowthPolicy.rangesOf(table(name)).isPresent()) {
+      long target = 1 + table(name).statistics().rows() / random.oneOf(3, 6, 12);
+      write(name, "ALTER TABLE %s SPLIT LARGE PARTITIONS TARGET %d ROWS".formatted(name, target));
     }
   }
 

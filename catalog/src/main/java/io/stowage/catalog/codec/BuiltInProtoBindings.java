@@ -3,6 +3,7 @@ package io.stowage.catalog.codec;
 import com.google.protobuf.ByteString;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
@@ -65,6 +66,11 @@ final class BuiltInProtoBindings {
         ModelProto.SecondLayout.class,
         TableMessageCodec::encode,
         TableMessageCodec::decode);
+    add(
+        RoutingPoint.class,
+        ModelProto.RoutingPoint.class,
+        LayoutMessageCodec::encode,
+        LayoutMessageCodec::decode);
     add(Value.class, ModelProto.Value.class, ValueMessageCodec::encode, ValueMessageCodec::decode);
     add(
         Layout.class,

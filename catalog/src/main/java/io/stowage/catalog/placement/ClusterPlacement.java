@@ -114,12 +114,24 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     return switch (tableSlices.routing()) {
       case Routing.Hash _ ->
           indexOfHash(slice == 0 ? Long.MIN_VALUE : bounds.get(slice - 1).hash());
+      case Routing.Range _ when tableSlices.startsAtAddedBound(slice) ->
+          indexOfHash(KeyHash.of(bounds.get(slice - 1).values()));
       case Routing.Range _ ->
-          spread(
-              KeyHash.of(bounds.isEmpty() ? List.of() : bounds.get(bounds.size() / 2).values()),
-              slice,
-              tableSlices.partitions());
+          indexOfOriginalSlice(
+              tableSlices.original(),
+              slice == 0 ? 0 : tableSlices.original().partitionOf(bounds.get(slice - 1)));
     };
+  }
+
+  /**
+   * The slices that a range table starts with are spread evenly, and stay put as it gains others.
+   */
+  private int indexOfOriginalSlice(Scheme original, int slice) {
+    List<RoutingPoint> bounds = original.bounds();
+    return spread(
+        KeyHash.of(bounds.isEmpty() ? List.of() : bounds.get(bounds.size() / 2).values()),
+        slice,
+        original.partitions());
   }
 
   /**

@@ -11,6 +11,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.LiveAttempts;
+import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -137,6 +138,13 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * version 3.
    */
   record FindFragmentedTables(int limit) implements CatalogQuery<List<FragmentedTable>> {}
+
+  /**
+   * The range tables that are due for more partitions, up to a page, or just the one that is named.
+   * It needs cluster version 4.
+   */
+  record FindOvergrownTables(Optional<String> table)
+      implements CatalogQuery<List<OvergrownTable>> {}
 
   /**
    * Which of these files the worker may delete. Nothing, while collection is suspended.

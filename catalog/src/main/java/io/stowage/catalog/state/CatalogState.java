@@ -27,6 +27,7 @@ import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.ObjectDefinitionStore;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
+import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.ReplicaRepairFinder;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableSummaryBuilder;
@@ -75,6 +76,7 @@ public final class CatalogState {
   private final WorkspaceRegistry workspaces;
   private final JobRecordStore jobStore;
   private final JobCommandProcessor jobs;
+  private final OvergrownTableFinder overgrownTables = new OvergrownTableFinder();
   private final ReplicaTracker replicas;
   private final GarbageHintLog garbageHints;
 
@@ -259,6 +261,12 @@ public final class CatalogState {
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.FindFragmentedTables(int limit) ->
           fragmentedTables(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE));
+      case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
+          overgrownTables.find(
+              tables.versionSets().values(),
+              accessControl::ownerOf,
+              nodes.topology().placement().slices(),
+              only);
       case CatalogQuery.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));

@@ -11,6 +11,7 @@ import io.stowage.coordinator.lifecycle.JobServiceOptions;
 import io.stowage.coordinator.maintenance.CompactionJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
+import io.stowage.coordinator.maintenance.RangeGrowthJobGenerator;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.membership.ClusterMembership;
 import io.stowage.coordinator.membership.WorkerConfirmedCatalog;
@@ -241,6 +242,9 @@ public final class CoordinatorNode implements AutoCloseable {
     return Map.of(
         "compaction",
         new CompactionJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
+        "splitting range partitions",
+        new RangeGrowthJobGenerator(
+            catalog, membership.view(), () -> Duration.ofNanos(System.nanoTime())),
         "choosing second layouts",
         new SecondLayoutJobGenerator(
             catalog, membership.view(), jobs.workload(), config.layoutBudgetPercent()));

@@ -35,6 +35,7 @@ public record CommandTag(String command, OptionalLong rows) {
               });
       case SqlStatement.SetLayout _,
           SqlStatement.SplitPartition _,
+          SqlStatement.SplitLargePartitions _,
           SqlStatement.AlterColumns _,
           SqlStatement.CompactTable _,
           SqlStatement.ChangeSecondLayout _ ->

@@ -217,6 +217,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeSchema _,
           SqlStatement.Administer _,
           SqlStatement.CompactTable _,
+          SqlStatement.SplitLargePartitions _,
           SqlStatement.AlterColumns _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {

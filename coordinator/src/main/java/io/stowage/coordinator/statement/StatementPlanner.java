@@ -88,6 +88,8 @@ public final class StatementPlanner {
           PlannedStatement.withKnownResult(drop.writes(), AttemptResult.of(targets.drop(drop)));
       case SqlStatement.AlterColumns alter ->
           new AlterColumnsPlanner(snapshot, alter).planStatement();
+      case SqlStatement.SplitLargePartitions split ->
+          new SplitLargePartitionsPlanner(catalog, snapshot, settings, split).planStatement();
       case SqlStatement.SplitPartition split ->
           new SplitPartitionPlanner(
                   snapshot, settings, snapshot.tables().get(split.table()), split.partition())

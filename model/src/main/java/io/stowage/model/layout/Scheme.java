@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A range scheme may be <em>open</em>: it knows how many partitions it wants, and its bounds are
  * chosen from a sample when its rows have been produced. No row is ever routed by an open scheme.
  *
+ * <p>The slices of a range table remember which bounds were added as it {@linkplain #grownAt grew}.
+ * That changes no row's partition, but lets the older slices stay on their workers.
+ *
  * <p>Not a record, because schemes of many bounds are hashed all through the search.
  */
 public final class Scheme {
@@ -26,8 +29,15 @@ public final class Scheme {
   private final List<RoutingPoint> bounds;
   private final int partitions;
   private final int hashCode;
+  private final @Nullable Scheme original;
 
   private Scheme(Routing routing, List<RoutingPoint> bounds, int partitions) {
+    this(routing, bounds, partitions, null);
+  }
+
+  private Scheme(
+      Routing routing, List<RoutingPoint> bounds, int partitions, @Nullable Scheme original) {
+    this.original = original;
     this.routing = routing;
     this.bounds = routing instanceof Routing.Hash ? HashBounds.of(bounds) : List.copyOf(bounds);
     this.partitions = partitions;
@@ -128,6 +138,24 @@ public final class Scheme {
     return through(routing, Stream.concat(bounds.stream(), points.stream()));
   }
 
+  /** This scheme, cut at more points, which are not part of its {@link #original}. */
+  public Scheme grownAt(Collection<RoutingPoint> points) {
+    Scheme finer = cutAt(points);
+    return finer.partitions == partitions
+        ? this
+        : new Scheme(routing, finer.bounds, finer.partitions, original());
+  }
+
+  /** This scheme as it was before it first grew. */
+  public Scheme original() {
+    return original == null ? this : original;
+  }
+
+  /** Whether the bound that starts a partition was added by {@link #grownAt}. */
+  public boolean startsAtAddedBound(int partition) {
+    return original != null && partition > 0 && !original.hasBound(bounds.get(partition - 1));
+  }
+
   /** The scheme that is cut at these points, which may repeat and come in any order. */
   public static Scheme through(Routing routing, Stream<RoutingPoint> points) {
     List<RoutingPoint> bounds =
@@ -165,7 +193,8 @@ public final class Scheme {
         && hashCode == that.hashCode
         && partitions == that.partitions
         && routing.equals(that.routing)
-        && bounds.equals(that.bounds);
+        && bounds.equals(that.bounds)
+        && Objects.equals(original, that.original);
   }
 
   @Override

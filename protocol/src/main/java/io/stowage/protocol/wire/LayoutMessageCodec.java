@@ -15,6 +15,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Schemes and layouts, to and from messages. */
 public final class LayoutMessageCodec {
@@ -80,6 +81,16 @@ public final class LayoutMessageCodec {
   }
 
   public static ModelProto.Scheme encode(Scheme scheme) {
+    var message = encodeOriginal(scheme.original());
+    if (scheme.partitions() > scheme.original().partitions()) {
+      IntStream.range(1, scheme.partitions())
+          .filter(scheme::startsAtAddedBound)
+          .forEach(partition -> message.addAddedBounds(encode(scheme.bounds().get(partition - 1))));
+    }
+    return message.build();
+  }
+
+  private static ModelProto.Scheme.Builder encodeOriginal(Scheme scheme) {
     var message =
         ModelProto.Scheme.newBuilder()
             .setRouting(encode(scheme.routing()))
@@ -90,10 +101,17 @@ public final class LayoutMessageCodec {
       case Routing.Range _ ->
           message.addAllRangeBounds(each(scheme.bounds(), LayoutMessageCodec::encode));
     }
-    return message.build();
+    return message;
   }
 
   public static Scheme decode(ModelProto.Scheme message) {
+    Scheme original = decodeOriginal(message);
+    return message.getAddedBoundsCount() == 0
+        ? original
+        : original.grownAt(each(message.getAddedBoundsList(), LayoutMessageCodec::decode));
+  }
+
+  private static Scheme decodeOriginal(ModelProto.Scheme message) {
     return switch (decode(message.getRouting())) {
       case Routing.Hash hash when message.getHashBoundsCount() == 0 ->
           Scheme.of(hash, Scheme.evenHashBounds(message.getPartitions()));

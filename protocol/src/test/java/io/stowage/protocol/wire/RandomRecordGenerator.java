@@ -99,6 +99,7 @@ final class RandomRecordGenerator {
         List.of(
             Scheme.hash(List.of(DataType.BIGINT), 1 + random.nextInt(3)),
             Scheme.open(range, 4),
+            Scheme.of(range, List.of()).grownAt(List.of(RoutingPoint.of(new Value.Text("m")))),
             Scheme.of(range, List.of(RoutingPoint.of(new Value.Text("m"))))));
   }
 

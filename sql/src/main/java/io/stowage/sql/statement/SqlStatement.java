@@ -8,6 +8,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -133,6 +134,10 @@ public sealed interface SqlStatement {
   /** ALTER TABLE ... SPLIT PARTITION, counting from 0. */
   record SplitPartition(String text, String table, int partition) implements SqlStatement {}
 
+  /** ALTER TABLE ... SPLIT LARGE PARTITIONS [TARGET n ROWS]. */
+  record SplitLargePartitions(String text, String table, OptionalInt targetRows)
+      implements SqlStatement {}
+
   /** ALTER TABLE ... COMPACT [LAYOUT name] [MINOR]. */
   record CompactTable(String text, String table, Optional<String> secondLayout, boolean minor)
       implements SqlStatement {}
@@ -219,6 +224,7 @@ public sealed interface SqlStatement {
       case Savepoint _ -> Optional.empty();
       case SetLayout alter -> Optional.of(alter.table());
       case AlterColumns alter -> Optional.of(alter.table());
+      case SplitLargePartitions alter -> Optional.of(alter.table());
       case SplitPartition alter -> Optional.of(alter.table());
       case CompactTable alter -> Optional.of(alter.table());
       case ChangeSecondLayout alter -> Optional.of(alter.table());
@@ -245,6 +251,7 @@ public sealed interface SqlStatement {
       case ChangeSchema _, Savepoint _ -> Set.of();
       case SetLayout alter -> Set.of(alter.table());
       case AlterColumns _ -> Set.of();
+      case SplitLargePartitions alter -> Set.of(alter.table());
       case SplitPartition alter -> Set.of(alter.table());
       case CompactTable alter -> Set.of(alter.table());
       case ChangeSecondLayout alter -> Set.of(alter.table());

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /**
@@ -237,6 +238,9 @@ public final class StatementParser {
       return new SqlStatement.SplitPartition(
           text, table, tokens.integer("the partition's index", 0, Integer.MAX_VALUE));
     }
+    if (tokens.accept("split", "large", "partitions")) {
+      return new SqlStatement.SplitLargePartitions(text, table, targetRows());
+    }
     if (tokens.accept("compact")) {
       Optional<String> layout =
           tokens.accept("layout") ? Optional.of(tokens.name().value()) : Optional.empty();
@@ -263,6 +267,15 @@ public final class StatementParser {
           .syntaxError("ADD, DROP, RENAME, ALTER, SET, SPLIT, COMPACT, REFRESH LAYOUT or OWNER TO");
     }
     return new SqlStatement.SetLayout(text, table, requiredLayout());
+  }
+
+  private OptionalInt targetRows() {
+    if (!tokens.accept("target")) {
+      return OptionalInt.empty();
+    }
+    int rows = tokens.integer("the number of rows", 1, Integer.MAX_VALUE);
+    tokens.expect("rows");
+    return OptionalInt.of(rows);
   }
 
   private LayoutClauses requiredLayout() {

@@ -1,0 +1,155 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.job.TableChange;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Within one attempt, finds new bounds among some of a table's files, and rewrites just those
+ * files.
+ */
+record PartitionRewriter(
+    PlanningSnapshot snapshot,
+    OptimizerSettings settings,
+    Table table,
+    AttemptContext attemptContext) {
+  /**
+   * Ranks the rows of some files by their range keys, and returns the keys of those that are
+   * chosen.
+   *
+   * @param choice what follows WHERE, in terms of {@code ahead}, the number of rows with a smaller
+   *     key, and {@code previous}, which is the same for the row before
+   */
+  List<RoutingPoint> keysWhere(
+      List<DataFile> files, List<Integer> keys, Routing.Range range, String choice)
+      throws InterruptedException {
+    TableManifest part = part(files);
+    String text =
+        """
+        WITH a AS (SELECT %1$s FROM %2$s),
+          b AS (SELECT *, rank() OVER (ORDER BY %3$s) - 1 AS ahead FROM a),
+          c AS (SELECT *, lag(ahead) OVER (ORDER BY %3$s) AS previous FROM b)
+        SELECT %4$s FROM c WHERE %5$s
+        """
+            .formatted(
+                list(
+                    keys.size(),
+                    k ->
+                        SqlIdentifiers.quote(table.fields().get(keys.get(k)).name()) + " AS k" + k),
+                SqlIdentifiers.quoteTable(table.name()),
+                list(keys.size(), k -> "k" + k + range.directions().get(k).suffix()),
+                list(keys.size(), k -> "k" + k),
+                choice);
+    LogicalQuery query =
+        snapshot.binder().bind((SqlStatement.Planned) StatementParser.parseOne(text));
+    return attemptContext.runSideQuery(plan(query, part), part).stream()
+        .map(RoutingPoint::new)
+        .toList();
+  }
+
+  /** Writes the rows of these files into new ones, under another partitioning. */
+  List<DataFile> write(List<DataFile> files, TablePartitioning partitioning)
+      throws InterruptedException {
+    if (files.isEmpty()) {
+      return List.of();
+    }
+    List<Field> fields = table.fields();
+    List<Integer> positions = IntStream.range(0, fields.size()).boxed().toList();
+    List<Column> columns =
+        positions.stream()
+            .map(i -> new Column(i + 1, fields.get(i).name(), fields.get(i).type()))
+            .toList();
+    LogicalQuery query =
+        LogicalQuery.of(
+            LogicalPlan.of(
+                new LogicalWrite(
+                    table.name(), fields, columns, table.layout().withPartitioning(partitioning)),
+                LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE))));
+    TableManifest part = part(files);
+    return ((ExecutedPlanOutput.Files) attemptContext.run(plan(query, part), part, 0).output())
+        .contents()
+        .files();
+  }
+
+  private PlanWithReplanSettings plan(LogicalQuery query, TableManifest part) {
+    return attemptContext
+        .metrics()
+        .planning(() -> snapshot.with(part.table()).plan(query, settings.distrustingContents()));
+  }
+
+  /**
+   * A manifest of the table with only these files. An unpartitioned table is reduced to one
+   * partition. It claims no bytes for its fields, because the shuffle budget would take those as
+   * proven.
+   */
+  private TableManifest part(List<DataFile> files) {
+    long rows = files.stream().mapToLong(DataFile::rows).sum();
+    var statistics =
+        new TableStatistics(
+            rows, rows, files.size(), TableStatistics.empty(table.fields().size()).fields());
+    Layout layout =
+        table.layout().partitioning() instanceof TablePartitioning.Unpartitioned
+            ? table.layout().withPartitioning(new TablePartitioning.Unpartitioned(1))
+            : table.layout();
+    return new TableManifest(
+        new Table(
+            table.name(),
+            table.fields(),
+            layout,
+            table.layoutVersion(),
+            table.dataVersion(),
+            List.of(),
+            statistics),
+        files.stream().map(file -> file.inPartition(0)).toList());
+  }
+
+  /**
+   * The change that gives the table this partitioning, and {@code written} in place of {@code
+   * replaced}.
+   */
+  TableChange rewrite(
+      TablePartitioning partitioning, List<DataFile> replaced, List<DataFile> written) {
+    Set<DataFile> gone = Set.copyOf(replaced);
+    List<FileId> kept =
+        filesWhere(file -> !gone.contains(file)).stream().map(DataFile::id).toList();
+    return new TableChange.Rewrite(
+        table.layoutVersion(),
+        attemptContext.input(table.name()).table().dataVersion(),
+        table.layout().withPartitioning(partitioning),
+        kept,
+        written);
+  }
+
+  List<DataFile> filesWhere(Predicate<DataFile> wanted) {
+    return attemptContext.input(table.name()).files().stream().filter(wanted).toList();
+  }
+
+  private static String list(int count, IntFunction<String> item) {
+    return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(", "));
+  }
+}

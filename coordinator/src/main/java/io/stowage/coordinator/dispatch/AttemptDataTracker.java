@@ -34,12 +34,16 @@ import java.util.function.Supplier;
  * tasks, and the workers and replicas that have failed during it.
  */
 public final class AttemptDataTracker implements DataLocations {
+  /** An attempt avoids at most one worker in this many. */
+  private static final int WORKERS_FOR_EACH_AVOIDED = 4;
+
   private final Map<String, TableManifest> manifests;
   private final ExternalData external;
   private final Map<Scan, List<ExternalFile>> externalFiles = new HashMap<>();
   private final Supplier<ClusterTopology> topologies;
   private final Map<Integer, StageExecution> stages = new HashMap<>();
   private final Set<WorkerId> lost = new HashSet<>();
+  private final Set<WorkerId> avoided = new HashSet<>();
   private final Set<FileReplica> damaged = new LinkedHashSet<>();
   private final Set<WorkerId> usable = new HashSet<>();
   private ClusterTopology topology;
@@ -205,14 +209,58 @@ public final class AttemptDataTracker implements DataLocations {
         .map(RegisteredWorker::id)
         .forEach(usable::add);
     usable.removeAll(lost);
+    if (!avoided.isEmpty()) {
+      readmitNeededWorkers();
+      usable.removeAll(avoided);
+    }
   }
 
-  void markLost(WorkerId worker) {
-    lost.add(worker);
-    usable.remove(worker);
+  /** Stops avoiding the workers without which an input could not be read or an output copied. */
+  private void readmitNeededWorkers() {
+    long machines =
+        topology.up().stream()
+            .filter(worker -> usable.contains(worker.id()) && !avoided.contains(worker.id()))
+            .map(worker -> worker.spec().machine())
+            .distinct()
+            .count();
+    if (machines < Copyset.SAFE_COPIES) {
+      avoided.clear();
+    }
+    for (TableManifest manifest : manifests.values()) {
+      for (DataFile file : manifest.allFiles().toList()) {
+        List<WorkerId> holders = file.holders().stream().filter(id -> holds(id, file)).toList();
+        if (!holders.isEmpty() && avoided.containsAll(holders)) {
+          avoided.remove(holders.getFirst());
+        }
+      }
+    }
+  }
+
+  /** Leaves these workers out for as long as the attempt can do without them. */
+  void avoid(List<WorkerId> workers) {
+    if (!workers.isEmpty()) {
+      workers.stream().limit(usable.size() / WORKERS_FOR_EACH_AVOIDED).forEach(avoided::add);
+      findUsable();
+    }
+  }
+
+  /** The worker's incarnation as this attempt last saw it, or -1 if it is unknown. */
+  long incarnationOf(WorkerId worker) {
+    return topology.worker(worker).map(RegisteredWorker::incarnation).orElse(-1L);
+  }
+
+  /** Returns false if the worker was already known to be lost. */
+  boolean markLost(WorkerId worker) {
+    boolean isNew = lost.add(worker);
+    if (isNew) {
+      findUsable();
+    }
+    return isNew;
   }
 
   void markDamaged(FileId file, WorkerId worker) {
-    damaged.add(new FileReplica(file, worker));
+    if (damaged.add(new FileReplica(file, worker)) && !avoided.isEmpty()) {
+      findUsable();
+    }
   }
 }

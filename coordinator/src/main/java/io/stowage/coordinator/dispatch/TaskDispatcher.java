@@ -87,6 +87,7 @@ public final class TaskDispatcher {
     this.clock = clock;
     this.listener = listener;
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
+    data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
   }
 
   /**
@@ -362,7 +363,9 @@ public final class TaskDispatcher {
   private void handleFault(TaskFault fault, TaskExecution run, WorkerId worker) {
     switch (fault) {
       case TaskFault.WorkerLost(WorkerId culprit) -> {
-        data.markLost(culprit);
+        if (data.markLost(culprit)) {
+          execution.clusterLoad().reportUnreachable(culprit, data.incarnationOf(culprit), attempt);
+        }
         listener.tasksRepeated(
             "%s did not answer, or has lost its task outputs".formatted(culprit));
       }

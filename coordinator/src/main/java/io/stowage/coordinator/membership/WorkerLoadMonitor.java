@@ -7,8 +7,10 @@ import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Keeps the load that workers report in their heartbeats. Safe for many threads. */
@@ -21,6 +23,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
   private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
+  private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
 
   private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
 
@@ -33,6 +36,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     double before = tasksPerCore(worker);
     averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
     loads.put(worker, load);
+    unreachable.heartbeat(worker);
   }
 
   /** Forgets the workers that no longer serve. */
@@ -40,6 +44,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     loads.keySet().removeIf(worker -> !topology.serves(worker));
     averageTasks.keySet().removeIf(worker -> !topology.serves(worker));
     averageSentBytes.keySet().removeIf(worker -> !topology.serves(worker));
+    unreachable.retain(topology::serves);
   }
 
   public NetworkLinkLoad link(WorkerId worker) {
@@ -80,6 +85,16 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   /** What the worker has sent to other nodes, averaged over its last few heartbeats. */
   public double sentBytesPerSecond(WorkerId worker) {
     return averageSentBytes.getOrDefault(worker, 0.0) / CoordinatorApi.HEARTBEAT.toSeconds();
+  }
+
+  @Override
+  public void reportUnreachable(WorkerId worker, long incarnation, long attempt) {
+    unreachable.report(worker, incarnation, attempt);
+  }
+
+  @Override
+  public List<WorkerId> recentlyUnreachable(ToLongFunction<WorkerId> currentIncarnation) {
+    return unreachable.listed(currentIncarnation);
   }
 
   /** The attempts whose files some writer is still copying. */

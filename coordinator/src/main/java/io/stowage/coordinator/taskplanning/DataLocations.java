@@ -32,7 +32,7 @@ public interface DataLocations {
   /** As {@link ExternalTable#files}, but computed once. */
   List<ExternalFile> externalFiles(Scan scan);
 
-  /** Whether a worker is up, and has not failed during this attempt. */
+  /** Whether a worker is up, has not failed during this attempt, and is not being avoided. */
   boolean isUsable(WorkerId worker);
 
   /**

@@ -74,6 +74,40 @@ final class TaskRecoveryTest {
   }
 
   @Test
+  void aWorkerThatTwoJobsCouldNotReachIsLeftOutOfTheNext() throws InterruptedException {
+    WorkerId cutOff = new WorkerId("w1");
+    Set<WorkerId> used = new HashSet<>();
+    fixture.interceptor =
+        (_, tasks, send) -> {
+          used.add(tasks.getFirst().worker());
+          return tasks.getFirst().worker().equals(cutOff)
+              ? CompletableFuture.completedFuture(
+                  Collections.nCopies(
+                      tasks.size(), new TaskOutcome.Failed(new TaskFault.WorkerLost(cutOff))))
+              : send.get();
+        };
+    assertThat(fixture.run(THREE_STAGES).executed().metrics().retries()).isPositive();
+    assertThat(fixture.run(THREE_STAGES).executed().metrics().retries()).isPositive();
+    used.clear();
+    PlanRunnerFixture.FinishedJob third = fixture.run(THREE_STAGES);
+
+    assertThat(used).doesNotContain(cutOff);
+    assertThat(third.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+  }
+
+  @Test
+  void aWorkerIsNotLeftOutIfOnlyItHasAFile() throws InterruptedException {
+    WorkerId suspect = new WorkerId("w1");
+    fixture.load.reportUnreachable(suspect, 0, -1);
+    fixture.load.reportUnreachable(suspect, 0, -2);
+    fixture.changeFiles(
+        "facts", file -> file.holders().contains(suspect) ? file.heldBy(List.of(suspect)) : file);
+
+    assertThat(fixture.run(THREE_STAGES).rows())
+        .containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+  }
+
+  @Test
   void anOutputThatWasFreedAfterReadingIsMadeAgainInFull() throws InterruptedException {
     AdaptiveThresholds were = fixture.limits;
     fixture.limits =

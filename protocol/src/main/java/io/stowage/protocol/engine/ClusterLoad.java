@@ -1,10 +1,12 @@
 package io.stowage.protocol.engine;
 
 import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
- * Tells how busy the workers have recently been, with the work of all jobs. Its methods never
- * block.
+ * Tells how busy the workers have recently been, with the work of all jobs, and which of them jobs
+ * could not reach. Its methods never block.
  */
 public interface ClusterLoad {
   /** For workers that report nothing, such as those of one process. */
@@ -34,6 +36,14 @@ public interface ClusterLoad {
         public WorkerActivity activity(WorkerId worker) {
           return WorkerActivity.NONE;
         }
+
+        @Override
+        public void reportUnreachable(WorkerId worker, long incarnation, long attempt) {}
+
+        @Override
+        public List<WorkerId> recentlyUnreachable(ToLongFunction<WorkerId> currentIncarnation) {
+          return List.of();
+        }
       };
 
   /** Whether a task on this worker may be late only because the network is busy. */
@@ -50,4 +60,10 @@ public interface ClusterLoad {
 
   /** What the worker was doing at its latest heartbeat. */
   WorkerActivity activity(WorkerId worker);
+
+  /** Notes that an attempt has given up this incarnation of a worker. */
+  void reportUnreachable(WorkerId worker, long incarnation, long attempt);
+
+  /** The live workers that several attempts have recently given up, the worst first. */
+  List<WorkerId> recentlyUnreachable(ToLongFunction<WorkerId> currentIncarnation);
 }

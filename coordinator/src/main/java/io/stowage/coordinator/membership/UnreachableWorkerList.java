@@ -1,0 +1,91 @@
+package io.stowage.coordinator.membership;
+
+import io.stowage.model.table.WorkerId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * Remembers workers that send heartbeats, but that jobs have failed to reach.
+ *
+ * <p>Say that the link between workers A and B is cut, while both still reach the coordinators.
+ * Neither is declared dead, so every job would wait six seconds for B and then repeat B's work.
+ * Once two attempts have given B up, it is listed here, and later attempts leave it out from the
+ * start. After a minute it is tried again. If it still cannot be reached it is left out for twice
+ * as long, and so on up to 16 minutes.
+ *
+ * <p>Time is counted in the worker's own heartbeats. A worker that has restarted starts afresh.
+ * Safe for many threads.
+ */
+final class UnreachableWorkerList {
+  static final int FIRST_HEARTBEATS = 60;
+  private static final int MOST_HEARTBEATS = 16 * FIRST_HEARTBEATS;
+
+  /** One attempt alone may have met a connection that merely broke. */
+  private static final int ATTEMPTS_NEEDED = 2;
+
+  private static final class Suspicion {
+    final long incarnation;
+    final Set<Long> attempts = new HashSet<>();
+    int period = FIRST_HEARTBEATS;
+    int heartbeatsLeft = FIRST_HEARTBEATS;
+
+    Suspicion(long incarnation) {
+      this.incarnation = incarnation;
+    }
+
+    boolean isListed() {
+      return attempts.size() >= ATTEMPTS_NEEDED;
+    }
+  }
+
+  private final Map<WorkerId, Suspicion> suspicions = new HashMap<>();
+
+  synchronized void report(WorkerId worker, long incarnation, long attempt) {
+    Suspicion suspicion = suspicions.get(worker);
+    if (suspicion == null || suspicion.incarnation < incarnation) {
+      suspicion = new Suspicion(incarnation);
+      suspicions.put(worker, suspicion);
+    }
+    if (suspicion.incarnation == incarnation && suspicion.attempts.add(attempt)) {
+      suspicion.heartbeatsLeft = suspicion.period;
+    }
+  }
+
+  synchronized void heartbeat(WorkerId worker) {
+    Suspicion suspicion = suspicions.get(worker);
+    if (suspicion == null || --suspicion.heartbeatsLeft > 0) {
+      return;
+    }
+    if (suspicion.isListed()) {
+      suspicion.attempts.clear();
+      suspicion.period = Math.min(MOST_HEARTBEATS, 2 * suspicion.period);
+      suspicion.heartbeatsLeft = FIRST_HEARTBEATS;
+    } else {
+      suspicions.remove(worker);
+    }
+  }
+
+  /** The listed workers, starting with those that the most attempts gave up. */
+  synchronized List<WorkerId> listed(ToLongFunction<WorkerId> currentIncarnation) {
+    return suspicions.entrySet().stream()
+        .filter(entry -> entry.getValue().isListed())
+        .filter(
+            entry -> entry.getValue().incarnation == currentIncarnation.applyAsLong(entry.getKey()))
+        .sorted(
+            Comparator.<Map.Entry<WorkerId, Suspicion>>comparingInt(
+                    entry -> -entry.getValue().attempts.size())
+                .thenComparing(Map.Entry::getKey))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  synchronized void retain(Predicate<WorkerId> serves) {
+    suspicions.keySet().removeIf(serves.negate());
+  }
+}

@@ -41,7 +41,7 @@ final class ArchitectureTest {
           entry("protocol", List.of("model")),
           entry("catalog", List.of("protocol")),
           entry("worker", List.of("execution", "protocol")),
-          entry("coordinator", List.of("sql", "optimizer", "catalog", "storage")),
+          entry("coordinator", List.of("sql", "optimizer", "catalog", "storage", "iceberg")),
           entry("gateway", List.of("coordinator")),
           entry("spark", List.of("execution", "protocol")),
           entry("cli", List.of("gateway", "worker", "spark")),

@@ -13,6 +13,12 @@ public final class CatalogUnreachableException extends StowageException {
         "the outcome is unknown, because %s; send the job again under its key".formatted(reason));
   }
 
+  /** An Iceberg catalog may have taken the job's commit, and does not say. */
+  public static CatalogUnreachableException ofIceberg(StowageException cause) {
+    return new CatalogUnreachableException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN, String.valueOf(cause.getMessage()));
+  }
+
   static CatalogUnreachableException ofShutdown() {
     return new CatalogUnreachableException(
         SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");

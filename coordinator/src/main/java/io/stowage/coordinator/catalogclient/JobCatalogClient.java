@@ -79,6 +79,11 @@ public final class JobCatalogClient {
     return id.isPresent() ? id : firstUnderKey;
   }
 
+  /** See {@link JobSubmission#token}. */
+  public String token() {
+    return submission.token();
+  }
+
   /** Whether the catalog may know of the job. */
   public boolean wasSent() {
     return sent;

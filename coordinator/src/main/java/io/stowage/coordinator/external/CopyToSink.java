@@ -20,9 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -42,9 +40,7 @@ import java.util.stream.Stream;
  * over may replace what an earlier attempt left.
  */
 public final class CopyToSink implements ExternalSink {
-  private static final System.Logger LOGGER = System.getLogger(CopyToSink.class.getName());
   private static final String SUCCESS = "_SUCCESS";
-  private static final int FILES_AT_ONCE = 32;
   private static final int LONGEST_MARKER = 1024;
   private static final Pattern PART = Pattern.compile("part-\\p{XDigit}{12}-\\d+-\\d+\\.[a-z.]+");
 
@@ -128,13 +124,13 @@ public final class CopyToSink implements ExternalSink {
       success = marker(SUCCESS);
       requireClaim();
       store.delete(url + "/" + SUCCESS);
-      forEach(objects, object -> store.publish(object.url(), object.token()));
+      ConcurrentFileActions.forEach(objects, object -> store.publish(object.url(), object.token()));
       requireClaim();
     } catch (RuntimeException e) {
       rollBack(objects, inherited.isEmpty(), success);
       throw e;
     }
-    forEach(replaced, store::delete);
+    ConcurrentFileActions.forEach(replaced, store::delete);
     store.putIfAbsent(url + "/" + SUCCESS, markerText().getBytes(UTF_8));
     store.delete(url + "/" + ExternalFileLister.INCOMPLETE);
   }
@@ -170,7 +166,7 @@ public final class CopyToSink implements ExternalSink {
 
   /** If this fails too, the marker stays, and the folder is seen to be incomplete. */
   private void rollBack(List<WrittenObject> objects, boolean wasSound, Optional<String> success) {
-    forEach(objects, object -> store.delete(object.url()));
+    ConcurrentFileActions.forEach(objects, object -> store.delete(object.url()));
     if (wasSound && holdsClaim()) {
       success.ifPresent(text -> store.putIfAbsent(url + "/" + SUCCESS, text.getBytes(UTF_8)));
       store.delete(url + "/" + ExternalFileLister.INCOMPLETE);
@@ -242,36 +238,9 @@ public final class CopyToSink implements ExternalSink {
     return url + "/part-" + attempt + "-";
   }
 
-  /** What cannot be freed now is invisible, and only takes space. */
   @Override
   public void discardPending() {
-    try {
-      Uninterrupted.run(() -> store.discardPending(copy.isSingleFile() ? url : partPrefix(id)));
-    } catch (StowageException e) {
-      LOGGER.log(System.Logger.Level.WARNING, "unpublished files remain: " + e.getMessage());
-    }
-  }
-
-  /** Acts on several items at once, and throws the first failure only when all have ended. */
-  private static <T> void forEach(List<T> items, Consumer<T> action) {
-    List<RuntimeException> failures =
-        items.stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    FILES_AT_ONCE, item -> failureOf(() -> action.accept(item))))
-            .flatMap(Optional::stream)
-            .toList();
-    if (!failures.isEmpty()) {
-      throw failures.getFirst();
-    }
-  }
-
-  private static Optional<RuntimeException> failureOf(Runnable action) {
-    try {
-      action.run();
-      return Optional.empty();
-    } catch (RuntimeException e) {
-      return Optional.of(e);
-    }
+    ConcurrentFileActions.cleanUp(
+        () -> store.discardPending(copy.isSingleFile() ? url : partPrefix(id)));
   }
 }

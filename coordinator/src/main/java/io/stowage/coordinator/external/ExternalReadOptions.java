@@ -50,8 +50,12 @@ record ExternalReadOptions(
         isCsv ? csv(call) : ExternalFileFormat.PARQUET,
         columns,
         types,
-        Set.copyOf(namesIn(call, "exclude", new HashMap<>())),
+        excludedBy(call),
         truth(call, "hive_partitioning"));
+  }
+
+  static Set<String> excludedBy(ExternalTableName call) {
+    return Set.copyOf(namesIn(call, "exclude", new HashMap<>()));
   }
 
   /** Whether the table's fields follow from the options alone. */

@@ -16,6 +16,9 @@ public interface ExternalTable {
   /** The table that the optimizer plans with. It {@linkplain Table#isExternal is external}. */
   Table table();
 
+  /** Tells it a query's scans of it, from which {@link #table} may learn its layout and size. */
+  default void prepareFor(List<Scan> scans) {}
+
   ExternalSource source();
 
   /**

@@ -5,6 +5,8 @@ import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.iceberg.IcebergAppendTarget;
+import io.stowage.iceberg.IcebergTableName;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -12,8 +14,15 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableStatistics;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.lexer.IcebergTableReference;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +37,7 @@ import java.util.function.Supplier;
 public final class ExternalTableResolver {
   private final Supplier<List<UsableLocation>> locations;
   private final Map<String, ExternalTable> opened = new HashMap<>();
+  private final Map<String, IcebergAppendTarget> appendTargets = new HashMap<>();
   private boolean trustsClaims = true;
 
   /** The locations are asked for only if a statement needs one. */
@@ -59,6 +69,70 @@ public final class ExternalTableResolver {
         .map(call -> opened.computeIfAbsent(name, _ -> open(call)).table());
   }
 
+  /**
+   * The table that binding finds under the name of the Iceberg table that a statement appends to.
+   */
+  public Optional<Table> findTarget(String name, SqlStatement statement) {
+    SqlStatement explained =
+        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+    if (explained instanceof SqlStatement.WriteToIceberg append
+        && !append.creates()
+        && append.table().toString().equals(name)) {
+      List<Field> fields = appendTarget(append).fields();
+      return Optional.of(
+          Table.external(
+              name,
+              fields,
+              ExternalTable.unclaimedLayout(0),
+              TableStatistics.empty(fields.size())));
+    }
+    return Optional.empty();
+  }
+
+  public IcebergAppendTarget appendTarget(SqlStatement.WriteToIceberg append) {
+    boolean listsColumns =
+        append.write() instanceof SqlStatement.Insert insert && !insert.columns().isEmpty();
+    return appendTargets.computeIfAbsent(
+        append.table().toString(),
+        _ ->
+            IcebergAppendTarget.open(icebergTable(append.table(), Privilege.INSERT), listsColumns));
+  }
+
+  /** Throws unless the table's location grants the privilege. */
+  public IcebergTableName icebergTable(IcebergTableReference table, Privilege privilege) {
+    UsableLocation usable =
+        locations.get().stream()
+            .filter(each -> each.location().name().equals(table.location()))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new StowageException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "%s is out of reach, since \"%s\" is neither this database nor a location that you were granted"
+                            .formatted(table, table.location())));
+    if (!usable.allows(privilege)) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for %s; ask a superuser to GRANT %s ON LOCATION"
+              .formatted(table, privilege));
+    }
+    return new IcebergTableName(usable.location(), table.path());
+  }
+
+  /** Must be called between binding a query and optimizing it. */
+  public void prepareFor(LogicalQuery query) {
+    opened.forEach(
+        (name, table) ->
+            table.prepareFor(
+                query
+                    .nodes()
+                    .map(LogicalPlan::operator)
+                    .filter(Scan.class::isInstance)
+                    .map(Scan.class::cast)
+                    .filter(scan -> scan.table().equals(name))
+                    .toList()));
+  }
+
   /** The tables that have been opened, by name. */
   public Map<String, ExternalTable> opened() {
     return Map.copyOf(opened);
@@ -80,6 +154,15 @@ public final class ExternalTableResolver {
   }
 
   private ExternalTable open(ExternalTableName call) {
+    if (call.function().equals(ExternalTableName.READ_ICEBERG)) {
+      if (call.urls().size() != 2) {
+        throw new StowageException(
+            SqlState.UNDEFINED_FUNCTION,
+            "read_iceberg takes the names of a location and a table, as in read_iceberg('lake', 'sales.orders')");
+      }
+      var table = new IcebergTableReference(call.urls().getFirst(), call.urls().getLast());
+      return new IcebergExternalTable(call, icebergTable(table, Privilege.SELECT), trustsClaims);
+    }
     List<String> urls = call.urls().stream().map(ExternalUrls::canonical).toList();
     Location location = location(urls.getFirst(), Privilege.SELECT);
     for (String url : urls) {

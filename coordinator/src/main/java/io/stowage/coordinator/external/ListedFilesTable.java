@@ -10,7 +10,6 @@ import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
-import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
@@ -75,7 +74,6 @@ final class ListedFilesTable implements ExternalTable {
                     new ExternalFile(
                         object,
                         schema.rowsIn(object.size()),
-                        RoutingInterval.ALL,
                         constantsOf(object),
                         maySplit && schema.isSplittable(object, sawAllFiles)))
             .toList();

@@ -14,6 +14,7 @@ import io.stowage.coordinator.engine.LowPriorityAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.coordinator.statement.JobIdentity;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.statement.PlanningSnapshot;
@@ -67,6 +68,7 @@ record CoordinatorContext(
   PlannedStatement prepare(
       StatementRequest request,
       Optional<CopyInputSpool> input,
+      JobIdentity job,
       Instant now,
       OptimizerSettings settings,
       JobMetricsCollector metrics,
@@ -82,7 +84,7 @@ record CoordinatorContext(
             snapshot,
             settings,
             reader);
-    return metrics.planning(() -> planner.plan(request, input)).through(snapshot.views());
+    return metrics.planning(() -> planner.plan(request, input, job)).through(snapshot.views());
   }
 
   /**

@@ -15,6 +15,7 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.coordinator.statement.AttemptResult;
+import io.stowage.coordinator.statement.JobIdentity;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.statement.StatementRows;
@@ -151,7 +152,15 @@ final class JobLifecycle {
     try {
       planned =
           cancellation.polled(
-              () -> context.prepare(request, input, now, settings, metrics, reader));
+              () ->
+                  context.prepare(
+                      request,
+                      input,
+                      new JobIdentity(jobClient.token(), jobClient.hasBegun()),
+                      now,
+                      settings,
+                      metrics,
+                      reader));
     } catch (WorkersUnavailableException e) {
       // Record the job before it waits for workers: its key may have an outcome already.
       return new AttemptOutcome.Recorded(jobClient.submit().orElseThrow(() -> e));

@@ -78,6 +78,8 @@ final class JobRetryLoop {
         metrics.retried();
       } catch (StowageException e) {
         if (e.state() == SqlState.FALSE_FILE_CLAIM && settings.trustContents()) {
+          LOGGER.log(
+              System.Logger.Level.WARNING, "planning a job again, because " + e.getMessage());
           settings = settings.distrustingContents();
           metrics.replanned();
         } else if (e.state() == SqlState.INTERNAL_ERROR) {

@@ -46,7 +46,7 @@ final class ReplyBuilder {
     if (statement.writes().isEmpty()
         && !(statement instanceof SqlStatement.ChangeSchema)
         && !(statement instanceof SqlStatement.Administer)
-        && !(statement instanceof SqlStatement.CopyToLocation)) {
+        && !statement.writesOutside()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "job %d has run this query under the same key, and results are not kept; send it under a new key"

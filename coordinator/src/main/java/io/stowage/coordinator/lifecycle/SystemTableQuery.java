@@ -8,6 +8,7 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.coordinator.statement.JobIdentity;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.model.error.StowageException;
@@ -53,7 +54,13 @@ record SystemTableQuery(
         cancellation.polled(
             () ->
                 context.prepare(
-                    request, Optional.empty(), now, settings, monitor.metrics(), reader));
+                    request,
+                    Optional.empty(),
+                    JobIdentity.NONE,
+                    now,
+                    settings,
+                    monitor.metrics(),
+                    reader));
     Map<String, TableManifest> inputs = new HashMap<>();
     for (TableVersionAssumption assumption : planned.readWriteSet().assumptions()) {
       Optional<TableManifest> input =

@@ -21,6 +21,7 @@ public record CommandTag(String command, OptionalLong rows) {
           counting("COPY", rows);
       case SqlStatement.ChangeRows change -> counting(change.syntax().verb().name(), rows);
       case SqlStatement.Truncate _ -> plain("TRUNCATE TABLE");
+      case SqlStatement.WriteToIceberg iceberg -> of(iceberg.write(), rows);
       case SqlStatement.CopyToLocation _ -> counting("COPY", rows);
       case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
       case SqlStatement.DropTable _ -> plain("DROP TABLE");

@@ -61,7 +61,9 @@ public final class JobSubmissionCodec {
         request.statement().text(),
         request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
         input,
-        request.statement().writes(),
+        request.statement() instanceof SqlStatement.WriteToIceberg iceberg
+            ? iceberg.write().writes()
+            : request.statement().writes(),
         coordinator);
   }
 

@@ -48,7 +48,7 @@ public record StatementRequest(
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */
   public static boolean isJob(SqlStatement statement) {
     return statement.writes().isPresent()
-        || statement instanceof SqlStatement.CopyToLocation
+        || statement.writesOutside()
         || statement.reads().stream().noneMatch(table -> table.startsWith(SYSTEM_SCHEMA));
   }
 }

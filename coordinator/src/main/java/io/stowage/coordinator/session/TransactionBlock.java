@@ -130,6 +130,13 @@ final class TransactionBlock {
     if (!isOpen()) {
       return job.apply(request);
     }
+    if (statement instanceof SqlStatement.WriteToIceberg
+        && key.isPresent()
+        && own.key().isEmpty()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a write to Iceberg is published at once, and so would be repeated with its transaction; SET a job_key of its own just before it");
+    }
     if (statement.changes().isEmpty() || standsAlone || !canBePrivate()) {
       return changes.runPublished(statement, () -> job.apply(request));
     }

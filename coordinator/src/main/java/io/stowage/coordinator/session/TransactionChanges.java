@@ -67,6 +67,9 @@ final class TransactionChanges {
 
   /** Empty if the statement changes nothing outside its session. */
   static Optional<String> describeChange(SqlStatement statement) {
+    if (statement instanceof SqlStatement.WriteToIceberg iceberg) {
+      return describeChange(iceberg.write());
+    }
     return statement instanceof SqlStatement.Administer
             || statement instanceof SqlStatement.CopyToLocation
         ? Optional.of(CommandTag.of(statement, 0).command())

@@ -73,7 +73,8 @@ public record PlanningSnapshot(
             stored
                 .find(name)
                 .or(() -> SystemTableScanInliner.find(name))
-                .or(() -> external.find(name));
+                .or(() -> external.find(name))
+                .or(() -> external.findTarget(name, statement));
     return new PlanningSnapshot(
         tables.withViews(read.views()), topology, now, user, external, read.views());
   }
@@ -105,6 +106,7 @@ public record PlanningSnapshot(
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings settings) {
     ClusterShape cluster = cluster();
     PlanSizeLimit.check(query, cluster);
+    external.prepareFor(query);
     return new PlanWithReplanSettings(
         new Optimizer(tables, cluster, settings).plan(query),
         settings,

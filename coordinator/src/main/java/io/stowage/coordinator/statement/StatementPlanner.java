@@ -65,7 +65,8 @@ public final class StatementPlanner {
   }
 
   /** Plans a request. A COPY FROM also brings its input. */
-  public PlannedStatement plan(StatementRequest request, Optional<CopyInputSpool> input) {
+  public PlannedStatement plan(
+      StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     SqlStatement statement = request.statement();
     if (targets.isNeedless(statement)) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
@@ -79,6 +80,8 @@ public final class StatementPlanner {
           explain(explain, changePlanner(change, request));
       case SqlStatement.Truncate truncate -> RowChangePlanner.truncate(snapshot, truncate);
       case SqlStatement.CopyToLocation copy -> export(copy, request);
+      case SqlStatement.WriteToIceberg write ->
+          new IcebergWritePlanner(snapshot, write).plan(() -> bind(write, request), settings, job);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
       case SqlStatement.Explain explain -> explain(explain, bind(explain.statement(), request));
       case SqlStatement.CreateTable create ->
@@ -169,11 +172,15 @@ public final class StatementPlanner {
         copy, query, snapshot.plan(query, settings).writingTo(sink), (_, _) -> StatementRows.NONE);
   }
 
-  private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery query) {
-    if (explain.analyze() && explain.statement() instanceof SqlStatement.CopyToLocation) {
+  private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery bound) {
+    LogicalQuery query =
+        explain.statement() instanceof SqlStatement.WriteToIceberg write
+            ? new IcebergWritePlanner(snapshot, write).arranged(bound).query()
+            : bound;
+    if (explain.analyze() && explain.statement().writesOutside()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "EXPLAIN ANALYZE of a COPY to a URL is not supported; explain its query");
+          "EXPLAIN ANALYZE of a write outside the cluster is not supported; explain its query");
     }
     if (explain.analyze()) {
       return run(explain.statement(), query, (_, report) -> explained(explain, report.get(), ""));

@@ -131,7 +131,8 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
       case SqlStatement.Select _,
           SqlStatement.CopyOut _,
           SqlStatement.CopyToLocation _,
-          SqlStatement.ChangeRows _ ->
+          SqlStatement.ChangeRows _,
+          SqlStatement.WriteToIceberg _ ->
           Optional.empty();
     };
   }

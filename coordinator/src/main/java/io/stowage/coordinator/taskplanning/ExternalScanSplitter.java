@@ -5,7 +5,6 @@ import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
-import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
@@ -41,10 +40,7 @@ final class ExternalScanSplitter {
       PhysicalPlan node, int number, TableScan scan, DataLocations locations, PhysicalPlan stage) {
     ExternalTable table = locations.external(scan.scan().table());
     ExternalSource source = table.source();
-    List<ExternalFile> files =
-        locations.externalFiles(scan.scan()).stream()
-            .filter(file -> isWanted(file, scan, table))
-            .toList();
+    List<ExternalFile> files = locations.externalFiles(scan.scan());
     long total = files.stream().mapToLong(file -> file.object().size() + OPENING_BYTES).sum();
     int tasks =
         node.distribution() instanceof Distribution.Scattered
@@ -69,7 +65,9 @@ final class ExternalScanSplitter {
                 Math.ceil(
                     (double) file.rows() * split.length() / Math.max(1, file.object().size()));
         int task = (int) ((before + split.offset() + split.length() / 2) / share);
-        items.add(new StageLeaf.StoredItem(splits.size(), file.interval(), task, rows));
+        items.add(
+            new StageLeaf.StoredItem(
+                splits.size(), file.intervalIn(node.distribution()), task, rows));
         splits.add(split);
       }
       before += file.object().size() + OPENING_BYTES;
@@ -99,12 +97,6 @@ final class ExternalScanSplitter {
     }
     splits.add(new ExternalSplit(file, from, size - from));
     return splits;
-  }
-
-  private static boolean isWanted(ExternalFile file, TableScan scan, ExternalTable table) {
-    return !(table.table().layout().partitioning() instanceof TablePartitioning.Partitioned spread)
-        || scan.wanted().stream()
-            .anyMatch(wanted -> wanted.overlaps(file.interval(), spread.slices().routing()));
   }
 
   private static int cores(DataLocations locations) {

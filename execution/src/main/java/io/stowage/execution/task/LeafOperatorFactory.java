@@ -36,12 +36,14 @@ final class LeafOperatorFactory {
   private final Task task;
   private final DataFileScanFactory reader;
   private final TaskOutputReader inputs;
+  private final ExternalScanFactory externalScans;
 
   LeafOperatorFactory(Stage stage, Task task, DataFileScanFactory reader, TaskOutputReader inputs) {
     this.stage = stage;
     this.task = task;
     this.reader = reader;
     this.inputs = inputs;
+    this.externalScans = new ExternalScanFactory(stage, task);
   }
 
   /** Whether the task names any leaf at or below a node. */
@@ -57,7 +59,7 @@ final class LeafOperatorFactory {
   List<BatchOperator> files(
       TaskContext context, NumberedPlanNode node, Scan scan, List<PushdownPredicate> predicates) {
     if (source(node, TaskInput.class) instanceof TaskInput.External external) {
-      return external(context, scan, external, predicates);
+      return externalScans.splits(context, node, scan, external, predicates);
     }
     Stage.FieldsAndLayout shape =
         Objects.requireNonNull(stage.tables().get(scan.table()), "the stage lacks a table's shape");
@@ -88,16 +90,9 @@ final class LeafOperatorFactory {
     return streams;
   }
 
-  private static List<BatchOperator> external(
-      TaskContext context,
-      Scan scan,
-      TaskInput.External input,
-      List<PushdownPredicate> predicates) {
-    var prepared = ExternalScanOperator.PreparedPredicates.of(scan, predicates);
-    return input.splits().stream()
-        .<BatchOperator>map(
-            split -> new ExternalScanOperator(context, scan, input.source(), split, prepared))
-        .toList();
+  /** Must be called once the task has produced all its rows, and before they are used. */
+  void verifyUnreadRows(TaskContext context, NumberedPlanNode root) {
+    externalScans.verifyUnreadRows(context, root);
   }
 
   /** Returns a stream for each task output or sender of a materialized scan or an exchange. */

@@ -17,6 +17,9 @@ import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.Value;
 import io.stowage.storage.external.ExternalFileWriter;
+import io.stowage.storage.external.ExternalRowWriter;
+import io.stowage.storage.external.PartitionedFileWriter;
+import io.stowage.storage.write.ColumnConstraintChecker;
 import io.stowage.storage.write.DeletionVectorWriter;
 import io.stowage.storage.write.TableWriteResult;
 import io.stowage.storage.write.TableWriter;
@@ -71,6 +74,7 @@ public final class StageTaskRunner implements CloseableResource {
             case DeletionVectorWrite _ -> delete(task, rows, context);
             case PhysicalOperator _ -> materialize(rows, links.output());
           };
+      leaves.verifyUnreadRows(context, root);
       List<WrittenFile> files = output.written().files();
       TaskReport report =
           new TaskReport(
@@ -109,10 +113,20 @@ public final class StageTaskRunner implements CloseableResource {
 
   private Output export(
       ExternalOutput output, TaskInputOutput links, BatchOperator rows, TaskContext context) {
+    TableWrite plan = (TableWrite) stage.plan().operator();
     try (MemoryReservation memory = context.reserve();
-        ExternalFileWriter writer = new ExternalFileWriter(output, links.csvEncoder())) {
-      memory.resize(ExternalFileWriter.RETAINED_BYTES);
-      AsyncTaskOutputWriter.drain(rows, resources.idleCores(), writer::write);
+        ExternalRowWriter writer =
+            output.partitionColumns().isEmpty()
+                ? new ExternalFileWriter(output, links.csvEncoder())
+                : new PartitionedFileWriter(output, plan.layout(), rows.types())) {
+      memory.resize(writer.retainedBytes());
+      AsyncTaskOutputWriter.drain(
+          rows,
+          resources.idleCores(),
+          batch -> {
+            ColumnConstraintChecker.check(batch, plan.write().fields());
+            writer.write(batch);
+          });
       return new Output(0, List.of(), new TableWriteResult(List.of(), List.of()), writer.finish());
     }
   }

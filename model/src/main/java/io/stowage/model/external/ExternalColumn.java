@@ -2,6 +2,8 @@ package io.stowage.model.external;
 
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.List;
 import java.util.OptionalInt;
 
 /**
@@ -12,13 +14,37 @@ import java.util.OptionalInt;
  * @param guessed whether the type was inferred from only some rows of text. The other rows are then
  *     held to the rules of the inference, so that {@code 007} is not silently read as 7.
  */
-public record ExternalColumn(String name, DataType type, OptionalInt fieldId, boolean guessed) {
+public record ExternalColumn(
+    String name, DataType type, OptionalInt fieldId, boolean guessed, IcebergDetails iceberg) {
+  /**
+   * What only Iceberg's schemas say about a column.
+   *
+   * @param mappedNames further names that it may have in files without field ids
+   * @param initialValue what it is in a file that lacks it, in place of NULL
+   * @param instant whether its timestamps are instants, which we hold in UTC
+   */
+  public record IcebergDetails(List<String> mappedNames, Value initialValue, boolean instant) {
+    public static final IcebergDetails NONE = new IcebergDetails(List.of(), Value.NULL, false);
+
+    public IcebergDetails {
+      mappedNames = List.copyOf(mappedNames);
+    }
+  }
+
+  public ExternalColumn(String name, DataType type, OptionalInt fieldId, boolean guessed) {
+    this(name, type, fieldId, guessed, IcebergDetails.NONE);
+  }
+
   public ExternalColumn(String name, DataType type, OptionalInt fieldId) {
     this(name, type, fieldId, false);
   }
 
   public ExternalColumn(String name, DataType type) {
     this(name, type, OptionalInt.empty());
+  }
+
+  public boolean isNamed(String stored) {
+    return name.equals(stored) || iceberg.mappedNames().contains(stored);
   }
 
   public Field field() {

@@ -1,5 +1,7 @@
 package io.stowage.model.external;
 
+import java.util.List;
+
 /**
  * The files that one task writes outside the cluster. They stay invisible until the coordinator
  * publishes them.
@@ -10,9 +12,36 @@ package io.stowage.model.external;
  *     {@code .zst}.
  * @param singleFile whether the task writes just one file, without a sequence number
  * @param firstLine the header of each CSV file with its line break, or nothing
+ * @param partitionColumns for each field of an Iceberg partition spec, the position of a column of
+ *     the rows. A column beyond those of the target has one value in each file. Any other is the
+ *     key of the write's buckets, and has one bucket in each file.
  */
 public record ExternalOutput(
-    ExternalSource target, String urlPrefix, String suffix, boolean singleFile, String firstLine) {
+    ExternalSource target,
+    String urlPrefix,
+    String suffix,
+    boolean singleFile,
+    String firstLine,
+    List<Integer> partitionColumns) {
+  public ExternalOutput {
+    partitionColumns = List.copyOf(partitionColumns);
+  }
+
+  /** Files that are not divided into partitions. */
+  public ExternalOutput(
+      ExternalSource target,
+      String urlPrefix,
+      String suffix,
+      boolean singleFile,
+      String firstLine) {
+    this(target, urlPrefix, suffix, singleFile, firstLine, List.of());
+  }
+
+  /** The files of the task's partition with this number, from zero. */
+  public ExternalOutput ofPartition(int number) {
+    return new ExternalOutput(target, urlPrefix + "-" + number, suffix, singleFile, firstLine);
+  }
+
   /** The URL of the task's file with this number, from zero. */
   public String urlOf(int sequence) {
     return singleFile ? urlPrefix + suffix : "%s-%04d%s".formatted(urlPrefix, sequence, suffix);

@@ -18,12 +18,14 @@ import java.util.stream.Stream;
  * A call of a function that reads external files. Its text, such as {@code read_csv('s3://b/day',
  * header => 'false')}, is the name of the table that plans scan in its place.
  *
- * @param urls as they were written; at least one
+ * @param urls as they were written; at least one. For an Iceberg table, they are the names of its
+ *     location and of the table.
  */
 public record ExternalTableName(String function, List<String> urls, Map<String, String> options) {
   public static final String READ_PARQUET = "read_parquet";
   public static final String READ_CSV = "read_csv";
-  public static final Set<String> FUNCTIONS = Set.of(READ_PARQUET, READ_CSV);
+  public static final String READ_ICEBERG = "read_iceberg";
+  public static final Set<String> FUNCTIONS = Set.of(READ_PARQUET, READ_CSV, READ_ICEBERG);
 
   private static final Pattern ARGUMENT =
       Pattern.compile("\\G(?:(\\w++) => )?'((?:[^']++|'')*+)'(?:, |\\)\\z)");

@@ -20,9 +20,38 @@ public record Location(String name, String url, Map<String, String> options) {
   public static final String SESSION_TOKEN = "session_token";
   public static final String PATH_STYLE = "path_style";
 
+  /** The kind of the Iceberg catalog whose tables are in this folder, if there is one. */
+  public static final String CATALOG = "catalog";
+
+  public static final String CATALOG_URI = "catalog_uri";
+  public static final String CATALOG_NAME = "catalog_name";
+  public static final String CATALOG_WAREHOUSE = "catalog_warehouse";
+  public static final String CATALOG_USER = "catalog_user";
+  public static final String CATALOG_PASSWORD = "catalog_password";
+  public static final String CATALOG_TOKEN = "catalog_token";
+  public static final String CATALOG_CREDENTIAL = "catalog_credential";
+  public static final String CATALOG_SCOPE = "catalog_scope";
+  public static final String CATALOG_OAUTH2_URI = "catalog_oauth2_uri";
+
   /** The names of all options. */
   public static final List<String> OPTIONS =
-      List.of(ENDPOINT, REGION, ACCESS_KEY_ID, SECRET_ACCESS_KEY, SESSION_TOKEN, PATH_STYLE);
+      List.of(
+          ENDPOINT,
+          REGION,
+          ACCESS_KEY_ID,
+          SECRET_ACCESS_KEY,
+          SESSION_TOKEN,
+          PATH_STYLE,
+          CATALOG,
+          CATALOG_URI,
+          CATALOG_NAME,
+          CATALOG_WAREHOUSE,
+          CATALOG_USER,
+          CATALOG_PASSWORD,
+          CATALOG_TOKEN,
+          CATALOG_CREDENTIAL,
+          CATALOG_SCOPE,
+          CATALOG_OAUTH2_URI);
 
   public Location {
     options = Collections.unmodifiableMap(new TreeMap<>(options));
@@ -30,6 +59,13 @@ public record Location(String name, String url, Map<String, String> options) {
 
   public Optional<String> option(String option) {
     return Optional.ofNullable(options.get(option));
+  }
+
+  /** Workers need the store's credentials, and never the catalog's. */
+  public Location withoutCatalog() {
+    Map<String, String> kept = new TreeMap<>(options);
+    kept.keySet().removeIf(option -> option.startsWith(CATALOG));
+    return new Location(name, url, kept);
   }
 
   /** Whether a canonical URL lies under this location. */

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Iceberg's bucket transform as a hash function, under which every bucket is an interval.
@@ -55,6 +56,19 @@ public record IcebergBucketHash(int modulus) implements HashFunction {
     return Scheme.of(
         new Routing.Hash(new IcebergBucketHash(oddPartOf(buckets)), List.of(keyType)),
         Scheme.evenHashBounds(buckets));
+  }
+
+  /**
+   * A scheme of buckets, and the coarser ones that its buckets also fit. A table of 12 buckets is
+   * one of 4 too, under another modulus.
+   */
+  public static List<Scheme> withCoarserModuli(Scheme buckets) {
+    int modulus = oddPartOf(buckets.partitions());
+    DataType keyType = buckets.routing().keyTypes().getFirst();
+    return IntStream.rangeClosed(1, modulus)
+        .filter(divisor -> modulus % divisor == 0 && divisor < buckets.partitions())
+        .mapToObj(divisor -> scheme(keyType, buckets.partitions() / divisor))
+        .toList();
   }
 
   /** The function of a routing that follows Iceberg's buckets. */

@@ -3,6 +3,8 @@ package io.stowage.optimizer.check;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.IcebergBucketHash;
+import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
@@ -119,6 +121,9 @@ final class LeafOperatorVerifier {
       TableScan operator, Table table, VerifiedFacts facts, Distribution claim) {
     TablePartitioning partitioning = table.layoutOf(operator.scan().part()).partitioning();
     PlanRejection.require(
+        !table.isExternal() || operator.wanted().contains(RoutingInterval.ALL),
+        "it skips external files by claims that nobody then checks");
+    PlanRejection.require(
         partitioning instanceof TablePartitioning.Partitioned
             || operator.wanted().contains(RoutingInterval.ALL)
             || operator.scan().filter().equals(Literal.FALSE),
@@ -136,7 +141,9 @@ final class LeafOperatorVerifier {
                 .covers(operator.wanted(), operator.scan().filter(), facts),
             "it skips intervals in which rows can pass its filter");
         Scheme scheme =
-            claim instanceof Distribution.Partitioned(Scheme finer, _, _) && finer.refines(slices)
+            claim instanceof Distribution.Partitioned(Scheme finer, _, _)
+                    && (finer.refines(slices)
+                        || (table.isExternal() && hasBucketsAsIntervals(finer.routing(), slices)))
                 ? finer
                 : slices;
         yield scheme.isOpen()
@@ -144,6 +151,14 @@ final class LeafOperatorVerifier {
             : new Distribution.Partitioned(scheme, List.copyOf(keys), true);
       }
     };
+  }
+
+  /** Any task can read any external file, so its buckets serve every scheme of such a routing. */
+  private static boolean hasBucketsAsIntervals(Routing routing, Scheme buckets) {
+    return routing instanceof Routing.Hash(IcebergBucketHash(int modulus), List<DataType> keyTypes)
+        && IcebergBucketHash.of(buckets.routing()).isPresent()
+        && keyTypes.equals(buckets.routing().keyTypes())
+        && buckets.partitions() % modulus == 0;
   }
 
   private Column columnOf(int position, Scan scan, Table table) {

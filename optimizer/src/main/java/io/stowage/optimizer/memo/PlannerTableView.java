@@ -2,7 +2,9 @@ package io.stowage.optimizer.memo;
 
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.SecondLayout;
@@ -34,6 +36,10 @@ public record PlannerTableView(
     return layouts ? tables.get(scan.table()).layoutOf(scan.part()) : UNKNOWN;
   }
 
+  public boolean isExternal(Scan scan) {
+    return tables.get(scan.table()).isExternal();
+  }
+
   /** All rows of the files that a scan reads. Every part is assumed to resemble the whole table. */
   OutputEstimate storedRowsOf(Scan scan) {
     Table table = tables.get(scan.table());
@@ -52,7 +58,7 @@ public record PlannerTableView(
   public double readCostOf(Scan scan) {
     OutputEstimate stored = storedRowsOf(scan);
     return OperatorCosts.scan(stored)
-        * ScanPruningEstimator.shareRead(scan, layoutOf(scan), stored);
+        * (isExternal(scan) ? 1 : ScanPruningEstimator.shareRead(scan, layoutOf(scan), stored));
   }
 
   public int filesOf(Scan scan) {
@@ -94,8 +100,22 @@ public record PlannerTableView(
                 .<ColumnOrLiteral>map(key -> scan.columnOf(key).orElseThrow())
                 .toList();
         double bytes = (double) tables.get(scan.table()).statistics().bytes();
-        OfferedPartitioning offer = new OfferedPartitioning(spread.slices(), keys, true, bytes);
-        yield new OfferedProperties(List.of(offer), List.of(order), false, false);
+        List<Scheme> schemes =
+            isExternal(scan)
+                ? IcebergBucketHash.withCoarserModuli(spread.slices())
+                : List.of(spread.slices());
+        // A coarser scheme ranks lower, so that it is the first to go where offers are many.
+        List<OfferedPartitioning> offers =
+            schemes.stream()
+                .map(
+                    scheme ->
+                        new OfferedPartitioning(
+                            scheme,
+                            keys,
+                            true,
+                            bytes * scheme.partitions() / spread.slices().partitions()))
+                .toList();
+        yield new OfferedProperties(offers, List.of(order), false, false);
       }
       case TablePartitioning.Partitioned _ ->
           new OfferedProperties(List.of(), List.of(order), false, false);

@@ -42,7 +42,7 @@ public final class ImplementationRules implements AlternativeGenerator {
     aggregates = new AggregateImplementationRule(memo, enforcers, policy);
     windows = new WindowImplementationRule(memo.costs(), enforcers, policy);
     limits = new LimitImplementationRule(memo.costs(), enforcers);
-    sinks = new SinkImplementationRules(memo.costs(), policy);
+    sinks = new SinkImplementationRules(memo, policy);
   }
 
   @Override

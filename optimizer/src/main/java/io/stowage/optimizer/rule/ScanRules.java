@@ -61,6 +61,9 @@ final class ScanRules {
   }
 
   List<PlanAlternative> table(OptimizationGoal goal, Scan scan) {
+    if (memo.tableView().isExternal(scan)) {
+      return new ExternalScanRule(memo.tableView(), memo.costs()).alternatives(goal, scan);
+    }
     return stored(goal, tableScans.computeIfAbsent(scan, _ -> filesOf(scan, goal.group())));
   }
 
@@ -222,7 +225,7 @@ final class ScanRules {
     return !routed.nullsTogether() && routed.scheme().equals(offer.scheme());
   }
 
-  private static boolean isSortedAsAsked(OptimizationGoal goal, OfferedProperties properties) {
+  static boolean isSortedAsAsked(OptimizationGoal goal, OfferedProperties properties) {
     return goal.order().isEmpty()
         || properties.orders().stream()
             .anyMatch(order -> goal.group().matcher().implies(order, goal.order()));

@@ -4,13 +4,18 @@ import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.memo.PlannerTableView;
 import io.stowage.optimizer.property.RequiredDistribution;
 import io.stowage.optimizer.property.RequiredProperties;
 import io.stowage.optimizer.search.OperatorAlternative;
@@ -41,10 +46,12 @@ final class SinkImplementationRules {
   private static final double PENALTY_FOR_UNWANTED_ROUTING = 0.8 * PENALTY_WITHOUT_ROUTING;
 
   private final CostModel costs;
+  private final PlannerTableView tables;
   private final ImplementationRulePolicy policy;
 
-  SinkImplementationRules(CostModel costs, ImplementationRulePolicy policy) {
-    this.costs = costs;
+  SinkImplementationRules(Memo memo, ImplementationRulePolicy policy) {
+    this.costs = memo.costs();
+    this.tables = memo.tableView();
     this.policy = policy;
   }
 
@@ -86,7 +93,9 @@ final class SinkImplementationRules {
             step(
                 goal,
                 recorder.table(write, partitioningOf(goal, recorder), order),
-                penaltyForLaterReaders(goal, readers)));
+                adoptsExternalTable(input)
+                    ? penaltyForDroppedLayout(goal)
+                    : penaltyForLaterReaders(goal, readers)));
       }
     }
     return alternatives;
@@ -173,6 +182,34 @@ final class SinkImplementationRules {
       case RequiredDistribution.Any _, RequiredDistribution.Replicated _ ->
           new TablePartitioning.Unpartitioned(Math.max(2, costs.cluster().slices()));
     };
+  }
+
+  private boolean adoptsExternalTable(MemoGroup input) {
+    if (input.operator() instanceof Project || input.operator() instanceof Filter) {
+      return adoptsExternalTable(input.expressions(1).getFirst().input());
+    }
+    return input.operator() instanceof Scan scan && tables.isExternal(scan);
+  }
+
+  /**
+   * Somebody chose the layout of a table that is copied in, so later jobs are expected to pay in
+   * full for whatever is dropped of it. The plan has no place for an exchange, so this cannot cause
+   * one.
+   */
+  private static double penaltyForDroppedLayout(OptimizationGoal goal) {
+    OutputEstimate rows = goal.group().estimate();
+    int partitions =
+        goal.distribution() instanceof RequiredDistribution.Routed routed
+            ? routed.scheme().partitions()
+            : 1;
+    int offered =
+        goal.group().offers().routings().stream()
+            .mapToInt(offer -> offer.scheme().partitions())
+            .max()
+            .orElse(1);
+    boolean keepsBuckets = partitions == offered;
+    return (keepsBuckets ? 0 : OperatorCosts.route(rows))
+        + OperatorCosts.sort(rows, rows.rows()) / Math.pow(4, goal.order().size());
   }
 
   private static double penaltyForLaterReaders(

@@ -9,6 +9,8 @@ import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.external.FileBucket;
+import io.stowage.model.external.IcebergDeleteFile;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.external.WrittenObject;
@@ -16,6 +18,7 @@ import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.Value;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /** What tasks read and write outside the cluster, to and from messages. */
@@ -41,6 +44,7 @@ final class ExternalMessageCodec {
         .setSuffix(output.suffix())
         .setSingleFile(output.singleFile())
         .setFirstLine(output.firstLine())
+        .addAllPartitionColumns(output.partitionColumns())
         .build();
   }
 
@@ -50,7 +54,8 @@ final class ExternalMessageCodec {
         message.getUrlPrefix(),
         message.getSuffix(),
         message.getSingleFile(),
-        message.getFirstLine());
+        message.getFirstLine(),
+        message.getPartitionColumnsList());
   }
 
   static ExternalProto.WrittenObject encode(WrittenObject object) {
@@ -59,12 +64,19 @@ final class ExternalMessageCodec {
         .setToken(object.token())
         .setSize(object.size())
         .setRows(object.rows())
+        .addAllFields(each(object.fields(), TableMessageCodec::encode))
+        .addAllPartitionSamples(each(object.partitionSamples(), ValueMessageCodec::encode))
         .build();
   }
 
   static WrittenObject decode(ExternalProto.WrittenObject message) {
     return new WrittenObject(
-        message.getUrl(), message.getToken(), message.getSize(), message.getRows());
+        message.getUrl(),
+        message.getToken(),
+        message.getSize(),
+        message.getRows(),
+        each(message.getFieldsList(), TableMessageCodec::decode),
+        each(message.getPartitionSamplesList(), ValueMessageCodec::decode));
   }
 
   private static ExternalProto.ExternalSource encode(ExternalSource source) {
@@ -114,7 +126,10 @@ final class ExternalMessageCodec {
         ExternalProto.ExternalColumn.newBuilder()
             .setName(column.name())
             .setType(ValueMessageCodec.encode(column.type()))
-            .setGuessed(column.guessed());
+            .setGuessed(column.guessed())
+            .addAllMappedNames(column.iceberg().mappedNames())
+            .setInitialValue(ValueMessageCodec.encode(column.iceberg().initialValue()))
+            .setInstant(column.iceberg().instant());
     column.fieldId().ifPresent(message::setFieldId);
     return message.build();
   }
@@ -124,7 +139,11 @@ final class ExternalMessageCodec {
         message.getName(),
         ValueMessageCodec.decode(message.getType()),
         message.hasFieldId() ? OptionalInt.of(message.getFieldId()) : OptionalInt.empty(),
-        message.getGuessed());
+        message.getGuessed(),
+        new ExternalColumn.IcebergDetails(
+            message.getMappedNamesList(),
+            ValueMessageCodec.decode(message.getInitialValue()),
+            message.getInstant()));
   }
 
   private static ExternalProto.ExternalSplit encode(ExternalSplit split) {
@@ -144,8 +163,16 @@ final class ExternalMessageCodec {
         ExternalProto.ExternalFile.newBuilder()
             .setObject(encode(file.object()))
             .setRows(file.rows())
-            .setInterval(LayoutMessageCodec.encode(file.interval()))
-            .setSplittable(file.splittable());
+            .setSplittable(file.splittable())
+            .addAllDeletes(each(file.deletes(), ExternalMessageCodec::encode));
+    file.bucket()
+        .ifPresent(
+            claim ->
+                message
+                    .getBucketBuilder()
+                    .setField(claim.field())
+                    .setBucket(claim.bucket())
+                    .setBuckets(claim.buckets()));
     file.constants()
         .forEach((field, value) -> message.putConstants(field, ValueMessageCodec.encode(value)));
     return message.build();
@@ -159,9 +186,42 @@ final class ExternalMessageCodec {
     return new ExternalFile(
         decode(message.getObject()),
         message.getRows(),
-        LayoutMessageCodec.decode(message.getInterval()),
         constants,
-        message.getSplittable());
+        message.getSplittable(),
+        Optional.of(message.getBucket())
+            .filter(_ -> message.hasBucket())
+            .map(claim -> new FileBucket(claim.getField(), claim.getBucket(), claim.getBuckets())),
+        each(message.getDeletesList(), ExternalMessageCodec::decode));
+  }
+
+  private static ExternalProto.IcebergDeleteFile encode(IcebergDeleteFile file) {
+    var message = ExternalProto.IcebergDeleteFile.newBuilder().setObject(encode(file.object()));
+    switch (file) {
+      case IcebergDeleteFile.Positions listed -> message.setPositionsOf(listed.dataFilePath());
+      case IcebergDeleteFile.PositionBitmap bitmap ->
+          message.getPositionBitmapBuilder().setOffset(bitmap.offset()).setLength(bitmap.length());
+      case IcebergDeleteFile.Keys keys ->
+          message
+              .getKeysBuilder()
+              .addAllColumns(each(keys.columns(), ExternalMessageCodec::encode));
+    }
+    return message.build();
+  }
+
+  private static IcebergDeleteFile decode(ExternalProto.IcebergDeleteFile message) {
+    StoredObject object = decode(message.getObject());
+    return switch (message.getKindCase()) {
+      case POSITIONS_OF -> new IcebergDeleteFile.Positions(object, message.getPositionsOf());
+      case POSITION_BITMAP ->
+          new IcebergDeleteFile.PositionBitmap(
+              object,
+              message.getPositionBitmap().getOffset(),
+              message.getPositionBitmap().getLength());
+      case KEYS ->
+          new IcebergDeleteFile.Keys(
+              object, each(message.getKeys().getColumnsList(), ExternalMessageCodec::decode));
+      case KIND_NOT_SET -> throw missing("kind of delete file");
+    };
   }
 
   private static ExternalProto.StoredObject encode(StoredObject object) {

@@ -45,7 +45,9 @@ public final class CanonicalTableName {
     }
     if (parts.size() == 3 && !first.value().equals(ObjectNames.DATABASE)) {
       throw first.unsupported(
-          "a table of another database", "the only one is " + ObjectNames.DATABASE);
+          "a table of another database",
+          "the only one is %s, and Iceberg tables can only be read, created and appended to"
+              .formatted(ObjectNames.DATABASE));
     }
     String name = part(parts.getLast());
     return parts.size() == 1

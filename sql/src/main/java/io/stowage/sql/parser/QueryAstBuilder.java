@@ -2,6 +2,7 @@ package io.stowage.sql.parser;
 
 import io.stowage.model.plan.JoinKind;
 import io.stowage.sql.lexer.CanonicalTableName;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AliasContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AllColumnsContext;
@@ -285,6 +286,10 @@ final class QueryAstBuilder {
 
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {
     List<SqlToken> name = expressions.parts(written);
+    Optional<IcebergTableReference> iceberg = IcebergTableReference.of(name);
+    if (iceberg.isPresent()) {
+      return FromClauseItem.TableFunction.reading(iceberg.get(), name.getLast(), alias(alias));
+    }
     if (name.size() > 1 || !withNames.contains(name.getFirst().value())) {
       tables.put(CanonicalTableName.spelling(name), CanonicalTableName.of(name));
     }

@@ -76,6 +76,10 @@ final class LocationCommandParser {
           SqlState.INVALID_PARAMETER_VALUE,
           "give both access_key_id and secret_access_key, or neither");
     }
+    if (options.containsKey(Location.CATALOG) != options.containsKey(Location.CATALOG_URI)) {
+      throw url.error(
+          SqlState.INVALID_PARAMETER_VALUE, "give both catalog and catalog_uri, or neither");
+    }
     var command = new AccessCommand.CreateLocation(new Location(name, canonical, options), replace);
     String shown = text.substring(0, url.end() - verb.start());
     return options.isEmpty()
@@ -108,6 +112,8 @@ final class LocationCommandParser {
         switch (name) {
           case Location.ENDPOINT -> "https?://[\\w.-]+(:\\d{1,5})?(/[\\w./-]*)?";
           case Location.PATH_STYLE -> "true|false";
+          case Location.CATALOG -> "rest|jdbc";
+          case Location.CATALOG_URI -> "(https?://|jdbc:).+";
           case Location.REGION -> "[a-z0-9-]+";
           case Location.ACCESS_KEY_ID, Location.SECRET_ACCESS_KEY, Location.SESSION_TOKEN ->
               "\\p{Graph}+";

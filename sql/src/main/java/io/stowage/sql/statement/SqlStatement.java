@@ -3,6 +3,7 @@ package io.stowage.sql.statement;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.syntax.RowChangeSyntax;
@@ -30,6 +31,7 @@ public sealed interface SqlStatement {
         case CopyOut copy -> copy.query().parameters();
         case ChangeRows change -> LazilyParsedQuery.parameters(change.body().tokens());
         case CopyToLocation copy -> copy.query().parameters();
+        case WriteToIceberg iceberg -> iceberg.write().parameters();
         case SetLayout _ -> 0;
       };
     }
@@ -109,6 +111,18 @@ public sealed interface SqlStatement {
     /** Whether the URL names one file, and not a folder of them. */
     public boolean isSingleFile() {
       return url.endsWith(suffix);
+    }
+  }
+
+  /** A CREATE TABLE AS or an INSERT whose target is an Iceberg table. */
+  record WriteToIceberg(IcebergTableReference table, Planned write) implements Planned {
+    @Override
+    public String text() {
+      return write.text();
+    }
+
+    public boolean creates() {
+      return write instanceof CreateTableAs;
     }
   }
 
@@ -228,11 +242,16 @@ public sealed interface SqlStatement {
       case SplitPartition alter -> Optional.of(alter.table());
       case CompactTable alter -> Optional.of(alter.table());
       case ChangeSecondLayout alter -> Optional.of(alter.table());
-      case CopyToLocation _ -> Optional.empty();
+      case CopyToLocation _, WriteToIceberg _ -> Optional.empty();
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
       case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
       case Administer _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Optional.empty();
     };
+  }
+
+  /** Whether it writes files or an Iceberg table, which the catalog knows nothing of. */
+  default boolean writesOutside() {
+    return this instanceof CopyToLocation || this instanceof WriteToIceberg;
   }
 
   /** The tables whose rows it reads. */
@@ -249,6 +268,7 @@ public sealed interface SqlStatement {
       case CopyToLocation copy -> copy.query().tables();
       case CreateView create -> create.query().tables();
       case ChangeSchema _, Savepoint _ -> Set.of();
+      case WriteToIceberg iceberg -> iceberg.write().reads();
       case SetLayout alter -> Set.of(alter.table());
       case AlterColumns _ -> Set.of();
       case SplitLargePartitions alter -> Set.of(alter.table());

@@ -26,10 +26,12 @@ public final class StatementParser {
 
   private final TokenCursor tokens;
   private final String text;
+  private final IcebergNameParser icebergNames;
 
   private StatementParser(List<SqlToken> statement) {
     SqlToken first = statement.getFirst();
     this.tokens = new TokenCursor(statement);
+    this.icebergNames = new IcebergNameParser(tokens);
     this.text = first.source().substring(first.start(), statement.get(statement.size() - 2).end());
   }
 
@@ -106,8 +108,8 @@ public final class StatementParser {
 
   private SqlStatement after(SqlToken verb) {
     return switch (verb.value()) {
-      case "create" -> create();
-      case "insert" -> insert();
+      case "create" -> icebergNames.wrap(create());
+      case "insert" -> icebergNames.wrap(insert());
       case "copy" -> copy();
       case "drop" -> new SchemaStatementParser(tokens, text).drop();
       case "alter" -> new SchemaStatementParser(tokens, text).alter(this::alter);
@@ -146,7 +148,9 @@ public final class StatementParser {
     if (ifExists == IfExists.FAIL && tokens.accept("if", "not", "exists")) {
       ifExists = IfExists.SKIP;
     }
-    String table = TargetNameParser.created(tokens, temporary);
+    String table =
+        (temporary ? Optional.<String>empty() : icebergNames.target())
+            .orElseGet(() -> TargetNameParser.created(tokens, temporary));
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
       List<Field> fields =
@@ -176,7 +180,7 @@ public final class StatementParser {
 
   private SqlStatement insert() {
     tokens.expect("into");
-    String table = target();
+    String table = icebergNames.target().orElseGet(this::target);
     List<SqlToken> columns = tokens.peek(1).isOneOf(QUERY_STARTS) ? List.of() : columns();
     return new SqlStatement.Insert(text, table, columns, query());
   }

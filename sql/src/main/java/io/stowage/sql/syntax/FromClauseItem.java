@@ -1,9 +1,12 @@
 package io.stowage.sql.syntax;
 
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A source of rows in FROM. A comma is a join without a condition. */
 public sealed interface FromClauseItem {
@@ -23,7 +26,23 @@ public sealed interface FromClauseItem {
       List<ExpressionSyntax> arguments,
       List<NamedArgument> options,
       Optional<Alias> alias)
-      implements FromClauseItem {}
+      implements FromClauseItem {
+    /**
+     * The call that an Iceberg table's name stands for. Without an alias, it goes by its last part.
+     */
+    public static TableFunction reading(
+        IcebergTableReference table, SqlToken lastPart, Optional<Alias> alias) {
+      return new TableFunction(
+          lastPart.synthetic(SqlToken.Kind.WORD, ExternalTableName.READ_ICEBERG),
+          Stream.of(table.location(), table.path())
+              .<ExpressionSyntax>map(
+                  text ->
+                      new ExpressionSyntax.Constant(lastPart.synthetic(SqlToken.Kind.STRING, text)))
+              .toList(),
+          List.of(),
+          alias.or(() -> Optional.of(new Alias(lastPart, List.of()))));
+    }
+  }
 
   /** {@code name => value}. */
   record NamedArgument(SqlToken name, ExpressionSyntax value) {}

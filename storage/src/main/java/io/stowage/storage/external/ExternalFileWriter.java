@@ -9,6 +9,7 @@ import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.objectstore.ObjectStore;
 import io.stowage.storage.objectstore.PendingObject;
@@ -28,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  * published. It starts a file with the first row, and another whenever one is large. For one
  * thread.
  */
-public final class ExternalFileWriter implements AutoCloseable {
+public final class ExternalFileWriter implements ExternalRowWriter {
   private static final long FILE_BYTES = 256 << 20;
   private static final int BUFFER_BYTES = 1 << 16;
 
   /**
    * An estimate of the memory that it takes: a row group, and a part of an upload with its copy.
    */
-  public static final long RETAINED_BYTES = 32 << 20;
+  static final long RETAINED_BYTES = 32 << 20;
 
   /** Writes rows as lines of CSV. */
   public interface CsvEncoder {
@@ -62,6 +63,7 @@ public final class ExternalFileWriter implements AutoCloseable {
   }
 
   /** Takes rows with one column for each of the target's. Even an empty batch starts a file. */
+  @Override
   public void write(Batch batch) {
     String url = output.urlOf(finished.size());
     try {
@@ -77,6 +79,12 @@ public final class ExternalFileWriter implements AutoCloseable {
     }
   }
 
+  @Override
+  public long retainedBytes() {
+    return RETAINED_BYTES;
+  }
+
+  @Override
   public List<WrittenObject> finish() {
     finishFile();
     return List.copyOf(finished);
@@ -121,7 +129,10 @@ public final class ExternalFileWriter implements AutoCloseable {
       rows += batch.rows();
       switch (output.target().format()) {
         case ExternalFileFormat.Parquet _ -> {
-          parquet = parquet == null ? ParquetWriter.plain(fields, this::append) : parquet;
+          parquet =
+              parquet == null
+                  ? ParquetWriter.external(output.target().columns(), this::append)
+                  : parquet;
           parquet.write(batch);
         }
         case ExternalFileFormat.Csv csv -> {
@@ -160,7 +171,17 @@ public final class ExternalFileWriter implements AutoCloseable {
       if (text != null) {
         text.close();
       }
-      return new WrittenObject(url, object.finish(), size, rows);
+      return new WrittenObject(url, object.finish(), size, rows, statistics(), List.of());
+    }
+
+    private List<FieldStatistics> statistics() {
+      return parquet == null || output.target().columns().getFirst().fieldId().isEmpty()
+          ? List.of()
+          : parquet.bounds().stream()
+              .map(
+                  field ->
+                      new FieldStatistics(field.nulls(), 0, 0, field.min(), field.max(), List.of()))
+              .toList();
     }
 
     private void append(ByteBuffer bytes) {

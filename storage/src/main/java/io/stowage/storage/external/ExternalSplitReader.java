@@ -35,13 +35,16 @@ public final class ExternalSplitReader implements AutoCloseable {
   private final FileColumnReader file;
   private final List<ExternalColumn> columns;
   private final List<Optional<Value>> constants;
+  private final Optional<DeletedPositions> deleted;
   private final Map<Integer, CompiledProjection> casts = new HashMap<>();
 
   private ExternalSplitReader(
       ObjectReader object,
       FileColumnReader file,
       List<ExternalColumn> columns,
-      List<Optional<Value>> constants) {
+      List<Optional<Value>> constants,
+      Optional<DeletedPositions> deleted) {
+    this.deleted = deleted;
     this.object = object;
     this.file = file;
     this.columns = columns;
@@ -71,6 +74,10 @@ public final class ExternalSplitReader implements AutoCloseable {
         fields.stream()
             .map(field -> Optional.ofNullable(split.file().constants().get(field)))
             .toList();
+    Optional<DeletedPositions> deleted =
+        Optional.of(split.file().deletes())
+            .filter(files -> !files.isEmpty())
+            .map(files -> DeletedPositions.of(source.location(), files));
     ObjectReader object = ObjectStore.of(source.location()).open(split.file().object());
     try {
       FileColumnReader file =
@@ -79,7 +86,7 @@ public final class ExternalSplitReader implements AutoCloseable {
                 new ParquetSplitReader(object, split, columns, mayMatch);
             case ExternalFileFormat.Csv csv -> new CsvSplitReader(object, split, csv, columns);
           };
-      return new ExternalSplitReader(object, file, columns, constants);
+      return new ExternalSplitReader(object, file, columns, constants, deleted);
     } catch (RuntimeException e) {
       object.close();
       throw e;
@@ -88,7 +95,7 @@ public final class ExternalSplitReader implements AutoCloseable {
 
   /** The next rows, at least one, or null at the end. */
   public @Nullable Batch next() {
-    Batch stored = file.next();
+    Batch stored = nextUndeleted();
     if (stored == null) {
       return null;
     }
@@ -99,20 +106,28 @@ public final class ExternalSplitReader implements AutoCloseable {
       Optional<DataType> storedType = file.typeOf(c);
       vectors.add(
           storedType.isEmpty()
-              ? Vector.constant(type, constants.get(c).orElse(Value.NULL), stored.rows())
+              ? Vector.constant(
+                  type,
+                  constants.get(c).orElse(columns.get(c).iceberg().initialValue()),
+                  stored.rows())
               : converted(c, storedType.get(), stored.project(next++)));
     }
     return Batch.of(stored.rows(), vectors);
   }
 
-  /** For Parquet, the position in the file of the first row that {@link #next} last returned. */
-  public long position() {
-    return file.position();
+  private @Nullable Batch nextUndeleted() {
+    for (Batch batch = file.next(); batch != null; batch = file.next()) {
+      Batch kept = deleted.isPresent() ? deleted.get().remove(batch, file.position()) : batch;
+      if (kept.rows() > 0) {
+        return kept;
+      }
+    }
+    return null;
   }
 
   /** An estimate of the memory that its buffers take. */
   public long retainedBytes() {
-    return file.retainedBytes();
+    return file.retainedBytes() + deleted.map(DeletedPositions::retainedBytes).orElse(0L);
   }
 
   private Vector converted(int c, DataType storedType, Batch stored) {

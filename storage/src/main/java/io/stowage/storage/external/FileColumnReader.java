@@ -13,7 +13,7 @@ interface FileColumnReader extends AutoCloseable {
   /** At least one row, with a vector for each wanted column that the file has; null at the end. */
   @Nullable Batch next();
 
-  /** See {@link ExternalSplitReader#position}. */
+  /** For Parquet, the position in the file of the first row that {@link #next} last returned. */
   long position();
 
   long retainedBytes();

@@ -88,8 +88,7 @@ final class ParquetSplitReader implements FileColumnReader {
         wanted.fieldId().isPresent()
             && columns.stream().anyMatch(column -> column.fieldId().isPresent());
     return columns.stream()
-        .filter(
-            it -> byId ? it.fieldId().equals(wanted.fieldId()) : it.name().equals(wanted.name()))
+        .filter(it -> byId ? it.fieldId().equals(wanted.fieldId()) : wanted.isNamed(it.name()))
         .findFirst()
         .filter(column -> !column.isUntyped())
         .map(column -> new StoredColumn(column, column.mapping()));

@@ -1,5 +1,6 @@
 package io.stowage.storage.format;
 
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -22,6 +23,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
@@ -34,6 +36,7 @@ public final class ParquetMetadataWriter {
   private final List<ColumnStorageType> columns;
   private final List<org.apache.parquet.format.RowGroup> groups = new ArrayList<>();
   private List<ColumnChunk> chunks = new ArrayList<>();
+  private List<ExternalColumn> external = List.of();
   private long rows;
 
   public ParquetMetadataWriter(List<Field> fields, List<ColumnStorageType> columns) {
@@ -104,9 +107,18 @@ public final class ParquetMetadataWriter {
     rows += groupRows;
   }
 
+  /** Makes the footer say what Iceberg wants to know of the fields. */
+  public void describeAs(List<ExternalColumn> described) {
+    external = described;
+  }
+
   public byte[] footer(VerifiedFileLayout stamp) {
+    List<SchemaElement> schema = ParquetSchemaConverter.of(fields, columns);
+    for (int field = 0; field < external.size(); field++) {
+      ParquetSchemaConverter.annotate(schema.get(field + 1), external.get(field));
+    }
     FileMetaData footer =
-        new FileMetaData(FORMAT_VERSION, ParquetSchemaConverter.of(fields, columns), rows, groups)
+        new FileMetaData(FORMAT_VERSION, schema, rows, groups)
             .setCreated_by("stowage version 1.0.0")
             .setKey_value_metadata(
                 List.of(new KeyValue("stowage.stamp").setValue(stamp.toString())))

@@ -1,5 +1,6 @@
 package io.stowage.storage.format;
 
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import java.util.List;
@@ -30,6 +31,14 @@ final class ParquetSchemaConverter {
             IntStream.range(0, fields.size())
                 .mapToObj(i -> element(fields.get(i).name(), columns.get(i))))
         .toList();
+  }
+
+  static void annotate(SchemaElement element, ExternalColumn column) {
+    column.fieldId().ifPresent(element::setField_id);
+    if (column.iceberg().instant()) {
+      element.setLogicalType(
+          LogicalType.TIMESTAMP(new TimestampType(true, TimeUnit.MICROS(new MicroSeconds()))));
+    }
   }
 
   static Type physicalType(DataType type) {

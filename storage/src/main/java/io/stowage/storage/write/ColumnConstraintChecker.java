@@ -9,10 +9,10 @@ import io.stowage.model.table.Field;
 import java.util.List;
 
 /** Checks rows against the NOT NULL and VARCHAR(n) constraints of their fields. */
-final class ColumnConstraintChecker {
+public final class ColumnConstraintChecker {
   private ColumnConstraintChecker() {}
 
-  static void check(Batch rows, List<Field> fields) {
+  public static void check(Batch rows, List<Field> fields) {
     for (int position = 0; position < fields.size(); position++) {
       Field field = fields.get(position);
       if (field.rules().required()) {

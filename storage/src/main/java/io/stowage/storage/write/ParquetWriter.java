@@ -1,6 +1,7 @@
 package io.stowage.storage.write;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.Stage;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Writes batches as one Parquet file, holding one row group in memory at a time. */
 public final class ParquetWriter {
@@ -75,6 +77,24 @@ public final class ParquetWriter {
         Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
         new EncodeBuffers(),
         file);
+  }
+
+  /** Creates a writer as {@link #plain} does, whose footer has the columns' field ids. */
+  public static ParquetWriter external(List<ExternalColumn> columns, Consumer<ByteBuffer> file) {
+    ParquetWriter writer = plain(columns.stream().map(ExternalColumn::field).toList(), file);
+    writer.metadata.describeAs(columns);
+    return writer;
+  }
+
+  /** The bounds of each field in the whole of a finished file. */
+  public List<MinMaxStatistics> bounds() {
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            field ->
+                groups.stream()
+                    .map(group -> group.fields().get(field))
+                    .reduce(MinMaxStatistics.EMPTY, MinMaxStatistics::plus))
+        .toList();
   }
 
   public void write(Batch batch) {

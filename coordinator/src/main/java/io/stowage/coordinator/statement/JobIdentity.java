@@ -1,0 +1,12 @@
+package io.stowage.coordinator.statement;
+
+/**
+ * What an attempt needs to know of its job to publish outside the cluster exactly once.
+ *
+ * @param token shared by all attempts of the job on all coordinators, and by no other job
+ * @param hasBegun whether an earlier attempt may have run
+ */
+public record JobIdentity(String token, boolean hasBegun) {
+  /** For a query of system tables, which is no job. */
+  public static final JobIdentity NONE = new JobIdentity("", false);
+}

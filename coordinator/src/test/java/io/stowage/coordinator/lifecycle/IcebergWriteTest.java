@@ -1,0 +1,220 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.iceberg.IcebergTestCatalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits to Iceberg under faults, and the rights that reading and writing take. */
+class IcebergWriteTest extends IcebergClusterTestBase {
+  private static final String CREATE =
+      "CREATE TABLE lake.db.t PARTITIONED BY BUCKET (k) PARTITIONS 4 AS SELECT i AS k FROM generate_series(1, 100) g(i)";
+  private static final String APPEND =
+      "INSERT INTO lake.db.t SELECT i FROM generate_series(1, 50) g(i)";
+  private static final String COUNT = "SELECT count(*) FROM lake.db.t";
+
+  private void onNextCommit(IcebergTestCatalog.CommitInterceptor once) {
+    lake.interceptor =
+        commit -> {
+          lake.interceptor = IcebergTestCatalog.CommitInterceptor.NONE;
+          once.around(commit);
+        };
+  }
+
+  private void assertTableHas(int rows, int snapshots) throws IOException {
+    assertThat(client.run(COUNT)).isEqualTo(Integer.toString(rows));
+    assertThat(lake.table("db.t").snapshots()).hasSize(snapshots);
+    try (Stream<Path> files = Files.list(warehouse.resolve("db/t/data"))) {
+      assertThat(files).as("no data file is left over").hasSameSizeAs(lake.files("db.t"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCommitWhoseAnswerIsLostHappensOnce(boolean wasApplied) throws IOException {
+    for (String statement : List.of(CREATE, APPEND)) {
+      onNextCommit(
+          commit -> {
+            if (wasApplied) {
+              commit.run();
+            }
+            throw new IllegalStateException("the answer is lost");
+          });
+      client.run(statement);
+    }
+    assertTableHas(150, 2);
+  }
+
+  @Test
+  void concurrentAppendsAllArrive() throws IOException {
+    client.run(CREATE);
+    Stream.generate(() -> cluster.connect().start(APPEND))
+        .limit(6)
+        .toList()
+        .forEach(CompletableFuture::join);
+    assertTableHas(400, 7);
+  }
+
+  @Test
+  void aJobUnderAKeyRunsOnceAndTheKeyServesAgainAfterADay() throws IOException {
+    client.run(CREATE);
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(client.run("SET job_key = 'nightly'; " + APPEND)).isEqualTo("INSERT 0 50");
+    }
+    assertTableHas(150, 2);
+    cluster.advanceClock(Duration.ofHours(50));
+    client.run("SELECT 1; SET job_key = 'nightly'; " + APPEND);
+    assertTableHas(200, 3);
+  }
+
+  /** The first coordinator is paused just before or just after its commit, and declared dead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobThatIsTakenOverWritesItsRowsOnce(boolean hasCommitted) throws IOException {
+    for (String statement : List.of(CREATE, APPEND)) {
+      InMemoryTestCluster.TestCoordinator first =
+          cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+      InMemoryTestCluster.PausePoint frozen = new InMemoryTestCluster.PausePoint();
+      if (hasCommitted) {
+        first.before(JobCatalogCommand.Finish.class, frozen::stay);
+      } else {
+        onNextCommit(
+            commit -> {
+              frozen.stay();
+              commit.run();
+            });
+      }
+      CompletableFuture<String> reply = first.connect("ann").start(statement);
+      frozen.awaitArrival();
+      cluster
+          .catalog()
+          .call(new MembershipCatalogCommand.DeclareCoordinatorDead(first.view.self()));
+      cluster.first().tick();
+      InMemoryTestCluster.eventually(() -> client.lastJob("state, coordinator").equals("done|c0"));
+      frozen.close();
+      assertThat(reply.join()).isIn("SELECT 100", "INSERT 0 50");
+    }
+    assertTableHas(150, 2);
+  }
+
+  @Test
+  void aCommitThatStaysInDoubtIsReportedSoAndResolvedUnderItsKey() throws IOException {
+    client.run(CREATE);
+    onNextCommit(
+        commit -> {
+          commit.run();
+          lake.down = true;
+          throw new IllegalStateException("the answer is lost");
+        });
+    assertThat(client.error("SET job_key = 'k'; " + APPEND)).startsWith("40003");
+    lake.down = false;
+    assertThat(client.run("SET job_key = 'k'; " + APPEND)).isEqualTo("INSERT 0 50");
+    assertTableHas(150, 2);
+  }
+
+  @Test
+  void aRollbackDoesNotPretendToUndoACommit() {
+    client.run("BEGIN");
+    client.run("CREATE TABLE staged AS SELECT 1 AS k");
+    client.run("CREATE TABLE lake.db.t AS SELECT * FROM staged");
+    assertThat(client.error("ROLLBACK")).contains("lake.db.t");
+    assertThat(client.run(COUNT)).isEqualTo("1");
+    client.run("SET job_key = 'whole'");
+    client.run("BEGIN");
+    assertThat(client.error(APPEND)).startsWith("0A000");
+  }
+
+  @Test
+  void aStoredTableIsMergedFromAnIcebergTable() {
+    client.run(CREATE);
+    client.run(
+        "CREATE TABLE own PARTITIONED BY BUCKET (k) PARTITIONS 4 AS SELECT k, 0 AS v FROM lake.db.t WHERE k <= 60");
+    assertThat(
+            client.run(
+                "MERGE INTO own USING lake.db.t ON own.k = t.k WHEN MATCHED THEN UPDATE SET v = 1 WHEN NOT MATCHED THEN INSERT VALUES (t.k, 2)"))
+        .isEqualTo("MERGE 100");
+    assertThat(client.run("SELECT count(*), sum(v) FROM own")).isEqualTo("100|140");
+    assertThat(client.error("DELETE FROM lake.db.t")).startsWith("0A000");
+    assertThat(client.error("DROP TABLE lake.db.t")).startsWith("0A000");
+  }
+
+  @Test
+  void aFailedJobPublishesNothing() throws IOException {
+    assertThat(
+            client.error(
+                "CREATE TABLE lake.db.t AS SELECT 1 / (i - 70000) AS k FROM generate_series(1, 200000) g(i)"))
+        .startsWith("22012");
+    assertThat(client.error(COUNT)).startsWith("42P01");
+    client.run(CREATE);
+    assertThat(client.error(CREATE)).startsWith("42P07");
+    client.run(CREATE.replace("TABLE", "TABLE IF NOT EXISTS"));
+    assertThat(client.run(APPEND + " WHERE i < 0")).isEqualTo("INSERT 0 0");
+    assertTableHas(100, 1);
+  }
+
+  @Test
+  void ofTwoJobsThatCreateATableOneFails() throws IOException {
+    onNextCommit(
+        commit -> {
+          cluster.connect().run(CREATE.replace("100", "7"));
+          commit.run();
+        });
+    assertThat(client.error(CREATE)).startsWith("42P07");
+    assertTableHas(7, 1);
+  }
+
+  @Test
+  void readingAndWritingEachNeedTheirGrant() {
+    client.run(CREATE);
+    admin.run("REVOKE INSERT ON LOCATION lake FROM ann");
+    assertThat(client.error(APPEND)).startsWith("42501");
+    assertThat(client.error("CREATE TABLE lake.db.u AS SELECT 1 AS k")).startsWith("42501");
+    assertThat(client.run(COUNT)).isEqualTo("100");
+    admin.run("REVOKE SELECT ON LOCATION lake FROM ann; GRANT INSERT ON LOCATION lake TO ann");
+    client.run(APPEND);
+    assertThat(client.error(COUNT)).startsWith("42501");
+    assertThat(client.error("EXPLAIN " + COUNT)).startsWith("42501");
+  }
+
+  @Test
+  void metadataCannotLeadOutOfTheLocation(@TempDir Path elsewhere) {
+    client.run(CREATE + "; CREATE TABLE lake.db.u AS SELECT 1::bigint AS k");
+    lake.borrowFiles("db.u", "db.t", file -> file.withPath(elsewhere + "/private.parquet"));
+    assertThat(client.error("SELECT * FROM lake.db.u")).startsWith("42501");
+    lake.table("db.t").updateProperties().set("write.data.path", elsewhere.toString()).commit();
+    assertThat(client.error(APPEND)).startsWith("42501");
+    assertThat(elsewhere).isEmptyDirectory();
+  }
+
+  @Test
+  void credentialsAreNeverShown() {
+    client.run(CREATE);
+    admin.run(
+        """
+        CREATE LOCATION locked '%1$s' WITH (catalog 'rest', catalog_uri '%2$s', catalog_token 'wrong-secret');
+        CREATE LOCATION gone '%1$s' WITH (catalog 'jdbc', catalog_uri 'jdbc:unknown://h/d?password=uri-secret', catalog_password 'own-secret')"""
+            .formatted(warehouse, lake.restUri()));
+    for (String location : List.of("locked", "gone")) {
+      assertThat(admin.error("SELECT * FROM %s.db.t".formatted(location)))
+          .startsWith("58030")
+          .doesNotContain("secret");
+    }
+    assertThat(
+            admin.run("EXPLAIN " + COUNT)
+                + admin.run("SELECT * FROM system.jobs")
+                + admin.run("SELECT * FROM system.locations"))
+        .doesNotContain("secret");
+  }
+}

@@ -1,0 +1,118 @@
+package io.stowage.iceberg;
+
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.NullOrder;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+
+/** Some top-level columns of an Iceberg table, whose positions are those of our table's fields. */
+final class IcebergColumns {
+  private static final Pattern BUCKET = Pattern.compile("bucket\\[(\\d+)]");
+
+  private final List<Types.NestedField> columns;
+  private final Map<Integer, Integer> positionsById = new HashMap<>();
+  private final NameMapping namesInFilesWithoutIds;
+
+  IcebergColumns(Table table, List<Types.NestedField> columns) {
+    this.columns = columns;
+    columns.forEach(column -> positionsById.put(column.fieldId(), positionsById.size()));
+    this.namesInFilesWithoutIds =
+        NameMappingParser.fromJson(
+            table.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "[]"));
+  }
+
+  List<Types.NestedField> all() {
+    return columns;
+  }
+
+  List<ExternalColumn> external() {
+    return columns.stream().map(this::external).toList();
+  }
+
+  /** A column of a type that we lack is described as TEXT, and must not be read. */
+  ExternalColumn external(Types.NestedField column) {
+    MappedField mapped = namesInFilesWithoutIds.find(column.fieldId());
+    Optional<DataType> type = IcebergTypes.toSql(column.type());
+    return new ExternalColumn(
+        column.name(),
+        type.orElse(DataType.TEXT),
+        OptionalInt.of(column.fieldId()),
+        false,
+        new ExternalColumn.IcebergDetails(
+            mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
+            type.isPresent()
+                ? IcebergTypes.toSql(column.type(), column.initialDefault())
+                : Value.NULL,
+            column.type().equals(Types.TimestampType.withZone())));
+  }
+
+  /** Empty if the column is not among these, or cannot be read. */
+  Optional<Integer> positionOf(int fieldId) {
+    return Optional.ofNullable(positionsById.get(fieldId))
+        .filter(position -> IcebergTypes.toSql(columns.get(position).type()).isPresent());
+  }
+
+  /** The position of a column whose values we hash and compare as Iceberg does. */
+  Optional<Integer> keyPositionOf(int fieldId) {
+    return positionOf(fieldId)
+        .filter(position -> IcebergTypes.isExact(columns.get(position).type()));
+  }
+
+  static OptionalInt bucketsOf(PartitionField field) {
+    Matcher bucket = BUCKET.matcher(field.transform().toString());
+    return bucket.matches()
+        ? OptionalInt.of(Integer.parseInt(bucket.group(1)))
+        : OptionalInt.empty();
+  }
+
+  /** The steps of a sort order that are not partition fields, and so not constant in each file. */
+  static List<org.apache.iceberg.SortField> varyingSteps(SortOrder order, PartitionSpec spec) {
+    return order.fields().stream()
+        .filter(
+            step ->
+                spec.getFieldsBySourceId(step.sourceId()).stream()
+                    .noneMatch(
+                        field -> field.transform().toString().equals(step.transform().toString())))
+        .toList();
+  }
+
+  /**
+   * As many of the varying steps as are plain columns. Under {@code days(at)}, the order {@code
+   * (days(at), id, truncate(2, name), weight)} gives {@code (id)}.
+   */
+  List<SortField> orderWithinFiles(SortOrder order, PartitionSpec spec) {
+    List<SortField> steps = new ArrayList<>();
+    for (var step : varyingSteps(order, spec)) {
+      Optional<Integer> position = keyPositionOf(step.sourceId());
+      if (position.isEmpty() || !step.transform().isIdentity()) {
+        break;
+      }
+      steps.add(
+          new SortField(
+              position.get(),
+              new SortDirection(
+                  step.direction() == org.apache.iceberg.SortDirection.DESC,
+                  step.nullOrder() == NullOrder.NULLS_FIRST)));
+    }
+    return steps;
+  }
+}

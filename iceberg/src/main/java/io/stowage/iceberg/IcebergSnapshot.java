@@ -1,0 +1,168 @@
+package io.stowage.iceberg;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFile;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.SqlIdentifiers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types;
+
+/**
+ * One snapshot of an Iceberg table. Its manifests are read only once the filters of a query's scans
+ * are known, and its layout is what the files that these select have in common. For one thread.
+ */
+public final class IcebergSnapshot {
+  /** Each takes about a kilobyte of the coordinator's memory while its job runs. */
+  private static final int MOST_FILES = 500_000;
+
+  private final IcebergTableName name;
+  private final TableScan snapshot;
+  private final IcebergColumns columns;
+  private final DataFileConverter converter;
+  private final Set<Integer> bucketKeys;
+  private final Map<String, List<PlannedDataFile>> filesByFilter = new HashMap<>();
+  private final SortedMap<String, PlannedDataFile> selected = new TreeMap<>();
+
+  private IcebergSnapshot(IcebergTableName name, TableScan snapshot, Set<String> excluded) {
+    Table table = snapshot.table();
+    this.name = name;
+    this.snapshot = snapshot;
+    this.columns =
+        new IcebergColumns(
+            table,
+            snapshot.schema().columns().stream()
+                .filter(column -> !excluded.contains(column.name()))
+                .toList());
+    this.converter = new DataFileConverter(name, table, columns);
+    this.bucketKeys =
+        table.specs().values().stream()
+            .flatMap(spec -> spec.fields().stream())
+            .filter(field -> IcebergColumns.bucketsOf(field).isPresent())
+            .map(field -> field.sourceId())
+            .collect(Collectors.toSet());
+  }
+
+  /** Asks the catalog for a table, and pins one of its snapshots. */
+  public static IcebergSnapshot open(
+      IcebergTableName name, SnapshotChoice choice, Set<String> excluded) {
+    Table table = name.pinExisting();
+    TableScan snapshot;
+    try {
+      snapshot =
+          switch (choice) {
+            case SnapshotChoice.Current _ -> table.newScan();
+            case SnapshotChoice.WithId(long id) -> table.newScan().useSnapshot(id);
+            case SnapshotChoice.AsOf(Instant time) -> table.newScan().asOfTime(time.toEpochMilli());
+            case SnapshotChoice.Named(String ref) -> table.newScan().useRef(ref);
+          };
+    } catch (IllegalArgumentException e) {
+      throw name.error(SqlState.UNDEFINED_OBJECT, "has no such snapshot: " + e.getMessage());
+    }
+    for (String column : excluded) {
+      if (snapshot.schema().asStruct().field(column) == null) {
+        throw name.error(SqlState.UNDEFINED_COLUMN, "has no column \"%s\"".formatted(column));
+      }
+    }
+    return name.translatingErrors(() -> new IcebergSnapshot(name, snapshot, excluded));
+  }
+
+  public List<ExternalColumn> columns() {
+    return columns.external();
+  }
+
+  /** Reads the manifests that may list rows of a scan, and adds its files to the selection. */
+  public void select(Scan scan) {
+    scan.fields().stream().map(columns.all()::get).forEach(this::requireReadable);
+    Expression filter = filterOf(scan);
+    filesByFilter.computeIfAbsent(
+        ExpressionParser.toJson(filter), _ -> name.translatingErrors(() -> plan(filter)));
+  }
+
+  public List<ExternalFile> selectedFiles() {
+    return selected.values().stream().map(PlannedDataFile::file).toList();
+  }
+
+  /** The buckets that all selected files claim. */
+  public Optional<TablePartitioning.Partitioned> partitioning() {
+    return CommonFileLayout.partitioning(
+        selected.values(), columns().stream().map(ExternalColumn::field).toList());
+  }
+
+  /** The order that all selected files claim. */
+  public List<SortField> order() {
+    return CommonFileLayout.order(selected.values());
+  }
+
+  /**
+   * The files of a scan that was selected, each with its bucket of the {@link #partitioning}. If
+   * the optimizer has changed the scan's filter since, they are all selected files.
+   */
+  public List<ExternalFile> files(Scan scan) {
+    Optional<Integer> key = partitioning().map(buckets -> buckets.keys().getFirst());
+    return filesByFilter
+        .getOrDefault(ExpressionParser.toJson(filterOf(scan)), List.copyOf(selected.values()))
+        .stream()
+        .map(planned -> planned.file().inBucket(key.flatMap(planned::bucketOf)))
+        .toList();
+  }
+
+  private Expression filterOf(Scan scan) {
+    return new PruningFilterTranslator(scan, columns.all(), bucketKeys).translate();
+  }
+
+  /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */
+  private List<PlannedDataFile> plan(Expression filter) {
+    List<PlannedDataFile> files = new ArrayList<>();
+    try (CloseableIterable<FileScanTask> tasks =
+        snapshot.filter(filter).ignoreResiduals().planFiles()) {
+      for (FileScanTask task : tasks) {
+        RowSizeAndCancellationGuard.checkCancelled();
+        files.add(selected.computeIfAbsent(task.file().location(), _ -> converter.convert(task)));
+        if (selected.size() > MOST_FILES) {
+          throw name.error(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "has more than %,d files that the query may need; filter it by its partitions, or compact it"
+                  .formatted(MOST_FILES));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    files.sort(Comparator.comparing(planned -> planned.file().object().url()));
+    return files;
+  }
+
+  private void requireReadable(Types.NestedField column) {
+    if (IcebergTypes.toSql(column.type()).isEmpty()) {
+      throw name.error(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "has the column \"%s\" of type %s, for which there is no type here; select only other columns, or give read_iceberg the option exclude => '%s'"
+              .formatted(
+                  column.name(),
+                  column.type(),
+                  SqlIdentifiers.quote(column.name()).replace("'", "''")));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.stowage.iceberg;
+
+import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.table.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.NullOrder;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.types.Types;
+
+/** Stages a new Iceberg table, which nobody sees until its transaction is committed. */
+record IcebergTableCreator(IcebergTableName name, LogicalWrite write) {
+  /** Without a folder, the catalog chooses one. */
+  Transaction stage(CatalogConnection connection, Optional<String> folder) {
+    Schema schema = schema();
+    Catalog.TableBuilder table =
+        connection
+            .catalog()
+            .buildTable(name.identifier(), schema)
+            .withPartitionSpec(spec(schema))
+            .withSortOrder(order(schema));
+    folder.ifPresent(table::withLocation);
+    try {
+      try {
+        return table.createTransaction();
+      } catch (NoSuchNamespaceException _) {
+        connection.createNamespace(name.identifier().namespace());
+        return table.createTransaction();
+      }
+    } catch (AlreadyExistsException _) {
+      throw name.alreadyExists();
+    }
+  }
+
+  private Schema schema() {
+    List<Types.NestedField> columns = new ArrayList<>();
+    for (Field field : write.fields()) {
+      columns.add(
+          Types.NestedField.optional(
+              columns.size() + 1, field.name(), IcebergTypes.toIceberg(field.type())));
+    }
+    return new Schema(columns);
+  }
+
+  private PartitionSpec spec(Schema schema) {
+    return write.partitioning().orElse(null) instanceof TablePartitioning.Partitioned buckets
+        ? PartitionSpec.builderFor(schema)
+            .bucket(nameOf(buckets.keys().getFirst()), buckets.partitions())
+            .build()
+        : PartitionSpec.unpartitioned();
+  }
+
+  private SortOrder order(Schema schema) {
+    SortOrder.Builder order = SortOrder.builderFor(schema);
+    for (SortField step : write.sortedBy()) {
+      order.sortBy(
+          nameOf(step.field()),
+          step.direction().descending()
+              ? org.apache.iceberg.SortDirection.DESC
+              : org.apache.iceberg.SortDirection.ASC,
+          step.direction().nullsFirst() ? NullOrder.NULLS_FIRST : NullOrder.NULLS_LAST);
+    }
+    return order.build();
+  }
+
+  private String nameOf(int field) {
+    return write.fields().get(field).name();
+  }
+}

@@ -8,6 +8,7 @@ import io.stowage.bench.faults.FaultTestCommand;
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.hostile.HostileStatementFuzzer;
 import io.stowage.bench.kernels.KernelBenchmarksCommand;
+import io.stowage.bench.loading.LoadScalingCommand;
 import io.stowage.bench.multinight.MultiNightBenchmarkCommand;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.skew.SkewedKeyWorkload;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       HostileStatementFuzzer.class,
       ControlPlaneThroughputCommand.class,
       JobLatencyCommand.class,
+      LoadScalingCommand.class,
       KernelBenchmarksCommand.class
     })
 public final class BenchmarkCommand {

@@ -4,13 +4,16 @@ import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.cli.night.ScriptJob;
+import io.stowage.cli.night.ScriptParameters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import picocli.CommandLine;
@@ -45,13 +48,22 @@ public final class RunJobFilesCommand extends CliSubcommand {
           "Names the job keys. Run again under its name within a day, a night repeats no job that has ended.")
   String name = "night-" + UUID.randomUUID();
 
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "Fills each $${NAME} in the files with the value, as it is.")
+  Map<String, String> parameters = new HashMap<>();
+
   @Override
   public Integer call() throws IOException, SQLException {
     require(concurrency > 0, "The concurrency must be positive.");
     require(Set.copyOf(files).size() == files.size(), "A file is named twice.");
     List<ScriptJob> jobs = new ArrayList<>();
     for (Path file : files) {
-      jobs.addAll(ScriptJob.allIn(file.toString(), Files.readString(file)));
+      jobs.addAll(
+          ScriptJob.allIn(
+              file.toString(),
+              ScriptParameters.fill(file.toString(), Files.readString(file), parameters)));
     }
     try (RetryingJobSubmitter submitter = new RetryingJobSubmitter(target.coordinators())) {
       out().printf("Running %d jobs as %s%n", jobs.size(), name);

@@ -39,6 +39,8 @@ public final class JobDependencyGraph {
   /** Jobs are identified by their positions in this list. */
   private final List<ScriptJob> jobs;
 
+  private final ExternalFileOrder files;
+
   private final ListMultimap<String, Integer> readers = ArrayListMultimap.create();
   private final ListMultimap<String, Integer> writers = ArrayListMultimap.create();
 
@@ -50,6 +52,7 @@ public final class JobDependencyGraph {
 
   private JobDependencyGraph(List<ScriptJob> jobs) {
     this.jobs = jobs;
+    this.files = new ExternalFileOrder(jobs);
     for (int job = 0; job < jobs.size(); job++) {
       for (String table : statement(job).reads()) {
         readers.put(table, job);
@@ -129,6 +132,7 @@ public final class JobDependencyGraph {
     Set<Integer> needs = new TreeSet<>();
     statement(job).reads().forEach(table -> source(job, table).ifPresent(needs::add));
     statement(job).writes().flatMap(table -> writerBefore(job, table)).ifPresent(needs::add);
+    files.needs(job).forEach(needs::add);
     return needs;
   }
 
@@ -140,6 +144,7 @@ public final class JobDependencyGraph {
           .filter(reader -> reader != job && source(reader, table).equals(overwritten))
           .forEach(follows::add);
     }
+    files.follows(job).forEach(follows::add);
     return follows;
   }
 

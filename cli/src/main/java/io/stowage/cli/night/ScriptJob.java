@@ -37,7 +37,7 @@ public record ScriptJob(
         throw new StowageException(
             SqlState.FEATURE_NOT_SUPPORTED,
             file
-                + ": a night cannot COPY or ROLLBACK; use `stowage import` or `stowage export` for files");
+                + ": a night cannot COPY or ROLLBACK, but for COPY to a URL; use that, or read_csv");
       } else if (statement instanceof SqlStatement.Administer) {
         throw new StowageException(
             SqlState.FEATURE_NOT_SUPPORTED,

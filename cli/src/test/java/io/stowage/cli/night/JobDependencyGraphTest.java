@@ -16,6 +16,15 @@ final class JobDependencyGraphTest {
   }
 
   @Test
+  void jobsThatTouchTheSameExternalFilesKeepTheirOrder() {
+    String script =
+        "CREATE TABLE a AS SELECT * FROM read_csv('/x/out/*.csv'); COPY b TO 'file:///x/out' (OVERWRITE); COPY b TO '/x/ours'; CREATE TABLE c AS SELECT * FROM read_parquet('/x/ou?')";
+    assertThat(JobDependencyGraph.of(ScriptJob.allIn("night.sql", script)))
+        .extracting(step -> step.needs() + " " + step.follows())
+        .containsExactly("[] []", "[] [0]", "[] []", "[1, 2] []");
+  }
+
+  @Test
   void aWriterWaitsForEarlierReadersAndWriters() {
     assertThat(
             order(

@@ -1,0 +1,79 @@
+package io.stowage.cli.night;
+
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the jobs that touch the same external files in the order given, if one of them is a COPY
+ * that writes them. A job is taken to touch whatever starts with any URL that it spells out, up to
+ * the first wildcard.
+ */
+final class ExternalFileOrder {
+  private final List<ScriptJob> jobs;
+  private final Map<Integer, List<String>> urls = new TreeMap<>();
+
+  ExternalFileOrder(List<ScriptJob> jobs) {
+    this.jobs = jobs;
+    if (IntStream.range(0, jobs.size()).anyMatch(this::writesFiles)) {
+      for (int job = 0; job < jobs.size(); job++) {
+        List<String> own = urlsIn(jobs.get(job).statement().text());
+        if (!own.isEmpty()) {
+          urls.put(job, own);
+        }
+      }
+    }
+  }
+
+  /** The earlier jobs that write files which this one touches. */
+  Stream<Integer> needs(int job) {
+    return touchingBefore(job).filter(this::writesFiles);
+  }
+
+  /** The earlier jobs that read files which this one may replace. */
+  Stream<Integer> follows(int job) {
+    return touchingBefore(job).filter(other -> writesFiles(job) && !writesFiles(other));
+  }
+
+  private Stream<Integer> touchingBefore(int job) {
+    List<String> own = urls.getOrDefault(job, List.of());
+    return urls.entrySet().stream()
+        .takeWhile(other -> !own.isEmpty() && other.getKey() < job)
+        .filter(
+            other ->
+                other.getValue().stream()
+                    .anyMatch(
+                        url ->
+                            own.stream().anyMatch(it -> it.startsWith(url) || url.startsWith(it))))
+        .map(Map.Entry::getKey);
+  }
+
+  private boolean writesFiles(int job) {
+    return jobs.get(job).statement() instanceof SqlStatement.CopyToLocation;
+  }
+
+  private static List<String> urlsIn(String statement) {
+    return TokenCursor.of(statement).takeUntil(_ -> false).stream()
+        .filter(token -> token.kind() == SqlToken.Kind.STRING)
+        .map(SqlToken::value)
+        .filter(text -> text.matches("(?s)(?:s3a?://\\w|file:/|/\\w).*"))
+        .flatMap(text -> canonical(text.split("[*?\\[{]", 2)[0]).stream())
+        .toList();
+  }
+
+  private static Optional<String> canonical(String text) {
+    try {
+      return Optional.of(ExternalUrls.canonical(text));
+    } catch (StowageException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,11 +1,13 @@
 package io.stowage.acceptance.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stowage.bench.reference.DuckDbDatabase;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -263,6 +266,46 @@ final class SqlClientsTest {
         .isEqualTo(CLUSTER.rows("TABLE cargo"));
     assertThat(CLUSTER.rows("SELECT partitions FROM system.tables WHERE name = 'cargo2'"))
         .containsExactly("5");
+  }
+
+  @Test
+  void importAndExportUseTheWorkersUnderALocation() throws Exception {
+    Path lake = Files.createDirectories(folder.resolve("lake"));
+    CLUSTER.execute("CREATE LOCATION lake '" + lake + "'");
+    Files.writeString(lake.resolve("1.csv"), "id,zip\n1,7\n");
+    CLUSTER
+        .stowage(
+            "import", "zips", lake, "--types", "zip TEXT", "--layout", "PARTITIONED BY HASH (id)")
+        .succeeded();
+    CLUSTER.stowage("export", "zips", "--to", "file://" + lake + "/out").succeeded();
+    assertThat(lake.resolve("out/_SUCCESS")).exists();
+    assertThat(CLUSTER.stowage("import", "zips", lake.resolve("out"), "--append").succeeded())
+        .contains("Imported 1 rows");
+    assertThat(CLUSTER.rows("SELECT id, zip || '!' FROM zips")).containsExactly("1|7!", "1|7!");
+    assertThat(
+            CLUSTER.rows(
+                "SELECT count(*) FROM system.jobs WHERE target = 'zips' AND sql_text LIKE '%FROM read_%'"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void importSendsCompressedAndChangedFilesFromTheClient() throws Exception {
+    Path packed = folder.resolve("later.csv.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      out.write("note,id,junk\nb,2,x\n".getBytes(UTF_8));
+    }
+    CLUSTER.stowage("import", "notes", write("first.csv", "id\n1\n"), packed).succeeded();
+    CLUSTER
+        .stowage(
+            "import",
+            "notes",
+            write("more.csv", "other,note\n1,007\n"),
+            "--append",
+            "--exclude",
+            "other")
+        .succeeded();
+    assertThat(CLUSTER.rows("SELECT concat(id, note, junk) FROM notes ORDER BY id"))
+        .containsExactly("1", "2bx", "007");
   }
 
   @Test

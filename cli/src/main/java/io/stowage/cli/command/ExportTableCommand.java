@@ -1,17 +1,20 @@
 package io.stowage.cli.command;
 
 import io.stowage.cli.client.SqlQuoting;
+import io.stowage.cli.transfer.ClusterLocations;
 import io.stowage.cli.transfer.TableExporter;
+import io.stowage.model.access.Privilege;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code stowage export}, which writes a table as a Parquet file. */
+/** {@code stowage export}, which writes a table as Parquet. */
 @Command(
     name = "export",
     description = "Writes a table as standard Parquet, in its order if it has one.")
@@ -24,18 +27,34 @@ public final class ExportTableCommand extends CliSubcommand {
   @Option(
       names = "--to",
       required = true,
-      paramLabel = "FOLDER",
-      description = "The folder to write TABLE.parquet to.")
-  Path folder;
+      paramLabel = "FOLDER|URL",
+      description =
+          "Under a location, an empty folder that the workers fill. Elsewhere, the folder to write TABLE.parquet to.")
+  String folder;
+
+  @Option(
+      names = "--overwrite",
+      description = "Under a location, replaces an earlier export in the folder.")
+  boolean overwrite;
 
   @Override
   public Integer call() throws IOException, SQLException {
-    Path file = folder.resolve(table.replaceAll("[^\\p{L}\\p{N}_-]", "_") + ".parquet");
+    String url = ClusterLocations.urlOf(folder);
+    String quoted = SqlQuoting.table(table);
     try (Connection connection = target.coordinators().connect()) {
-      out()
-          .printf(
-              "Exported %d rows to %s.%n",
-              TableExporter.export(connection, SqlQuoting.table(table), file), file);
+      if (ClusterLocations.areForWorkers(connection, List.of(url), Privilege.INSERT)) {
+        out()
+            .printf(
+                "Exported %d rows to %s.%n",
+                TableExporter.exportOnWorkers(connection, quoted, url, overwrite), url);
+      } else {
+        Path file =
+            ClusterLocations.pathOf(folder)
+                .resolve(table.replaceAll("[^\\p{L}\\p{N}_-]", "_") + ".parquet");
+        out()
+            .printf(
+                "Exported %d rows to %s.%n", TableExporter.export(connection, quoted, file), file);
+      }
     }
     return OK;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.postgresql.copy.CopyIn;
 
 /**
@@ -31,8 +32,22 @@ final class BinaryBlockImporter extends TableImporter {
   BinaryBlockImporter(List<Path> files, Function<Path, ExternalRowReader> reader) {
     this.files = files;
     this.reader = reader;
-    try (ExternalRowReader first = reader.apply(files.getFirst())) {
-      this.fields = first.fields();
+    this.fields = fieldsOf(files.getFirst());
+    files.forEach(file -> requireSameFields(file, fieldsOf(file)));
+  }
+
+  private List<Field> fieldsOf(Path file) {
+    try (ExternalRowReader rows = reader.apply(file)) {
+      return rows.fields();
+    }
+  }
+
+  private void requireSameFields(Path file, List<Field> own) {
+    if (!own.equals(fields)) {
+      throw new StowageException(
+          SqlState.DATATYPE_MISMATCH,
+          "%s has the columns (%s), but %s has (%s)"
+              .formatted(file, declared(own), files.getFirst(), declared(fields)));
     }
   }
 
@@ -51,26 +66,25 @@ final class BinaryBlockImporter extends TableImporter {
     for (Path file : files) {
       progress.accept(file);
       try (ExternalRowReader rows = reader.apply(file)) {
-        if (!rows.fields().equals(fields)) {
-          throw new StowageException(
-              SqlState.DATATYPE_MISMATCH,
-              "%s has the columns (%s), but %s has (%s); import them separately"
-                  .formatted(file, declared(rows.fields()), files.getFirst(), declared(fields)));
-        }
-        Iterator<List<byte[]>> blocks =
-            rows.batches()
-                .gather(Gatherers.mapConcurrent(BATCHES_UNDER_WAY, this::blocksOf))
-                .iterator();
-        while (blocks.hasNext()) {
-          for (byte[] block : blocks.next()) {
-            copy.writeToCopy(block, 0, block.length);
-          }
-        }
+        requireSameFields(file, rows.fields());
+        send(rows.batches(), fields, copy);
       }
     }
   }
 
-  private List<byte[]> blocksOf(Batch batch) {
+  static void send(Stream<Batch> batches, List<Field> fields, CopyIn copy) throws SQLException {
+    Iterator<List<byte[]>> blocks =
+        batches
+            .gather(Gatherers.mapConcurrent(BATCHES_UNDER_WAY, batch -> blocksOf(batch, fields)))
+            .iterator();
+    while (blocks.hasNext()) {
+      for (byte[] block : blocks.next()) {
+        copy.writeToCopy(block, 0, block.length);
+      }
+    }
+  }
+
+  private static List<byte[]> blocksOf(Batch batch, List<Field> fields) {
     BlockCodec codec = new BlockCodec(fields.stream().map(Field::type).toList());
     List<byte[]> blocks = new ArrayList<>();
     BatchSplitter.of(batch).forEachRemaining(slice -> blocks.add(codec.encode(slice)));

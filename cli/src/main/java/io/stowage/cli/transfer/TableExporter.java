@@ -1,5 +1,6 @@
 package io.stowage.cli.transfer;
 
+import io.stowage.cli.client.SqlQuoting;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -51,7 +52,7 @@ public final class TableExporter {
     return copy.getHandledRowCount();
   }
 
-  private static List<Field> fieldsOf(Connection connection, String query) throws SQLException {
+  static List<Field> fieldsOf(Connection connection, String query) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(query)) {
       ResultSetMetaData columns = statement.getMetaData();
       List<Field> fields = new ArrayList<>();
@@ -75,5 +76,15 @@ public final class TableExporter {
       case Types.TIMESTAMP -> DataType.TIMESTAMP;
       default -> DataType.TEXT;
     };
+  }
+
+  /** Has the workers write the table as a folder of files. Returns the number of rows. */
+  public static long exportOnWorkers(
+      Connection connection, String table, String url, boolean overwrite) throws SQLException {
+    try (java.sql.Statement statement = connection.createStatement()) {
+      return statement.executeLargeUpdate(
+          "COPY %s TO %s (FORMAT parquet, OVERWRITE %s)"
+              .formatted(table, SqlQuoting.literal(url), overwrite));
+    }
   }
 }

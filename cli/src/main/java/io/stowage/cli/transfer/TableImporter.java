@@ -21,7 +21,8 @@ import org.postgresql.copy.CopyIn;
  * Loads files into a new table with one statement, so that it appears whole or not at all. The
  * files are checked here, where an error can name the file and its line.
  */
-public abstract sealed class TableImporter permits BinaryBlockImporter, CsvPassthroughImporter {
+public abstract sealed class TableImporter
+    permits BinaryBlockImporter, CsvPassthroughImporter, SplitReadingImporter {
   /** The types of CSV columns are inferred from all their values, and so are those of folders. */
   public static TableImporter of(List<Path> filesAndFolders, TextFileDialect.Csv dialect) {
     ImportFileList input = ImportFileList.under(filesAndFolders);
@@ -50,7 +51,18 @@ public abstract sealed class TableImporter permits BinaryBlockImporter, CsvPasst
     String create =
         "CREATE TABLE %s (%s) %s FROM STDIN (%s)"
             .formatted(table, declared(fields()), layout, options());
-    CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(create);
+    return copy(connection, create, progress);
+  }
+
+  /** Adds the rows to a table that is given with a list of columns, which have the files' types. */
+  final long append(Connection connection, String into, Consumer<Path> progress)
+      throws SQLException, IOException {
+    return copy(connection, "COPY %s FROM STDIN (%s)".formatted(into, options()), progress);
+  }
+
+  private long copy(Connection connection, String statement, Consumer<Path> progress)
+      throws SQLException, IOException {
+    CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(statement);
     send(copy, progress);
     return copy.endCopy();
   }

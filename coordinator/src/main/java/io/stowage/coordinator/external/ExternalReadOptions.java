@@ -65,7 +65,9 @@ record ExternalReadOptions(
 
   /** Whether {@code columns} names a file's columns by position, since the file does not. */
   boolean namesByPosition() {
-    return format instanceof ExternalFileFormat.Csv csv && !csv.header() && !columns.isEmpty();
+    return format instanceof ExternalFileFormat.Csv csv
+        && !csv.header()
+        && !columns.stream().allMatch(name -> name.matches("column\\d+"));
   }
 
   private static ExternalFileFormat csv(ExternalTableName call) {

@@ -2,11 +2,15 @@ package io.stowage.coordinator.external;
 
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.external.Location;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Table;
 import java.util.List;
+import java.util.Map;
 
 /**
  * External files that one attempt reads as a table. They are listed once, and pinned by size and
@@ -26,6 +30,12 @@ public interface ExternalTable {
    * a field of the scan cannot be read.
    */
   List<ExternalFile> files(Scan scan);
+
+  /** Opens files of this machine for a client, which needs no location to read its own. */
+  static ExternalTable ofLocalFiles(ExternalTableName call) {
+    return ListedFilesTable.open(
+        call, call.urls(), new Location("local", ExternalUrls.canonical("/"), Map.of()), false);
+  }
 
   /** The least input that is worth a task of its own. */
   long BYTES_PER_TASK = 4 << 20;

@@ -59,7 +59,7 @@ public record CsvSchemaInference(List<Field> fields, List<DataByteRange> records
       List<String> own = namesIn(file, dialect);
       if (!own.equals(names)) {
         throw new StowageException(
-            SqlState.BAD_COPY_FILE_FORMAT,
+            SqlState.DATATYPE_MISMATCH,
             "%s has the columns %s, but %s has %s".formatted(file, own, files.getFirst(), names));
       }
       records.add(observe(file, dialect, names, suitable));

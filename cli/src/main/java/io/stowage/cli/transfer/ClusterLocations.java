@@ -1,0 +1,58 @@
+package io.stowage.cli.transfer;
+
+import io.stowage.model.access.Privilege;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.external.ExternalUrls;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Decides whether the workers or the client will read or write some files. */
+public final class ClusterLocations {
+  private ClusterLocations() {}
+
+  /** The canonical URL of a URL, or of a path on this machine. */
+  public static String urlOf(String pathOrUrl) {
+    return ExternalUrls.canonical(
+        pathOrUrl.contains("://")
+            ? pathOrUrl
+            : Path.of(pathOrUrl).toAbsolutePath().normalize().toString());
+  }
+
+  /** The path on this machine, as it was written unless that was as a URL. */
+  public static Path pathOf(String pathOrUrl) {
+    return Path.of(
+        pathOrUrl.contains("://") ? ExternalUrls.withoutScheme(urlOf(pathOrUrl)) : pathOrUrl);
+  }
+
+  /**
+   * Whether all URLs lie under one location on which the user has the privilege. Only the workers
+   * can reach S3, so such a URL is left to the cluster, which says what right is missing.
+   */
+  public static boolean areForWorkers(Connection connection, List<String> urls, Privilege privilege)
+      throws SQLException {
+    if (urls.stream().anyMatch(ExternalUrls::isS3)) {
+      return true;
+    }
+    String right = privilege == Privilege.SELECT ? "can_select" : "can_insert";
+    try (java.sql.Statement statement = connection.createStatement();
+        ResultSet locations =
+            statement.executeQuery("SELECT url FROM system.locations WHERE " + right)) {
+      while (locations.next()) {
+        String location = locations.getString(1);
+        if (urls.stream().allMatch(url -> ExternalUrls.isUnder(url, location))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (SQLException e) {
+      // A coordinator of the release before locations has no such table.
+      if (SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+}

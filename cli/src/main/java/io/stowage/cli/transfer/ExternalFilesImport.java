@@ -1,0 +1,136 @@
+package io.stowage.cli.transfer;
+
+import io.stowage.cli.client.SqlQuoting;
+import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.table.Field;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Imports files as {@code read_parquet} or {@code read_csv} reads them. Under a location that is
+ * one statement, which the workers run. Elsewhere this process reads them, and sends the rows.
+ */
+public final class ExternalFilesImport {
+  private final Connection connection;
+  private final List<String> urls;
+  private final boolean onWorkers;
+  private final Map<String, String> columnOptions;
+  private final Map<String, String> csvOptions;
+
+  /**
+   * Creates an import of files whose format is not yet known.
+   *
+   * @param urls canonical
+   * @param columnOptions the options that both functions take
+   */
+  public ExternalFilesImport(
+      Connection connection,
+      List<String> urls,
+      Map<String, String> columnOptions,
+      Map<String, String> csvOptions)
+      throws SQLException {
+    this.connection = connection;
+    this.urls = urls;
+    this.onWorkers = ClusterLocations.areForWorkers(connection, urls, Privilege.SELECT);
+    this.columnOptions = columnOptions;
+    this.csvOptions = csvOptions;
+  }
+
+  public boolean isOnWorkers() {
+    return onWorkers;
+  }
+
+  /** Makes a table, and returns its number of rows. */
+  public long create(String table, String layout, Consumer<Path> progress)
+      throws SQLException, IOException {
+    ExternalTableName call = callForFormat();
+    return onWorkers
+        ? update("CREATE TABLE %s %s AS SELECT * FROM %s".formatted(table, layout, call))
+        : new SplitReadingImporter(ExternalTable.ofLocalFiles(call))
+            .into(connection, table, layout, progress);
+  }
+
+  /**
+   * Adds the rows to a table, in its types. Columns are matched by name, or by position if the
+   * files have no header. Those that the files lack get their defaults.
+   */
+  public long append(String table, Consumer<Path> progress) throws SQLException, IOException {
+    ExternalTableName call = callForFormat();
+    List<String> found = fieldsOf(call).stream().map(Field::name).toList();
+    List<Field> target = TableExporter.fieldsOf(connection, "SELECT * FROM " + table);
+    boolean byPosition = call.option("header").equals(Optional.of("false"));
+    List<Field> filled = new ArrayList<>();
+    for (String name : found) {
+      filled.add(
+          target.stream()
+              .skip(byPosition ? filled.size() : 0)
+              .filter(field -> byPosition || field.name().equals(name))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new StowageException(
+                          SqlState.UNDEFINED_COLUMN,
+                          "the files have a column \"%s\", which %s lacks; add it to the table, or use --exclude"
+                              .formatted(name, table))));
+    }
+    Map<String, String> options = new TreeMap<>(call.options());
+    options.put(
+        "types",
+        TableImporter.declared(
+            IntStream.range(0, found.size())
+                .mapToObj(c -> new Field(found.get(c), filled.get(c).type()))
+                .toList()));
+    ExternalTableName typed = new ExternalTableName(call.function(), urls, options);
+    String into =
+        filled.stream()
+            .map(field -> SqlQuoting.name(field.name()))
+            .collect(Collectors.joining(", ", table + " (", ")"));
+    return onWorkers
+        ? update("INSERT INTO %s SELECT * FROM %s".formatted(into, typed))
+        : new SplitReadingImporter(ExternalTable.ofLocalFiles(typed))
+            .append(connection, into, progress);
+  }
+
+  /** Files are CSV if they are neither Parquet nor called so. */
+  private ExternalTableName callForFormat() throws SQLException {
+    var parquet = new ExternalTableName(ExternalTableName.READ_PARQUET, urls, columnOptions);
+    try {
+      var _ = fieldsOf(parquet);
+      return parquet;
+    } catch (SQLException | StowageException e) {
+      if (!String.valueOf(e.getMessage())
+          .matches("(?s).*(?<!\\.parquet) cannot be read as Parquet.*")) {
+        throw e;
+      }
+    }
+    Map<String, String> options = new TreeMap<>(columnOptions);
+    options.putAll(csvOptions);
+    return new ExternalTableName(ExternalTableName.READ_CSV, urls, options);
+  }
+
+  private List<Field> fieldsOf(ExternalTableName call) throws SQLException {
+    return onWorkers
+        ? TableExporter.fieldsOf(connection, "SELECT * FROM " + call)
+        : ExternalTable.ofLocalFiles(call).table().fields();
+  }
+
+  private long update(String sql) throws SQLException {
+    try (java.sql.Statement statement = connection.createStatement()) {
+      return statement.executeLargeUpdate(sql);
+    }
+  }
+}

@@ -143,4 +143,17 @@ class LocationsTest extends ExternalFilesTestBase {
         .contains("secret_access_key = '********'")
         .doesNotContainIgnoringCase("TOPSECRET");
   }
+
+  @Test
+  void filesAreSourcesForEveryKindOfStatement() {
+    run("CREATE TABLE t AS SELECT 1::bigint AS a, 0 AS n");
+    run(
+        "BEGIN; INSERT INTO t SELECT a + 1, 0 FROM read_csv('@/a.csv'); COPY t TO '@/seen'; COMMIT");
+    assertThat(
+            run(
+                "MERGE INTO t USING read_parquet('@/seen') f ON t.a = f.a + 1 WHEN MATCHED THEN UPDATE SET n = 5 WHEN NOT MATCHED THEN INSERT VALUES (9, 9)"))
+        .isEqualTo("MERGE 2");
+    run("DELETE FROM t WHERE a IN (" + READ + ")");
+    assertThat(run("SELECT * FROM t ORDER BY a")).isEqualTo("2|5\n9|9");
+  }
 }

@@ -4,6 +4,8 @@ import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.GrantedLocation;
+import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.TableChange;
@@ -14,7 +16,10 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.ScramVerifier;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.external.Location;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +47,20 @@ class DecreesTest {
     enact(new AccessCommand.RevokePrivileges(READING));
     catalog.call(grant);
     assertThat(catalog.call(new CatalogQuery.ListGrants())).isEmpty();
+  }
+
+  @Test
+  void locationsAndTheirGrantsSurviveARestore() {
+    Location lake = new Location("lake", "s3://b", Map.of(Location.SECRET_ACCESS_KEY, "secret"));
+    enact(new AccessCommand.CreateLocation(lake, false));
+    enact(
+        new AccessCommand.ChangeLocationGrants(
+            "lake", List.of(Privilege.SELECT), List.of("eve"), false));
+    catalog.state = new CatalogState(catalog.state.image().restoredAt(catalog.now));
+    UserIdentity eve = catalog.call(new CatalogQuery.ReadUser("eve")).orElseThrow().principal();
+    assertThat(catalog.call(new CatalogQuery.ListLocations(eve)))
+        .containsExactly(
+            new UsableLocation(new GrantedLocation(lake, List.of("eve"), List.of()), true, false));
   }
 
   @Test

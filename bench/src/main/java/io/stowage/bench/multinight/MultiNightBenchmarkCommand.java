@@ -1,5 +1,7 @@
 package io.stowage.bench.multinight;
 
+import java.util.EnumSet;
+
 import com.google.common.collect.Lists;
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.reference.TemporaryFolder;
@@ -58,7 +60,7 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "recurring: two nights. changing: the templates change halfway. unrepeated: no job repeats. growing: a night after daily loads.")
+          "recurring: two nights. changing: the templates change halfway. unrepeated: no job repeats. growing: a night after daily loads. merging: a night before and after daily MERGEs.")
   WorkloadChangeScenario scenario = WorkloadChangeScenario.RECURRING;
 
   @Option(
@@ -67,7 +69,7 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
       description = "Jobs in a night, rounded up to whole rounds.")
   int jobs = 9_000;
 
-  @Option(names = "--days", paramLabel = "N", description = "Daily loads, in the scenario growing.")
+  @Option(names = "--days", paramLabel = "N", description = "Days, in the scenarios growing and merging.")
   int days = 90;
 
   @Option(names = "--scale", paramLabel = "X", description = "Size of the tables.")
@@ -140,13 +142,15 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
       CpuTimeByRoleMeter cpu = new CpuTimeByRoleMeter(cluster.nodes());
       MultiNightRunner runner =
           new MultiNightRunner(stowage, checksums, () -> cpu.millis("worker") / 1e3, concurrency);
-      List<BenchmarkRoundResult> results = new ArrayList<>();
+      DailyMerges merges = new DailyMerges(workload(), stowage);
+List<BenchmarkRoundResult> results = new ArrayList<>();
       int daysMissing = schedule.rounds().getFirst().daysMissing();
       for (BenchmarkRoundSchedule.Round round : schedule.rounds()) {
         while (daysMissing > round.daysMissing()) {
           appendDay(--daysMissing, reference, stowage);
         }
-        results.add(runner.run(round.jobs(), schedule.endsPeriod(results.size())));
+        if (round.followsMerges()) { progress(merges.runNextDay()); }
+results.add(runner.run(round.jobs(), schedule.endsPeriod(results.size())));
         showProgress(results, schedule.rounds().size());
       }
       return report(schedule, results, baseline);
@@ -170,7 +174,7 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
             data(),
             scenario,
             distinctRounds,
-            scenario == WorkloadChangeScenario.GROWING ? " days=" + days : "")
+            EnumSet.of(WorkloadChangeScenario.GROWING, WorkloadChangeScenario.MERGING).contains(scenario) ? " days=" + days : "")
         .toLowerCase(Locale.ROOT);
   }
 
@@ -232,7 +236,8 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
           BenchmarkRoundSchedule.unrepeated(
               new AdHocJobGenerator(AdHocJobGenerator.largeTables(stowage), seed).jobs(jobs),
               AD_HOC_JOBS_PER_ROUND);
-      case GROWING -> BenchmarkRoundSchedule.growing(source, jobs, days);
+      case MERGING -> BenchmarkRoundSchedule.merging(source, jobs, days);
+case GROWING -> BenchmarkRoundSchedule.growing(source, jobs, days);
     };
   }
 

@@ -12,5 +12,9 @@ enum WorkloadChangeScenario {
    * The tables start without their newest rows, which are then appended a day at a time. A round
    * follows each day's rows, and a whole night follows the last day.
    */
-  GROWING
-}
+  GROWING,
+/**
+ * A night runs before and after some days, on each of which a MERGE rewrites 0.1% of the rows of
+ * every large table and a round follows.
+ */
+MERGING }

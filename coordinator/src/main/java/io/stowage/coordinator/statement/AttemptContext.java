@@ -1,5 +1,7 @@
 package io.stowage.coordinator.statement;
 
+import java.util.HashMap;
+
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
@@ -114,12 +116,13 @@ public final class AttemptContext implements AutoCloseable {
 
   /** Runs a plan over the pinned tables. */
   ExecutedPlan run(PlanWithReplanSettings plan) throws InterruptedException {
-    return run(plan, FinishedStageListener.NONE);
-  }
+    return run(plan, inputs, attempt, execution, 0, FinishedStageListener.NONE); }
 
-  ExecutedPlan run(PlanWithReplanSettings plan, FinishedStageListener listener)
-      throws InterruptedException {
-    return run(plan, inputs, attempt, execution, 0, listener);
+/** Likewise, with {@code input} in place of the pinned table of its name. */
+ExecutedPlan runReplacingInput(PlanWithReplanSettings plan, TableManifest input, FinishedStageListener listener) throws InterruptedException {
+Map<String, TableManifest> manifests = new HashMap<>(inputs);
+manifests.put(input.table().name(), input);
+return run(plan, manifests, attempt, execution, 0, listener);
   }
 
   /** Runs a plan over one table that the attempt has made itself. */

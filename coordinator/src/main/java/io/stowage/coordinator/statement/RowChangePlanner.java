@@ -1,5 +1,13 @@
 package io.stowage.coordinator.statement;
 
+import java.util.Objects;
+import io.stowage.sql.bind.ParameterValue;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.function.Predicate;
+import io.stowage.coordinator.taskplanning.SubpartitionPruning;
+import io.stowage.model.table.DataFile;
+
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -28,19 +36,18 @@ import java.util.function.Function;
 final class RowChangePlanner {
   private final PlanningSnapshot snapshot;
   private final SqlStatement.ChangeRows statement;
-  private final RowChangeQuery query;
+  private final List<ParameterValue> parameters; private final RowChangeQuery query;
   private final PlanWithReplanSettings plan;
 
   /** {@code bound} is the statement's query for the changes. */
   RowChangePlanner(
       PlanningSnapshot snapshot,
       OptimizerSettings settings,
-      SqlStatement.ChangeRows statement,
-      LogicalQuery bound) {
+      SqlStatement.ChangeRows statement, List<ParameterValue> parameters, LogicalQuery bound) {
     snapshot.requireClusterVersion(
         SoftwareRelease.ROW_CHANGES_VERSION, statement.syntax().verb().name());
     this.snapshot = snapshot;
-    this.statement = statement;
+    this.statement = statement; this.parameters = parameters;
     this.query = RowChangeQuery.of(bound, snapshot.tables().get(statement.table()));
     this.plan = snapshot.plan(query.query(), settings);
   }
@@ -85,8 +92,11 @@ final class RowChangePlanner {
   private AttemptResult run(AttemptContext context, Function<AttemptContext, StatementRows> answer)
       throws InterruptedException {
     TableManifest target = context.input(statement.table());
-    DeletionVectorStages deleting = new DeletionVectorStages(query, target, statement.syntax());
-    ExecutedPlan executed = context.run(plan, deleting);
+    Map<Boolean, List<DataFile>> byCertainty = target.files().stream().collect(Collectors.partitioningBy(losesEveryRow(target)));
+List<DataFile> unread = Objects.requireNonNull(byCertainty.get(true));
+TableManifest scanned = unread.isEmpty() ? target : new TableManifest(target.table(), Objects.requireNonNull(byCertainty.get(false)));
+DeletionVectorStages deleting = new DeletionVectorStages(query, scanned, unread, statement.syntax());
+ExecutedPlan executed = context.runReplacingInput(plan, scanned, deleting);
     context.metrics().ran(deleting.metrics());
     Table table = target.table();
     TableChange.TableContents written =
@@ -94,16 +104,30 @@ final class RowChangePlanner {
                 && !files.files().isEmpty()
             ? files
             : TableChange.TableContents.empty(table.fields(), table.layout());
-    TableChange.ChangeRows change =
+    long keptRows = table.statistics().rows() - deleting.deletedRows();
+TableChange.ChangeRows change =
         new TableChange.ChangeRows(
             TableChangeBuilder.append(
-                table, written, table.statistics().rows() - deleting.deletedRows()),
+                table, written, keptRows),
             deleting.deletions(),
             deleting.dropped(),
-            written.files().isEmpty() ? table.uniqueKeys() : List.of(),
+            uniqueKeys(table, keptRows, written),
             statement.syntax().privileges());
     boolean changesNothing = change.files().isEmpty() && change.dropped().isEmpty();
     return new AttemptResult(
         changesNothing ? Optional.empty() : Optional.of(change), answer.apply(context));
   }
+
+/** Tests whether a file can be dropped without being read, as when a DELETE names its day. */
+private Predicate<DataFile> losesEveryRow(TableManifest target) {
+ return query.onlyScanOfDelete().map(scan -> SubpartitionPruning.allPass(scan, target)).orElse(_ -> false);
+}
+
+private List<List<Integer>> uniqueKeys(Table table, long keptRows, TableChange.TableContents written) {
+ if (written.files().isEmpty()) { return table.uniqueKeys(); }
+ if (keptRows == 0 && !written.uniqueKeys().isEmpty()) { return written.uniqueKeys(); }
+ return table.uniqueKeys().stream()
+   .filter(key -> snapshot.binder().keyEffects(statement, parameters).preserves(key, written.uniqueKeys(), written.statistics()))
+   .toList();
+}
 }

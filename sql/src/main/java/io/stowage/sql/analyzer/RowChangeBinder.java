@@ -1,5 +1,8 @@
 package io.stowage.sql.analyzer;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -40,14 +43,12 @@ import java.util.stream.Stream;
  * WHEN MATCHED THEN UPDATE SET n = t.n + s.n
  * WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.n)
  *
- * SELECT row_id, clause IN (1, 2),
- *        CASE clause WHEN 1 THEN t.id WHEN 2 THEN s.id END,
- *        CASE clause WHEN 1 THEN t.n + s.n WHEN 2 THEN s.n END
+ * SELECT row_id, clause = 1 OR row_id IS NULL, s.id,
+ *        CASE WHEN clause = 1 THEN t.n + s.n WHEN row_id IS NULL THEN s.n END
  * FROM (SELECT *, CASE WHEN row_id IS NOT NULL AND s.n = 0 THEN 0
  *                      WHEN row_id IS NOT NULL THEN 1
  *                      WHEN row_id IS NULL THEN 2 END AS clause
  *       FROM delivery s LEFT JOIN stock t ON t.id = s.id)
- * WHERE clause IS NOT NULL
  * </pre>
  */
 final class RowChangeBinder {
@@ -63,6 +64,8 @@ final class RowChangeBinder {
   private final NameScope matchedScope;
 
   private final NameScope unmatchedScope;
+private final List<Expr> conditions;
+private final TargetKeyEqualities equalities;
 
   RowChangeBinder(StatementBindingContext context, RowChangeSyntax change, Table table) {
     this.context = context;
@@ -80,6 +83,8 @@ final class RowChangeBinder {
     ClauseContext clause = ClauseContext.plain(change.verb().name());
     matchedScope = outer.nested(targetNames.joinedWith(source.names()), clause);
     unmatchedScope = outer.nested(source.names(), clause);
+conditions = change.condition().map(it -> new ExpressionBinder(context, matchedScope).condition(it).conjuncts()).orElse(List.of());
+equalities = TargetKeyEqualities.of(conditions, oldRow, source.plan().columns());
   }
 
   BoundQuery bind() {
@@ -108,12 +113,27 @@ final class RowChangeBinder {
     return BoundQuery.of(plan.select(fields), names);
   }
 
-  private LogicalPlanBuilder joined() {
-    List<Expr> conditions =
-        change
-            .condition()
-            .map(it -> new ExpressionBinder(context, matchedScope).condition(it).conjuncts())
-            .orElse(List.of());
+  UniqueKeyEffects keyEffects() {
+ Set<Integer> updated = new HashSet<>();
+ boolean insertsSourceKeys = equalities.areWholeCondition();
+ for (WhenClause clause : change.clauses()) {
+   if (clause.action() == Action.UPDATE || clause.action() == Action.INSERT) {
+     List<Expr> row = newRow(clause);
+     for (int field = 0; field < row.size(); field++) {
+       Expr equated = equalities.sourceValues().get(field);
+       if (clause.action() == Action.INSERT) {
+         insertsSourceKeys &= equated == null || equated.equals(row.get(field));
+       } else if (!row.get(field).equals(oldRow.get(field)) && !row.get(field).equals(equated)) {
+         updated.add(field);
+       }
+     }
+   }
+ }
+ return new UniqueKeyEffects(updated, change.has(Action.INSERT), insertsSourceKeys ? equalities.sourceValues().keySet() : Set.of());
+}
+
+private LogicalPlanBuilder joined() {
+    
     return change.has(Action.INSERT)
         ? new LogicalPlanBuilder(context.ids, source.plan())
             .join(JoinKind.LEFT, targetScan, conditions)
@@ -139,7 +159,7 @@ final class RowChangeBinder {
   /** Keeps the rows on which a clause acts, and returns the outputs that follow the row id. */
   private List<Expr> merged(LogicalPlanBuilder plan) {
     Column chosen = plan.column(firstClauseThatFits(), "clause");
-    plan.filter(List.of(ConditionalFunctionResolver.isNotNull(chosen)));
+    if (!actsOnAll(true) || (change.has(Action.INSERT) && !actsOnAll(false))) { plan.filter(List.of(ConditionalFunctionResolver.isNotNull(chosen))); }
     if (!change.writesRows()) {
       return List.of();
     }
@@ -148,7 +168,7 @@ final class RowChangeBinder {
     for (int i = 0; i < change.clauses().size(); i++) {
       WhenClause clause = change.clauses().get(i);
       if (clause.action() == Action.UPDATE || clause.action() == Action.INSERT) {
-        tests.add(FunctionCall.predicate(ScalarFunction.EQUAL, chosen, Literal.bigint(i)));
+        tests.add(actingClauses(clause.matched()).size() == 1 ? isMatch(clause.matched()) : FunctionCall.predicate(ScalarFunction.EQUAL, chosen, Literal.bigint(i)));
         rows.add(newRow(clause));
       }
     }
@@ -165,31 +185,39 @@ final class RowChangeBinder {
     return outputs;
   }
 
-  /** The position of that clause, or NULL if there is none or it does nothing. */
+  private Expr isMatch(boolean matched) {
+ return matched ? ConditionalFunctionResolver.isNotNull(rowId) : ConditionalFunctionResolver.isNull(rowId);
+}
+
+private List<WhenClause> actingClauses(boolean matched) {
+ return change.clauses().stream().filter(clause -> clause.matched() == matched && clause.action() != Action.NOTHING).toList();
+}
+
+/** Whether some clause acts on every matched row, or on every unmatched row. */
+private boolean actsOnAll(boolean matched) {
+ return change.clauses().stream().noneMatch(clause -> clause.matched() == matched && clause.action() == Action.NOTHING)
+   && actingClauses(matched).stream().anyMatch(clause -> clause.condition().isEmpty());
+}
+
+/** The position of that clause, or NULL if there is none or it does nothing. */
   private Expr firstClauseThatFits() {
     List<Expr> tests = new ArrayList<>();
     List<Expr> positions = new ArrayList<>();
     for (WhenClause clause : change.clauses()) {
-      Expr applies =
-          clause.matched()
-              ? ConditionalFunctionResolver.isNotNull(rowId)
-              : ConditionalFunctionResolver.isNull(rowId);
+      
       Expr condition = clause.condition().map(binderOf(clause)::condition).orElse(Literal.TRUE);
       positions.add(
           clause.action() == Action.NOTHING
               ? Literal.nullOf(DataType.BIGINT)
               : Literal.bigint(tests.size()));
-      tests.add(Expr.and(List.of(applies, condition)));
+      tests.add(Expr.and(List.of(isMatch(clause.matched()), condition)));
     }
     return caseOf(tests, positions, DataType.BIGINT);
   }
 
-  /** A column that all clauses store stays that column, and so keeps its partitioning and order. */
+  /** A value that all clauses store needs no CASE, and so keeps its partitioning and order. */
   private Expr choice(List<Expr> tests, List<Expr> values, DataType type) {
-    return values.getFirst() instanceof ColumnOrLiteral only
-            && values.stream().allMatch(only::equals)
-            && context.subqueries.risk(only) == RuntimeErrorRisk.NONE
-        ? only
+    return values.stream().distinct().count() == 1 && context.subqueries.risk(values.getFirst()) == RuntimeErrorRisk.NONE ? values.getFirst()
         : caseOf(tests, values, type);
   }
 
@@ -208,15 +236,18 @@ final class RowChangeBinder {
     List<Expr> row = new ArrayList<>();
     for (Field field : table.fields()) {
       Expr otherwise =
-          clause.matched()
-              ? oldRow.get(row.size())
-              : TypeCoercion.assign(BoundExpression.defaultOf(field), field);
+          clause.matched() ? oldValue(row.size()) : TypeCoercion.assign(BoundExpression.defaultOf(field), field);
       row.add(assigned.getOrDefault(row.size(), otherwise));
     }
     return row;
   }
 
-  private ExpressionBinder binderOf(WhenClause clause) {
+  /** Inserted rows have their keys from the source, so updated rows take theirs from there too. */
+private Expr oldValue(int field) {
+ return change.has(Action.INSERT) ? equalities.sourceValues().getOrDefault(field, oldRow.get(field)) : oldRow.get(field);
+}
+
+private ExpressionBinder binderOf(WhenClause clause) {
     return new ExpressionBinder(context, clause.matched() ? matchedScope : unmatchedScope);
   }
 }

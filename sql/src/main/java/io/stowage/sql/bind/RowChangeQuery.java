@@ -1,5 +1,8 @@
 package io.stowage.sql.bind;
 
+import java.util.Optional;
+import io.stowage.model.plan.Scan;
+
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.LogicalPlan;
@@ -41,7 +44,14 @@ public record RowChangeQuery(LogicalQuery query, OptionalInt changes, int rowIdP
         changes.columns().indexOf(outputs.getFirst()));
   }
 
-  private static LogicalPlan writeNewRows(LogicalQuery bound, int changes, Table table) {
+  /** The scan of a statement that deletes just the rows which pass that scan's filter. */
+public Optional<Scan> onlyScanOfDelete() {
+ LogicalPlan input = query.root().input();
+ LogicalPlan leaf = input.operator() instanceof Project ? input.input() : input;
+ return changes.isEmpty() && leaf.operator() instanceof Scan scan && scan.readsRowIds() ? Optional.of(scan) : Optional.empty();
+}
+
+private static LogicalPlan writeNewRows(LogicalQuery bound, int changes, Table table) {
     List<Column> outputs = bound.root().columns();
     List<Column> available = bound.root().input().columns();
     FreshColumnIdAllocator ids = new FreshColumnIdAllocator(bound);

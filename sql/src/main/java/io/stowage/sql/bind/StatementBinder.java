@@ -1,5 +1,7 @@
 package io.stowage.sql.bind;
 
+import io.stowage.sql.analyzer.UniqueKeyEffects;
+
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -115,7 +117,12 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
             : Optional.empty());
   }
 
-  /** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
+  /** For a statement that has been bound without an error. */
+public UniqueKeyEffects keyEffects(SqlStatement.ChangeRows change, List<ParameterValue> parameters) {
+ return AnalyzedQuery.keyEffectsOf(change.syntax(), tables.get(change.table()), new BindingEnvironment(tables, parameters.stream().map(StatementBinder::term).toList(), now, user));
+}
+
+/** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
   public Layout layout(LayoutClauses clauses, List<Field> fields) {
     return new LayoutBinder(fields, cluster)
         .layout(clauses, new TablePartitioning.Unpartitioned(cluster.slices()));

@@ -1,5 +1,8 @@
 package io.stowage.acceptance.sqlfuzz.database;
 
+import io.stowage.model.table.Table;
+import io.stowage.catalog.request.CatalogQuery;
+
 import io.stowage.acceptance.fuzz.testbed.InProcessCoordinator;
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.catalog.job.JobMetrics;
@@ -53,7 +56,9 @@ public final class InProcessCluster implements AutoCloseable {
     coordinator.set(setting, value);
   }
 
-  /** What the catalog recorded of the latest job. */
+  public Table table(String name) { return coordinator.read(new CatalogQuery.ReadManifest(name)).orElseThrow().table(); }
+
+/** What the catalog recorded of the latest job. */
   public JobMetrics lastJob() {
     return coordinator.lastJob();
   }

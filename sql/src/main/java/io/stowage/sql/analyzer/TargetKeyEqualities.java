@@ -1,0 +1,44 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.expr.ScalarFunction;
+import java.util.List;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Column;
+import io.stowage.model.type.DataType;
+import java.util.Map;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.HashMap;
+
+/**
+ * The fields of a target that the condition of an UPDATE or MERGE equates with columns of the
+ * source. In a matched row, either can stand for the other.
+ *
+ * @param sourceValues by the field's position, and converted to its type
+ * @param areWholeCondition whether every pair of rows that agrees in them is a match
+ */
+record TargetKeyEqualities(Map<Integer, Expr> sourceValues, boolean areWholeCondition) {
+  static TargetKeyEqualities of(List<Expr> conjuncts, List<Column> target, List<Column> source) {
+    Map<Integer, Expr> values = new HashMap<>();
+    for (Expr conjunct : conjuncts) {
+      if (conjunct instanceof FunctionCall call && call.function() == ScalarFunction.EQUAL) {
+        for (int side = 0; side < 2; side++) {
+          if (call.argument(side) instanceof Column own
+              && call.argument(1 - side) instanceof Column other
+              && target.contains(own)
+              && source.contains(other)
+              && areIdenticalIfEqual(own.type(), other.type())) {
+            values.put(target.indexOf(own), TypeCoercion.to(BoundExpression.of(other), own.type()));
+          }
+        }
+      }
+    }
+    return new TargetKeyEqualities(values, values.size() == conjuncts.size());
+  }
+
+  /** -0.0 equals 0.0, and is another value. */
+  private static boolean areIdenticalIfEqual(DataType one, DataType other) {
+    return one.keyType().equals(other.keyType()) && !one.keyType().equals(DataType.DOUBLE);
+  }
+}

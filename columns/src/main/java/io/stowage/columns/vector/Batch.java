@@ -134,6 +134,19 @@ public final class Batch {
     return selectOwned(Arrays.copyOf(chosen, count), true);
   }
 
+  /**
+   * Selects from this batch's rows followed by those of {@code other}, which should be few. A
+   * selection that this batch has not gathered yet is not gathered now either.
+   */
+  public Batch selectWith(Batch other, int[] chosen) {
+    IdentityHashMap<int[], int[]> composed = new IdentityHashMap<>(2);
+    LazyColumn[] selected = new LazyColumn[columns.length];
+    for (int c = 0; c < selected.length; c++) {
+      selected[c] = columns[c].selectWith(other.column(c), chosen, composed);
+    }
+    return new Batch(chosen.length, selected);
+  }
+
   /** The rows from {@code from} up to {@code to}, still lazy. The first rows are not copied. */
   public Batch slice(int from, int to) {
     Objects.checkFromToIndex(from, to, rows);

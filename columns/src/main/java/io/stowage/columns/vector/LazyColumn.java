@@ -3,6 +3,7 @@ package io.stowage.columns.vector;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,24 @@ final class LazyColumn {
     }
     int[] fromSource = composed.computeIfAbsent(rows, earlier -> compose(earlier, chosen));
     return new LazyColumn(source, fromSource, padded || pads);
+  }
+
+  /** As {@link #select}, from this column's rows followed by {@code more}. */
+  LazyColumn selectWith(Vector more, int[] chosen, IdentityHashMap<int[], int[]> composed) {
+    if (gathered != null || rows == null || padded || source.size() > 2 * rows.length) {
+      return new LazyColumn(Vector.concat(List.of(vector(), more)), chosen, false);
+    }
+    // The new rows go first, so that the columns share one selection whatever their sources' sizes.
+    int[] fromBoth = composed.computeIfAbsent(rows, own -> composeAfter(more.size(), own, chosen));
+    return new LazyColumn(Vector.concat(List.of(more, source)), fromBoth, false);
+  }
+
+  private static int[] composeAfter(int added, int[] own, int[] chosen) {
+    int[] result = new int[chosen.length];
+    for (int i = 0; i < result.length; i++) {
+      result[i] = chosen[i] < own.length ? added + own[chosen[i]] : chosen[i] - own.length;
+    }
+    return result;
   }
 
   /** As {@link #select}, for a range of rows. */

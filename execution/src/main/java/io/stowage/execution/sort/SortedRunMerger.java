@@ -14,8 +14,11 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.type.DataType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * binary search finds each run's rows up to it. For example, with current batches [1 4 6], [2 3 9]
  * and [7 8], the bound is 6 and the round takes [1 4 6] and [2 3]. If only one run has such rows,
  * they are passed on without a copy. Otherwise they are copied together and radix sorted, which
- * costs the same per row for two runs as for sixty.
+ * costs the same per row for two runs as for sixty. If one run has nearly all the rows, as when a
+ * table has had a few small changes, the others are spliced into it instead.
  *
  * <p>The width of the rows is known only as they are read. If the current batches outgrow memory,
  * half of the open runs are first merged into a spill file, which replaces them.
@@ -42,6 +46,9 @@ final class SortedRunMerger implements BatchOperator {
    * makes progress.
    */
   private static final int ALWAYS_HELD_BYTES = 4 * Batch.TARGET_BYTES;
+
+  /** Rows are spliced into a run that has at least this many for each of them. */
+  private static final int SPLICE_RATIO = 8;
 
   private final TaskContext context;
   private final BatchSortOrder ordering;
@@ -95,6 +102,18 @@ final class SortedRunMerger implements BatchOperator {
     if (due.size() == 1) {
       memory.resize(held);
       return due.getFirst().takeRound();
+    }
+    RunCursor largest = Collections.max(due, Comparator.comparingInt(RunCursor::roundRows));
+    int others = due.stream().mapToInt(RunCursor::roundRows).sum() - largest.roundRows();
+    if (others * SPLICE_RATIO <= largest.roundRows()
+        && others + largest.roundRows() <= 2 * batchRows) {
+      Batch spliced = splice(due, largest);
+      memory.resize(held + spliced.retainedBytes());
+      if (spliced.expandedBytes() <= Batch.TARGET_BYTES) {
+        return spliced;
+      }
+      round = new SortedRowIterator(spliced, IntStream.range(0, spliced.rows()).toArray());
+      return round.next(batchRows);
     }
     Batch together = copyRound(due);
     memory.resize(held + together.retainedBytes());
@@ -174,9 +193,45 @@ final class SortedRunMerger implements BatchOperator {
     RowComparator order = ordering.between(head.batch, bound.batch);
     int low = head.position;
     int high = order.compare(low, bound.last()) < 0 ? head.batch.rows() : low;
+    return firstAtLeast(0, order, bound.last(), low, high);
+  }
+
+  /**
+   * Sorts the few rows of the other runs, and finds each one's place in the largest. Equal rows
+   * keep the order of their runs.
+   */
+  private Batch splice(List<RunCursor> due, RunCursor largest) {
+    int earlier =
+        due.subList(0, due.indexOf(largest)).stream().mapToInt(RunCursor::roundRows).sum();
+    Batch few = copyRound(due.stream().filter(head -> head != largest).toList());
+    RadixRowSorter sorter = ordering.sorter(few);
+    sorter.sortAll(context.idleCores());
+    RowComparator order = ordering.between(largest.batch, few);
+    int[] chosen = new int[largest.roundRows() + few.rows()];
+    int count = 0;
+    int next = largest.position;
+    for (int row : sorter.rows()) {
+      int place = firstAtLeast(row < earlier ? 0 : 1, order, row, next, largest.end);
+      while (next < place) {
+        chosen[count++] = next++;
+      }
+      chosen[count++] = largest.batch.rows() + row;
+    }
+    while (next < largest.end) {
+      chosen[count++] = next++;
+    }
+    largest.position = largest.end;
+    return largest.batch.selectWith(few, chosen);
+  }
+
+  /**
+   * The first of the rows from {@code low} up to {@code high} whose comparison with {@code other}
+   * gives at least {@code least}, or else {@code high}.
+   */
+  private static int firstAtLeast(int least, RowComparator order, int other, int low, int high) {
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (order.compare(middle, bound.last()) < 0) {
+      if (order.compare(middle, other) < least) {
         low = middle + 1;
       } else {
         high = middle;
@@ -186,7 +241,7 @@ final class SortedRunMerger implements BatchOperator {
   }
 
   private Batch copyRound(List<RunCursor> due) {
-    int rows = due.stream().mapToInt(head -> head.end - head.position).sum();
+    int rows = due.stream().mapToInt(RunCursor::roundRows).sum();
     BatchBuilder together = new BatchBuilder(types, rows);
     for (RunCursor head : due) {
       together.appendRange(head.batch, head.position, head.end);
@@ -243,6 +298,10 @@ final class SortedRunMerger implements BatchOperator {
 
     int last() {
       return batch.rows() - 1;
+    }
+
+    int roundRows() {
+      return end - position;
     }
 
     Batch takeRound() {

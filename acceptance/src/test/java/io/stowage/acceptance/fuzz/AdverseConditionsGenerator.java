@@ -83,7 +83,7 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
         .map(
             file ->
                 random.percent(percent)
-                    ? file.heldBy(random.some(file.holders(), random.between(1, 2)))
+                    ? file.heldBy(random.some(file.readers(), random.between(1, 2)))
                     : file)
         .toList();
   }
@@ -127,6 +127,7 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
         random.percent(60) ? values : Math.min(values, 1),
         ends.getFirst(),
         ends.getLast(),
-        inventsHeavy ? List.of(new FieldStatistics.HeavyValue(field.max(), values)) : List.of());
+        inventsHeavy ? List.of(new FieldStatistics.HeavyValue(field.max(), values)) : List.of(),
+        field.estimated());
   }
 }

@@ -38,6 +38,7 @@ final class FuzzCoverageCounts {
       "runs that read a second layout and the keys that it omits";
   static final String LAYOUTS_READ_IN_A_CRASH =
       "runs that read a second layout while a worker crashed";
+  static final String DELETION_VECTORS = "changes that left deletion vectors";
   static final String TABLES_COMPACTED = "compactions that merged files of a table";
   static final String LAYOUTS_COMPACTED = "compactions that merged files of a second layout";
 

@@ -9,6 +9,7 @@ import io.stowage.acceptance.fuzz.check.SecondLayoutVerifier;
 import io.stowage.acceptance.fuzz.check.TableManifestVerifier;
 import io.stowage.acceptance.fuzz.generate.RandomJob;
 import io.stowage.acceptance.fuzz.generate.RandomLayoutClauses;
+import io.stowage.acceptance.fuzz.generate.RandomRowChanges;
 import io.stowage.acceptance.fuzz.generate.RandomTable;
 import io.stowage.acceptance.fuzz.generate.SeededRandom;
 import io.stowage.acceptance.fuzz.generate.TypeFamily;
@@ -37,9 +38,10 @@ import java.util.Objects;
 
 /**
  * Runs one seed of random jobs over tables whose second layouts and files keep changing. Before
- * each job, random statements add rows, add, refresh and drop second layouts, compact files, split
- * partitions, rename, drop and add columns, and replace tables. All of them go through the real
- * coordinator and catalog, and every file of the table and of its layouts is checked after each.
+ * each job, random statements add, change and delete rows, add, refresh and drop second layouts,
+ * compact files, split partitions, rename, drop and add columns, and replace tables. All of them go
+ * through the real coordinator and catalog, and every file of the table and of its layouts is
+ * checked after each.
  */
 final class SecondLayoutFuzzScenario {
   private static final List<String> TABLES = List.of("t0", "t1", "t2");
@@ -130,7 +132,7 @@ final class SecondLayoutFuzzScenario {
     List<SecondLayout> layouts = table(name).secondLayouts();
     String layout = layouts.isEmpty() ? "" : " LAYOUT " + random.among(layouts).name();
     String alter = "ALTER TABLE " + name;
-    switch (random.between(0, 23)) {
+    switch (random.between(0, 29)) {
       case 0, 1, 2, 3, 4, 5 -> load(name, random.oneOf(1, 1, 2, 5, 30));
       case 6, 7, 8 -> addLayout(name);
       case 9, 10, 11 -> writeIf(!layouts.isEmpty(), name, alter + " REFRESH" + layout);
@@ -145,6 +147,7 @@ final class SecondLayoutFuzzScenario {
       }
       case 20, 21 -> dropAndAddColumn(name);
       case 22 -> renameColumn(name);
+      case 24, 25, 26, 27, 28, 29 -> changeRows(name);
       case 17, 23 -> split(name);
       case 18 ->
           write(name, alter + " SET " + RandomLayoutClauses.forTable(random, table(name).fields()));
@@ -191,6 +194,15 @@ final class SecondLayoutFuzzScenario {
 
   private Field anyButId(String name) {
     return random.among(table(name).fields().stream().skip(1).toList());
+  }
+
+  private void changeRows(String name) {
+    String sql = RandomRowChanges.draw(random, table(name), random.among(TABLES));
+    oracle.change(sql);
+    write(name, sql);
+    coverage.add(
+        FuzzCoverageCounts.DELETION_VECTORS,
+        testbed.manifest(name).files().stream().anyMatch(file -> file.deletedRows() > 0));
   }
 
   private void addLayout(String name) {

@@ -23,6 +23,7 @@ class SecondLayoutFuzzTest {
                 FuzzCoverageCounts.LAGGING_LAYOUTS_READ,
                 FuzzCoverageCounts.OMITTED_KEYS_READ,
                 FuzzCoverageCounts.LAYOUTS_READ_IN_A_CRASH,
+                FuzzCoverageCounts.DELETION_VECTORS,
                 FuzzCoverageCounts.TABLES_COMPACTED,
                 FuzzCoverageCounts.LAYOUTS_COMPACTED))
         .as("what must have happened, in%n%s", coverage)

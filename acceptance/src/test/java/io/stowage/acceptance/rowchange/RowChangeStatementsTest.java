@@ -1,7 +1,5 @@
 package io.stowage.acceptance.rowchange;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
@@ -11,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowChangeStatementsTest {
@@ -131,20 +130,25 @@ class RowChangeStatementsTest {
   }
 
   @Test
-void aDayIsDeletedWithoutBeingRead() {
- run("CREATE OR REPLACE TABLE t PARTITIONED BY HASH (id) SUBPARTITIONED BY (day) AS SELECT i AS id, i % 5 AS day FROM generate_series(1, 1000) g(i)");
- assertThat(run("UPDATE t SET day = 1 WHERE id <= 5")).containsExactly("UPDATE 5");
+  void aDayIsDeletedWithoutBeingRead() {
+    run(
+        "CREATE OR REPLACE TABLE t PARTITIONED BY HASH (id) SUBPARTITIONED BY (day) AS SELECT i AS id, i % 5 AS day FROM generate_series(1, 1000) g(i)");
+    assertThat(run("UPDATE t SET day = 1 WHERE id <= 5")).containsExactly("UPDATE 5");
 
- assertThat(run("DELETE FROM t WHERE day < 2")).containsExactly("DELETE 403");
- assertThat(CLUSTER.lastJob().counters().scannedRows()).isZero();
- assertThat(run("DELETE FROM t WHERE day = 2 OR id = 9")).containsExactly("DELETE 200");
- assertThat(run("SELECT day, count(*) FROM t GROUP BY 1 ORDER BY 1")).containsExactly("3|199", "4|198");
- assertThat(run("DELETE FROM t")).containsExactly("DELETE 397");
- assertThat(CLUSTER.lastJob().counters().scannedRows()).isZero();
-}
+    assertThat(run("DELETE FROM t WHERE day < 2")).containsExactly("DELETE 403");
+    assertThat(CLUSTER.lastJob().counters().scannedRows()).isZero();
+    assertThat(run("DELETE FROM t WHERE day = 2 OR id = 9")).containsExactly("DELETE 200");
+    assertThat(run("SELECT day, count(*) FROM t GROUP BY 1 ORDER BY 1"))
+        .containsExactly("3|199", "4|198");
+    assertThat(run("DELETE FROM t")).containsExactly("DELETE 397");
+    assertThat(CLUSTER.lastJob().counters().scannedRows()).isZero();
+  }
 
-@ParameterizedTest
-@CsvSource(delimiter = ';', textBlock = """
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
   DELETE FROM t WHERE n = 3; true
   UPDATE t SET n = 0; true
   UPDATE t SET id = 1 WHERE id = 2; false
@@ -154,15 +158,19 @@ void aDayIsDeletedWithoutBeingRead() {
   ON t.id = s.id WHEN NOT MATCHED AND s.id = 20 THEN INSERT VALUES (1); false
   ON t.id = s.id AND t.n > 5 WHEN NOT MATCHED AND s.id = 2 THEN INSERT VALUES (s.id); false
   """)
-void aUniqueKeyIsKeptWhereItStillHolds(String change, boolean kept) {
- run("CREATE OR REPLACE TABLE t PARTITIONED BY HASH (id) SORTED BY (id) AS SELECT nullif(i, 9) AS id, i AS n FROM generate_series(1, 9) g(i)");
+  void aUniqueKeyIsKeptWhereItStillHolds(String change, boolean kept) {
+    run(
+        "CREATE OR REPLACE TABLE t PARTITIONED BY HASH (id) SORTED BY (id) AS SELECT nullif(i, 9) AS id, i AS n FROM generate_series(1, 9) g(i)");
 
- run(change.startsWith("ON") ? "MERGE INTO t USING (VALUES (2), (20), (30), (30), (NULL)) s(id) " + change : change);
+    run(
+        change.startsWith("ON")
+            ? "MERGE INTO t USING (VALUES (2), (20), (30), (30), (NULL)) s(id) " + change
+            : change);
 
- assertThat(CLUSTER.table("t").uniqueKeys()).isEqualTo(kept ? List.of(List.of(0)) : List.of());
-}
+    assertThat(CLUSTER.table("t").uniqueKeys()).isEqualTo(kept ? List.of(List.of(0)) : List.of());
+  }
 
-private static List<String> run(String sql) {
+  private static List<String> run(String sql) {
     InProcessCluster.StatementResult result = CLUSTER.run(sql);
     assertThat(result.answer()).as(sql).isInstanceOf(QueryAnswer.Rows.class);
     assertThat(result.fallback()).as(sql).isEmpty();

@@ -51,6 +51,8 @@ class SimulationTest {
             "surplus or damaged copy deleted",
             "query read a second layout",
             "query read a lagging second layout",
+            "deletion vector written",
+            "change of rows lost a race",
             "second layout built",
             "second layout refreshed",
             "table compacted");

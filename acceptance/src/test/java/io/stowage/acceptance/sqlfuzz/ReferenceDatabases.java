@@ -33,6 +33,10 @@ final class ReferenceDatabases implements AutoCloseable {
     duckDb.define(table.plainDefinition());
   }
 
+  ReferenceDatabase postgres() {
+    return postgres;
+  }
+
   QueryAnswer ask(RandomSqlQuery query) {
     return postgres.ask(query.sql());
   }

@@ -21,6 +21,7 @@ final class SqlFuzzResults {
   private final Multiset<SqlFeature> features = EnumMultiset.create(SqlFeature.class);
   private final Multiset<String> transformations = TreeMultiset.create();
   private final Multiset<String> symptoms = TreeMultiset.create();
+  private final Multiset<String> changes = TreeMultiset.create();
   private final List<String> failures = new ArrayList<>();
   private int withRows;
   private long characters;
@@ -54,6 +55,14 @@ final class SqlFuzzResults {
     return verdict != ComparisonVerdict.RIGHT
         && symptoms.add(comparison.symptom(), 1) < mostExamples
         && verdict != ComparisonVerdict.DISCARDED;
+  }
+
+  synchronized void countChange(String verb, String outcome) {
+    changes.add(verb + " " + outcome);
+  }
+
+  synchronized int changes(String verb, String outcome) {
+    return changes.count(verb + " " + outcome);
   }
 
   synchronized void countTransformations(List<String> rules) {
@@ -106,6 +115,7 @@ final class SqlFuzzResults {
     Multisets.copyHighestCountFirst(symptoms).entrySet().stream()
         .limit(MOST_SYMPTOMS_SHOWN)
         .forEach(entry -> lines.add("%8d %.150s".formatted(entry.getCount(), entry.getElement())));
+    lines.add("Changes: " + changes);
     lines.add("Queries by feature: " + features);
     lines.add("Queries by transformation: " + transformations);
     lines.add(

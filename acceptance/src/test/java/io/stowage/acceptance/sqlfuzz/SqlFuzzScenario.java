@@ -23,13 +23,14 @@ import java.util.stream.Stream;
 
 /**
  * Runs one seed: starts a cluster, creates four tables in it and in the reference databases, and
- * compares the answers to 100 random queries.
+ * compares the answers to 100 random queries. Then it compares the effects of 25 random changes.
  */
 final class SqlFuzzScenario implements AutoCloseable {
   static final int QUERIES = 100;
+  static final int CHANGES = 25;
   static final Duration PLANNING_LIMIT = Duration.ofSeconds(3);
 
-  private static final Set<String> REFUSALS =
+  static final Set<String> REFUSALS =
       Set.of(SqlState.FEATURE_NOT_SUPPORTED.code(), SqlState.STATEMENT_TOO_COMPLEX.code());
 
   private final long seed;
@@ -57,6 +58,7 @@ final class SqlFuzzScenario implements AutoCloseable {
     for (int number = 0; number < QUERIES; number++) {
       runQuery(number, results);
     }
+    new RowChangeComparison(stowage, references.postgres(), results).run(CHANGES, choices, tables);
   }
 
   private void define(String statement) {

@@ -7,6 +7,7 @@ import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import io.stowage.acceptance.sqlfuzz.generate.SqlFeature;
 import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,12 @@ class SqlFuzzTest {
     assertThat(SqlFeature.values())
         .as("%s", results)
         .allMatch(feature -> results.using(feature) > QUERIES / 20);
+    assertThat(List.of("DELETE", "UPDATE", "MERGE"))
+        .as("%s", results)
+        .allMatch(
+            verb ->
+                results.changes(verb, "of some rows") > 20 && results.changes(verb, "refused") < 5);
+    assertThat(results.changes("MERGE", "failed in both")).as("%s", results).isPositive();
     assertThat(TransformationRules.ALL)
         .as("%s", results)
         .allMatch(rule -> results.transformedBy(rule.name()) > 0);

@@ -1,7 +1,5 @@
 package io.stowage.bench.multinight;
 
-import java.util.stream.IntStream;
-
 import com.google.common.collect.Lists;
 import io.stowage.bench.workload.WorkloadJob;
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,11 +21,13 @@ record BenchmarkRoundSchedule(List<Round> rounds, List<Period> periods) {
    * Jobs that read only the input tables and each other's outputs.
    *
    * @param daysMissing how many of the newest days' rows the input tables still lack
- * @param followsMerges whether a day's MERGEs come before it
- */
-record Round(List<WorkloadJob> jobs, int daysMissing, boolean followsMerges) {
- Round(List<WorkloadJob> jobs, int daysMissing) { this(jobs, daysMissing, false); }
-}
+   * @param followsMerges whether a day's MERGEs come before it
+   */
+  record Round(List<WorkloadJob> jobs, int daysMissing, boolean followsMerges) {
+    Round(List<WorkloadJob> jobs, int daysMissing) {
+      this(jobs, daysMissing, false);
+    }
+  }
 
   /** The rounds from index {@code from} up to, but not including, {@code to}. */
   record Period(String name, int from, int to) {}
@@ -90,19 +91,25 @@ record Round(List<WorkloadJob> jobs, int daysMissing, boolean followsMerges) {
   }
 
   /**
- * The first night warms the cluster up. The last day's MERGEs count as part of the last night, as
- * does whatever the system must do after them. The nights have the same jobs if their rounds are a
- * multiple of the distinct rounds.
- */
-static BenchmarkRoundSchedule merging(RecurringJobSource source, int jobs, int days) {
- int night = source.roundsFor(jobs);
- int lastNight = 2 * night + days - 1;
- return new BenchmarkRoundSchedule(
-   IntStream.range(0, lastNight + night).mapToObj(index -> new Round(source.nextRound(), 0, 2 * night <= index && index <= lastNight)).toList(),
-   List.of(new Period("night before", night, 2 * night), new Period("days with merges", 2 * night, lastNight), new Period("night after them", lastNight, lastNight + night)));
-}
+   * The first night warms the cluster up. The last day's MERGEs count as part of the last night, as
+   * does whatever the system must do after them. The nights have the same jobs if their rounds are
+   * a multiple of the distinct rounds.
+   */
+  static BenchmarkRoundSchedule merging(RecurringJobSource source, int jobs, int days) {
+    int night = source.roundsFor(jobs);
+    int lastNight = 2 * night + days - 1;
+    return new BenchmarkRoundSchedule(
+        IntStream.range(0, lastNight + night)
+            .mapToObj(
+                index -> new Round(source.nextRound(), 0, 2 * night <= index && index <= lastNight))
+            .toList(),
+        List.of(
+            new Period("night before", night, 2 * night),
+            new Period("days with merges", 2 * night, lastNight),
+            new Period("night after them", lastNight, lastNight + night)));
+  }
 
-/** Whether the round at this index is the last of some period. */
+  /** Whether the round at this index is the last of some period. */
   boolean endsPeriod(int index) {
     return periods.stream().anyMatch(period -> period.to() == index + 1);
   }

@@ -1,7 +1,5 @@
 package io.stowage.bench.multinight;
 
-import java.util.EnumSet;
-
 import com.google.common.collect.Lists;
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.reference.TemporaryFolder;
@@ -19,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,7 +68,10 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
       description = "Jobs in a night, rounded up to whole rounds.")
   int jobs = 9_000;
 
-  @Option(names = "--days", paramLabel = "N", description = "Days, in the scenarios growing and merging.")
+  @Option(
+      names = "--days",
+      paramLabel = "N",
+      description = "Days, in the scenarios growing and merging.")
   int days = 90;
 
   @Option(names = "--scale", paramLabel = "X", description = "Size of the tables.")
@@ -143,14 +145,16 @@ public final class MultiNightBenchmarkCommand implements Callable<Integer> {
       MultiNightRunner runner =
           new MultiNightRunner(stowage, checksums, () -> cpu.millis("worker") / 1e3, concurrency);
       DailyMerges merges = new DailyMerges(workload(), stowage);
-List<BenchmarkRoundResult> results = new ArrayList<>();
+      List<BenchmarkRoundResult> results = new ArrayList<>();
       int daysMissing = schedule.rounds().getFirst().daysMissing();
       for (BenchmarkRoundSchedule.Round round : schedule.rounds()) {
         while (daysMissing > round.daysMissing()) {
           appendDay(--daysMissing, reference, stowage);
         }
-        if (round.followsMerges()) { progress(merges.runNextDay()); }
-results.add(runner.run(round.jobs(), schedule.endsPeriod(results.size())));
+        if (round.followsMerges()) {
+          progress(merges.runNextDay());
+        }
+        results.add(runner.run(round.jobs(), schedule.endsPeriod(results.size())));
         showProgress(results, schedule.rounds().size());
       }
       return report(schedule, results, baseline);
@@ -174,7 +178,10 @@ results.add(runner.run(round.jobs(), schedule.endsPeriod(results.size())));
             data(),
             scenario,
             distinctRounds,
-            EnumSet.of(WorkloadChangeScenario.GROWING, WorkloadChangeScenario.MERGING).contains(scenario) ? " days=" + days : "")
+            EnumSet.of(WorkloadChangeScenario.GROWING, WorkloadChangeScenario.MERGING)
+                    .contains(scenario)
+                ? " days=" + days
+                : "")
         .toLowerCase(Locale.ROOT);
   }
 
@@ -237,7 +244,7 @@ results.add(runner.run(round.jobs(), schedule.endsPeriod(results.size())));
               new AdHocJobGenerator(AdHocJobGenerator.largeTables(stowage), seed).jobs(jobs),
               AD_HOC_JOBS_PER_ROUND);
       case MERGING -> BenchmarkRoundSchedule.merging(source, jobs, days);
-case GROWING -> BenchmarkRoundSchedule.growing(source, jobs, days);
+      case GROWING -> BenchmarkRoundSchedule.growing(source, jobs, days);
     };
   }
 

@@ -13,8 +13,9 @@ enum WorkloadChangeScenario {
    * follows each day's rows, and a whole night follows the last day.
    */
   GROWING,
-/**
- * A night runs before and after some days, on each of which a MERGE rewrites 0.1% of the rows of
- * every large table and a round follows.
- */
-MERGING }
+  /**
+   * A night runs before and after some days, on each of which a MERGE rewrites 0.1% of the rows of
+   * every large table and a round follows.
+   */
+  MERGING
+}

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import java.util.HashMap;
-
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
@@ -35,6 +33,7 @@ import io.stowage.optimizer.CheckedPlan;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.engine.ResultRowFormat;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,13 +115,16 @@ public final class AttemptContext implements AutoCloseable {
 
   /** Runs a plan over the pinned tables. */
   ExecutedPlan run(PlanWithReplanSettings plan) throws InterruptedException {
-    return run(plan, inputs, attempt, execution, 0, FinishedStageListener.NONE); }
+    return run(plan, inputs, attempt, execution, 0, FinishedStageListener.NONE);
+  }
 
-/** Likewise, with {@code input} in place of the pinned table of its name. */
-ExecutedPlan runReplacingInput(PlanWithReplanSettings plan, TableManifest input, FinishedStageListener listener) throws InterruptedException {
-Map<String, TableManifest> manifests = new HashMap<>(inputs);
-manifests.put(input.table().name(), input);
-return run(plan, manifests, attempt, execution, 0, listener);
+  /** Likewise, with {@code input} in place of the pinned table of its name. */
+  ExecutedPlan runReplacingInput(
+      PlanWithReplanSettings plan, TableManifest input, FinishedStageListener listener)
+      throws InterruptedException {
+    Map<String, TableManifest> manifests = new HashMap<>(inputs);
+    manifests.put(input.table().name(), input);
+    return run(plan, manifests, attempt, execution, 0, listener);
   }
 
   /** Runs a plan over one table that the attempt has made itself. */

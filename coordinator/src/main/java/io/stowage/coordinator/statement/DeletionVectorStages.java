@@ -67,10 +67,13 @@ final class DeletionVectorStages implements FinishedStageListener {
   private OptionalLong changes = OptionalLong.empty();
   private long deletedRows;
 
-  /** The plan reads {@code target}. The table's further files, {@code unread}, lose all their rows. */
-DeletionVectorStages(RowChangeQuery query, TableManifest target, List<DataFile> unread, RowChangeSyntax syntax) {
-unread.forEach(file -> dropped.add(file.id()));
-this.deletedRows = unread.stream().mapToLong(DataFile::rows).sum();
+  /**
+   * The plan reads {@code target}. The table's further files, {@code unread}, lose all their rows.
+   */
+  DeletionVectorStages(
+      RowChangeQuery query, TableManifest target, List<DataFile> unread, RowChangeSyntax syntax) {
+    unread.forEach(file -> dropped.add(file.id()));
+    this.deletedRows = unread.stream().mapToLong(DataFile::rows).sum();
     this.query = query;
     this.target = target;
     this.syntax = syntax;
@@ -122,7 +125,9 @@ this.deletedRows = unread.stream().mapToLong(DataFile::rows).sum();
               Optional.empty(),
               tasks);
       run(write, dispatcher, thresholds);
-      long before = deletedRows; collect(write); requireEachRowOnce(rowIds.output().rows(), deletedRows - before);
+      long before = deletedRows;
+      collect(write);
+      requireEachRowOnce(rowIds.output().rows(), deletedRows - before);
     }
   }
 
@@ -209,7 +214,8 @@ this.deletedRows = unread.stream().mapToLong(DataFile::rows).sum();
   }
 
   /** A row that was named twice was added to its vector once. Only DELETE may do that. */
-  private void requireEachRowOnce(long named, long deleted) { if (named != deleted && syntax.verb() != RowChangeSyntax.Verb.DELETE) {
+  private void requireEachRowOnce(long named, long deleted) {
+    if (named != deleted && syntax.verb() != RowChangeSyntax.Verb.DELETE) {
       throw new StowageException(
           SqlState.CARDINALITY_VIOLATION,
           "%s command cannot affect row a second time; make sure that at most one source row matches each row of \"%s\""

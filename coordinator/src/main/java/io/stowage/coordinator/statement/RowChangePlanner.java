@@ -1,32 +1,31 @@
 package io.stowage.coordinator.statement;
 
-import java.util.Objects;
-import io.stowage.sql.bind.ParameterValue;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.function.Predicate;
-import io.stowage.coordinator.taskplanning.SubpartitionPruning;
-import io.stowage.model.table.DataFile;
-
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.coordinator.taskplanning.SubpartitionPruning;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.RowChangeQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Plans DELETE, UPDATE and MERGE. The optimizer plans the query for the changes and the write of
@@ -36,18 +35,22 @@ import java.util.function.Function;
 final class RowChangePlanner {
   private final PlanningSnapshot snapshot;
   private final SqlStatement.ChangeRows statement;
-  private final List<ParameterValue> parameters; private final RowChangeQuery query;
+  private final List<ParameterValue> parameters;
+  private final RowChangeQuery query;
   private final PlanWithReplanSettings plan;
 
   /** {@code bound} is the statement's query for the changes. */
   RowChangePlanner(
       PlanningSnapshot snapshot,
       OptimizerSettings settings,
-      SqlStatement.ChangeRows statement, List<ParameterValue> parameters, LogicalQuery bound) {
+      SqlStatement.ChangeRows statement,
+      List<ParameterValue> parameters,
+      LogicalQuery bound) {
     snapshot.requireClusterVersion(
         SoftwareRelease.ROW_CHANGES_VERSION, statement.syntax().verb().name());
     this.snapshot = snapshot;
-    this.statement = statement; this.parameters = parameters;
+    this.statement = statement;
+    this.parameters = parameters;
     this.query = RowChangeQuery.of(bound, snapshot.tables().get(statement.table()));
     this.plan = snapshot.plan(query.query(), settings);
   }
@@ -92,11 +95,16 @@ final class RowChangePlanner {
   private AttemptResult run(AttemptContext context, Function<AttemptContext, StatementRows> answer)
       throws InterruptedException {
     TableManifest target = context.input(statement.table());
-    Map<Boolean, List<DataFile>> byCertainty = target.files().stream().collect(Collectors.partitioningBy(losesEveryRow(target)));
-List<DataFile> unread = Objects.requireNonNull(byCertainty.get(true));
-TableManifest scanned = unread.isEmpty() ? target : new TableManifest(target.table(), Objects.requireNonNull(byCertainty.get(false)));
-DeletionVectorStages deleting = new DeletionVectorStages(query, scanned, unread, statement.syntax());
-ExecutedPlan executed = context.runReplacingInput(plan, scanned, deleting);
+    Map<Boolean, List<DataFile>> byCertainty =
+        target.files().stream().collect(Collectors.partitioningBy(losesEveryRow(target)));
+    List<DataFile> unread = Objects.requireNonNull(byCertainty.get(true));
+    TableManifest scanned =
+        unread.isEmpty()
+            ? target
+            : new TableManifest(target.table(), Objects.requireNonNull(byCertainty.get(false)));
+    DeletionVectorStages deleting =
+        new DeletionVectorStages(query, scanned, unread, statement.syntax());
+    ExecutedPlan executed = context.runReplacingInput(plan, scanned, deleting);
     context.metrics().ran(deleting.metrics());
     Table table = target.table();
     TableChange.TableContents written =
@@ -105,10 +113,9 @@ ExecutedPlan executed = context.runReplacingInput(plan, scanned, deleting);
             ? files
             : TableChange.TableContents.empty(table.fields(), table.layout());
     long keptRows = table.statistics().rows() - deleting.deletedRows();
-TableChange.ChangeRows change =
+    TableChange.ChangeRows change =
         new TableChange.ChangeRows(
-            TableChangeBuilder.append(
-                table, written, keptRows),
+            TableChangeBuilder.append(table, written, keptRows),
             deleting.deletions(),
             deleting.dropped(),
             uniqueKeys(table, keptRows, written),
@@ -118,16 +125,29 @@ TableChange.ChangeRows change =
         changesNothing ? Optional.empty() : Optional.of(change), answer.apply(context));
   }
 
-/** Tests whether a file can be dropped without being read, as when a DELETE names its day. */
-private Predicate<DataFile> losesEveryRow(TableManifest target) {
- return query.onlyScanOfDelete().map(scan -> SubpartitionPruning.allPass(scan, target)).orElse(_ -> false);
-}
+  /** Tests whether a file can be dropped without being read, as when a DELETE names its day. */
+  private Predicate<DataFile> losesEveryRow(TableManifest target) {
+    return query
+        .onlyScanOfDelete()
+        .map(scan -> SubpartitionPruning.allPass(scan, target))
+        .orElse(_ -> false);
+  }
 
-private List<List<Integer>> uniqueKeys(Table table, long keptRows, TableChange.TableContents written) {
- if (written.files().isEmpty()) { return table.uniqueKeys(); }
- if (keptRows == 0 && !written.uniqueKeys().isEmpty()) { return written.uniqueKeys(); }
- return table.uniqueKeys().stream()
-   .filter(key -> snapshot.binder().keyEffects(statement, parameters).preserves(key, written.uniqueKeys(), written.statistics()))
-   .toList();
-}
+  private List<List<Integer>> uniqueKeys(
+      Table table, long keptRows, TableChange.TableContents written) {
+    if (written.files().isEmpty()) {
+      return table.uniqueKeys();
+    }
+    if (keptRows == 0 && !written.uniqueKeys().isEmpty()) {
+      return written.uniqueKeys();
+    }
+    return table.uniqueKeys().stream()
+        .filter(
+            key ->
+                snapshot
+                    .binder()
+                    .keyEffects(statement, parameters)
+                    .preserves(key, written.uniqueKeys(), written.statistics()))
+        .toList();
+  }
 }

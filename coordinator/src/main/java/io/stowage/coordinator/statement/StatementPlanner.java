@@ -192,7 +192,8 @@ public final class StatementPlanner {
   }
 
   private RowChangePlanner changePlanner(SqlStatement.ChangeRows change, StatementRequest request) {
-    return new RowChangePlanner(snapshot, settings, change, request.parameters(), bind(change, request));
+    return new RowChangePlanner(
+        snapshot, settings, change, request.parameters(), bind(change, request));
   }
 
   private PlannedStatement explain(SqlStatement.Explain explain, RowChangePlanner change) {

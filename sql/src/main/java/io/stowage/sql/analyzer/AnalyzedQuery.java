@@ -41,11 +41,13 @@ public final class AnalyzedQuery {
     return new AnalyzedQuery(context, new RowChangeBinder(context, change, target).bind());
   }
 
-  public static UniqueKeyEffects keyEffectsOf(RowChangeSyntax change, Table target, BindingEnvironment environment) {
- return new RowChangeBinder(new StatementBindingContext(environment), change, target).keyEffects();
-}
+  public static UniqueKeyEffects keyEffectsOf(
+      RowChangeSyntax change, Table target, BindingEnvironment environment) {
+    return new RowChangeBinder(new StatementBindingContext(environment), change, target)
+        .keyEffects();
+  }
 
-/** All the rows of a table. */
+  /** All the rows of a table. */
   public static AnalyzedQuery of(Table table, BindingEnvironment environment) {
     StatementBindingContext context = new StatementBindingContext(environment);
     return new AnalyzedQuery(context, BoundQuery.scan(table, context.ids));

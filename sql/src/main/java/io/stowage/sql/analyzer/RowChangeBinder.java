@@ -1,10 +1,6 @@
 package io.stowage.sql.analyzer;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -27,9 +23,11 @@ import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -64,8 +62,8 @@ final class RowChangeBinder {
   private final NameScope matchedScope;
 
   private final NameScope unmatchedScope;
-private final List<Expr> conditions;
-private final TargetKeyEqualities equalities;
+  private final List<Expr> conditions;
+  private final TargetKeyEqualities equalities;
 
   RowChangeBinder(StatementBindingContext context, RowChangeSyntax change, Table table) {
     this.context = context;
@@ -83,8 +81,12 @@ private final TargetKeyEqualities equalities;
     ClauseContext clause = ClauseContext.plain(change.verb().name());
     matchedScope = outer.nested(targetNames.joinedWith(source.names()), clause);
     unmatchedScope = outer.nested(source.names(), clause);
-conditions = change.condition().map(it -> new ExpressionBinder(context, matchedScope).condition(it).conjuncts()).orElse(List.of());
-equalities = TargetKeyEqualities.of(conditions, oldRow, source.plan().columns());
+    conditions =
+        change
+            .condition()
+            .map(it -> new ExpressionBinder(context, matchedScope).condition(it).conjuncts())
+            .orElse(List.of());
+    equalities = TargetKeyEqualities.of(conditions, oldRow, source.plan().columns());
   }
 
   BoundQuery bind() {
@@ -114,26 +116,29 @@ equalities = TargetKeyEqualities.of(conditions, oldRow, source.plan().columns())
   }
 
   UniqueKeyEffects keyEffects() {
- Set<Integer> updated = new HashSet<>();
- boolean insertsSourceKeys = equalities.areWholeCondition();
- for (WhenClause clause : change.clauses()) {
-   if (clause.action() == Action.UPDATE || clause.action() == Action.INSERT) {
-     List<Expr> row = newRow(clause);
-     for (int field = 0; field < row.size(); field++) {
-       Expr equated = equalities.sourceValues().get(field);
-       if (clause.action() == Action.INSERT) {
-         insertsSourceKeys &= equated == null || equated.equals(row.get(field));
-       } else if (!row.get(field).equals(oldRow.get(field)) && !row.get(field).equals(equated)) {
-         updated.add(field);
-       }
-     }
-   }
- }
- return new UniqueKeyEffects(updated, change.has(Action.INSERT), insertsSourceKeys ? equalities.sourceValues().keySet() : Set.of());
-}
+    Set<Integer> updated = new HashSet<>();
+    boolean insertsSourceKeys = equalities.areWholeCondition();
+    for (WhenClause clause : change.clauses()) {
+      if (clause.action() == Action.UPDATE || clause.action() == Action.INSERT) {
+        List<Expr> row = newRow(clause);
+        for (int field = 0; field < row.size(); field++) {
+          Expr equated = equalities.sourceValues().get(field);
+          if (clause.action() == Action.INSERT) {
+            insertsSourceKeys &= equated == null || equated.equals(row.get(field));
+          } else if (!row.get(field).equals(oldRow.get(field)) && !row.get(field).equals(equated)) {
+            updated.add(field);
+          }
+        }
+      }
+    }
+    return new UniqueKeyEffects(
+        updated,
+        change.has(Action.INSERT),
+        insertsSourceKeys ? equalities.sourceValues().keySet() : Set.of());
+  }
 
-private LogicalPlanBuilder joined() {
-    
+  private LogicalPlanBuilder joined() {
+
     return change.has(Action.INSERT)
         ? new LogicalPlanBuilder(context.ids, source.plan())
             .join(JoinKind.LEFT, targetScan, conditions)
@@ -159,7 +164,9 @@ private LogicalPlanBuilder joined() {
   /** Keeps the rows on which a clause acts, and returns the outputs that follow the row id. */
   private List<Expr> merged(LogicalPlanBuilder plan) {
     Column chosen = plan.column(firstClauseThatFits(), "clause");
-    if (!actsOnAll(true) || (change.has(Action.INSERT) && !actsOnAll(false))) { plan.filter(List.of(ConditionalFunctionResolver.isNotNull(chosen))); }
+    if (!actsOnAll(true) || (change.has(Action.INSERT) && !actsOnAll(false))) {
+      plan.filter(List.of(ConditionalFunctionResolver.isNotNull(chosen)));
+    }
     if (!change.writesRows()) {
       return List.of();
     }
@@ -168,7 +175,10 @@ private LogicalPlanBuilder joined() {
     for (int i = 0; i < change.clauses().size(); i++) {
       WhenClause clause = change.clauses().get(i);
       if (clause.action() == Action.UPDATE || clause.action() == Action.INSERT) {
-        tests.add(actingClauses(clause.matched()).size() == 1 ? isMatch(clause.matched()) : FunctionCall.predicate(ScalarFunction.EQUAL, chosen, Literal.bigint(i)));
+        tests.add(
+            actingClauses(clause.matched()).size() == 1
+                ? isMatch(clause.matched())
+                : FunctionCall.predicate(ScalarFunction.EQUAL, chosen, Literal.bigint(i)));
         rows.add(newRow(clause));
       }
     }
@@ -186,25 +196,30 @@ private LogicalPlanBuilder joined() {
   }
 
   private Expr isMatch(boolean matched) {
- return matched ? ConditionalFunctionResolver.isNotNull(rowId) : ConditionalFunctionResolver.isNull(rowId);
-}
+    return matched
+        ? ConditionalFunctionResolver.isNotNull(rowId)
+        : ConditionalFunctionResolver.isNull(rowId);
+  }
 
-private List<WhenClause> actingClauses(boolean matched) {
- return change.clauses().stream().filter(clause -> clause.matched() == matched && clause.action() != Action.NOTHING).toList();
-}
+  private List<WhenClause> actingClauses(boolean matched) {
+    return change.clauses().stream()
+        .filter(clause -> clause.matched() == matched && clause.action() != Action.NOTHING)
+        .toList();
+  }
 
-/** Whether some clause acts on every matched row, or on every unmatched row. */
-private boolean actsOnAll(boolean matched) {
- return change.clauses().stream().noneMatch(clause -> clause.matched() == matched && clause.action() == Action.NOTHING)
-   && actingClauses(matched).stream().anyMatch(clause -> clause.condition().isEmpty());
-}
+  /** Whether some clause acts on every matched row, or on every unmatched row. */
+  private boolean actsOnAll(boolean matched) {
+    return change.clauses().stream()
+            .noneMatch(clause -> clause.matched() == matched && clause.action() == Action.NOTHING)
+        && actingClauses(matched).stream().anyMatch(clause -> clause.condition().isEmpty());
+  }
 
-/** The position of that clause, or NULL if there is none or it does nothing. */
+  /** The position of that clause, or NULL if there is none or it does nothing. */
   private Expr firstClauseThatFits() {
     List<Expr> tests = new ArrayList<>();
     List<Expr> positions = new ArrayList<>();
     for (WhenClause clause : change.clauses()) {
-      
+
       Expr condition = clause.condition().map(binderOf(clause)::condition).orElse(Literal.TRUE);
       positions.add(
           clause.action() == Action.NOTHING
@@ -217,7 +232,9 @@ private boolean actsOnAll(boolean matched) {
 
   /** A value that all clauses store needs no CASE, and so keeps its partitioning and order. */
   private Expr choice(List<Expr> tests, List<Expr> values, DataType type) {
-    return values.stream().distinct().count() == 1 && context.subqueries.risk(values.getFirst()) == RuntimeErrorRisk.NONE ? values.getFirst()
+    return values.stream().distinct().count() == 1
+            && context.subqueries.risk(values.getFirst()) == RuntimeErrorRisk.NONE
+        ? values.getFirst()
         : caseOf(tests, values, type);
   }
 
@@ -236,18 +253,22 @@ private boolean actsOnAll(boolean matched) {
     List<Expr> row = new ArrayList<>();
     for (Field field : table.fields()) {
       Expr otherwise =
-          clause.matched() ? oldValue(row.size()) : TypeCoercion.assign(BoundExpression.defaultOf(field), field);
+          clause.matched()
+              ? oldValue(row.size())
+              : TypeCoercion.assign(BoundExpression.defaultOf(field), field);
       row.add(assigned.getOrDefault(row.size(), otherwise));
     }
     return row;
   }
 
   /** Inserted rows have their keys from the source, so updated rows take theirs from there too. */
-private Expr oldValue(int field) {
- return change.has(Action.INSERT) ? equalities.sourceValues().getOrDefault(field, oldRow.get(field)) : oldRow.get(field);
-}
+  private Expr oldValue(int field) {
+    return change.has(Action.INSERT)
+        ? equalities.sourceValues().getOrDefault(field, oldRow.get(field))
+        : oldRow.get(field);
+  }
 
-private ExpressionBinder binderOf(WhenClause clause) {
+  private ExpressionBinder binderOf(WhenClause clause) {
     return new ExpressionBinder(context, clause.matched() ? matchedScope : unmatchedScope);
   }
 }

@@ -1,15 +1,15 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.model.expr.ScalarFunction;
-import java.util.List;
-import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Column;
-import io.stowage.model.type.DataType;
-import java.util.Map;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The fields of a target that the condition of an UPDATE or MERGE equates with columns of the

@@ -1,9 +1,9 @@
 package io.stowage.sql.analyzer;
 
-import java.util.List;
-import java.util.Collections;
-import java.util.Set;
 import io.stowage.model.table.FieldStatistics;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 
 /**
  * What a DELETE, UPDATE or MERGE does to the unique keys of its target. The optimizer makes use of
@@ -19,14 +19,16 @@ import io.stowage.model.table.FieldStatistics;
  * @param absentKey fields in which no inserted row agrees with an old row, unless it has a NULL
  *     there; empty if no such fields are known
  */
-public record UniqueKeyEffects(Set<Integer> updatedFields, boolean inserts, Set<Integer> absentKey) {
+public record UniqueKeyEffects(
+    Set<Integer> updatedFields, boolean inserts, Set<Integer> absentKey) {
   /**
    * Whether a unique key of the table is still one after the change.
    *
    * @param writtenKeys the unique keys of the rows that were written
    * @param written their statistics
    */
-  public boolean preserves(List<Integer> key, List<List<Integer>> writtenKeys, List<FieldStatistics> written) {
+  public boolean preserves(
+      List<Integer> key, List<List<Integer>> writtenKeys, List<FieldStatistics> written) {
     boolean insertsOnlyNewKeys =
         !absentKey.isEmpty()
             && key.containsAll(absentKey)

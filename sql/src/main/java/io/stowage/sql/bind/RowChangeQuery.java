@@ -1,8 +1,5 @@
 package io.stowage.sql.bind;
 
-import java.util.Optional;
-import io.stowage.model.plan.Scan;
-
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.LogicalPlan;
@@ -10,10 +7,12 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Table;
 import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.SortedMap;
@@ -45,13 +44,15 @@ public record RowChangeQuery(LogicalQuery query, OptionalInt changes, int rowIdP
   }
 
   /** The scan of a statement that deletes just the rows which pass that scan's filter. */
-public Optional<Scan> onlyScanOfDelete() {
- LogicalPlan input = query.root().input();
- LogicalPlan leaf = input.operator() instanceof Project ? input.input() : input;
- return changes.isEmpty() && leaf.operator() instanceof Scan scan && scan.readsRowIds() ? Optional.of(scan) : Optional.empty();
-}
+  public Optional<Scan> onlyScanOfDelete() {
+    LogicalPlan input = query.root().input();
+    LogicalPlan leaf = input.operator() instanceof Project ? input.input() : input;
+    return changes.isEmpty() && leaf.operator() instanceof Scan scan && scan.readsRowIds()
+        ? Optional.of(scan)
+        : Optional.empty();
+  }
 
-private static LogicalPlan writeNewRows(LogicalQuery bound, int changes, Table table) {
+  private static LogicalPlan writeNewRows(LogicalQuery bound, int changes, Table table) {
     List<Column> outputs = bound.root().columns();
     List<Column> available = bound.root().input().columns();
     FreshColumnIdAllocator ids = new FreshColumnIdAllocator(bound);

@@ -1,7 +1,5 @@
 package io.stowage.sql.bind;
 
-import io.stowage.sql.analyzer.UniqueKeyEffects;
-
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -18,6 +16,7 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.analyzer.UniqueKeyEffects;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -118,11 +117,16 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
   }
 
   /** For a statement that has been bound without an error. */
-public UniqueKeyEffects keyEffects(SqlStatement.ChangeRows change, List<ParameterValue> parameters) {
- return AnalyzedQuery.keyEffectsOf(change.syntax(), tables.get(change.table()), new BindingEnvironment(tables, parameters.stream().map(StatementBinder::term).toList(), now, user));
-}
+  public UniqueKeyEffects keyEffects(
+      SqlStatement.ChangeRows change, List<ParameterValue> parameters) {
+    return AnalyzedQuery.keyEffectsOf(
+        change.syntax(),
+        tables.get(change.table()),
+        new BindingEnvironment(
+            tables, parameters.stream().map(StatementBinder::term).toList(), now, user));
+  }
 
-/** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
+  /** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
   public Layout layout(LayoutClauses clauses, List<Field> fields) {
     return new LayoutBinder(fields, cluster)
         .layout(clauses, new TablePartitioning.Unpartitioned(cluster.slices()));

@@ -71,6 +71,11 @@ public final class DuckDbTestOracle implements AutoCloseable {
     execute("INSERT INTO %s FROM inserted".formatted(table));
   }
 
+  /** Runs a DELETE, UPDATE, MERGE or TRUNCATE. */
+  public void change(String statement) {
+    execute(statement);
+  }
+
   public void replace(String table, String query) {
     execute("CREATE OR REPLACE TEMPORARY TABLE %s AS %s".formatted(table, query));
   }

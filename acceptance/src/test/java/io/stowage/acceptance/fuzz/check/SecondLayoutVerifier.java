@@ -48,7 +48,7 @@ public final class SecondLayoutVerifier {
   private static List<List<Value>> rowsOf(
       TableManifest manifest, TablePart part, FuzzClusterTestbed testbed) {
     return manifest.part(part).files().stream()
-        .flatMap(file -> testbed.read(manifest.table(), file, file.holders().getFirst()).stream())
+        .flatMap(file -> testbed.read(manifest.table(), file, file.readers().getFirst()).stream())
         .toList();
   }
 }

@@ -39,7 +39,7 @@ public final class TableManifestVerifier {
       assertThat(file.holders())
           .as("the holders of %s", file)
           .hasSizeGreaterThanOrEqualTo(Copyset.SAFE_COPIES);
-      List<List<Value>> rows = testbed.read(table, file, file.holders().getLast());
+      List<List<Value>> rows = testbed.read(table, file, file.readers().getLast());
       assertThat((long) rows.size()).as("the rows of %s", file).isEqualTo(file.rows());
       verifyOrder(table, rows);
       verifyRouting(table, file, rows);
@@ -96,7 +96,10 @@ public final class TableManifestVerifier {
         .isEmpty();
   }
 
-  /** These statistics must be exact, because the byte bound is proven from them. */
+  /**
+   * These statistics must be exact, because the byte bound is proven from them. After a DELETE,
+   * only a zero must be.
+   */
   private static void verifyExactStatistics(Table table, List<List<Value>> rows) {
     for (int field = 0; field < table.fields().size(); field++) {
       long nulls = 0;
@@ -111,9 +114,21 @@ public final class TableManifestVerifier {
                 : 0;
       }
       FieldStatistics recorded = table.statistics().fields().get(field);
-      assertThat(List.of(recorded.nulls(), recorded.bytes()))
+      assertThat(
+              List.of(
+                  recorded.estimated() && recorded.nulls() > 0 ? nulls : recorded.nulls(),
+                  recorded.estimated() && recorded.bytes() > 0 ? bytes : recorded.bytes()))
           .as("the NULLs and bytes of field %d", field)
           .isEqualTo(List.of(nulls, bytes));
+      if (recorded.min() instanceof Value.Whole(long min)
+          && recorded.max() instanceof Value.Whole(long max)) {
+        assertThat(project(rows, List.of(field)))
+            .as("the values of field %d", field)
+            .allMatch(
+                row ->
+                    !(row.getFirst() instanceof Value.Whole(long value))
+                        || (min <= value && value <= max));
+      }
     }
   }
 

@@ -67,6 +67,8 @@ final class SecondLayoutObserver {
     switch (change) {
       case TableChange.BuildLayout _ -> countChange(job, "second layout built");
       case TableChange.ExtendLayout _ -> countChange(job, "second layout refreshed");
+      case TableChange.ChangeRows rows ->
+          countIf(!rows.deletions().isEmpty(), "deletion vector written");
       case TableChange.DropLayout _ -> simulation.count("second layout dropped");
       case TableChange.Compact compact when !compact.replaced().isEmpty() ->
           countChange(
@@ -80,6 +82,7 @@ final class SecondLayoutObserver {
     countIf(
         change instanceof TableChange.BuildLayout || change instanceof TableChange.ExtendLayout,
         "build of a second layout lost a race");
+    countIf(change instanceof TableChange.ChangeRows, "change of rows lost a race");
     countIf(change instanceof TableChange.Compact, "compaction lost a race");
   }
 

@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -117,7 +119,12 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
     return Stream.concat(
             cluster.hosts.stream()
                 .flatMap(host -> remainingProblem(host, topology, files).stream()),
-            currentManifests().flatMap(manifest -> missingReplicas(manifest, topology)))
+            currentManifests()
+                .flatMap(
+                    manifest ->
+                        Stream.concat(
+                            missingReplicas(manifest, topology),
+                            missingDeletionVectors(manifest, topology))))
         .findFirst();
   }
 
@@ -150,13 +157,25 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
 
   /** A table's own files must have three replicas, and those of its second layouts two. */
   private static Stream<String> missingReplicas(TableManifest manifest, ClusterTopology topology) {
+    Set<DataFile> own =
+        manifest.files().stream().flatMap(DataFile::storedFiles).collect(Collectors.toSet());
     return manifest
         .allFiles()
         .filter(
             file ->
                 topology.liveMachines(file.holders()).size()
-                    < (manifest.files().contains(file) ? Copyset.COPIES : Copyset.SAFE_COPIES))
+                    < (own.contains(file) ? Copyset.COPIES : Copyset.SAFE_COPIES))
         .map(file -> "a file never got all its replicas: " + file.id() + file.holders());
+  }
+
+  private static Stream<String> missingDeletionVectors(
+      TableManifest manifest, ClusterTopology topology) {
+    return manifest.files().stream()
+        .filter(
+            file ->
+                !file.readers()
+                    .containsAll(file.holders().stream().filter(topology::serves).toList()))
+        .map(file -> "a holder of a file never got its deletion vector: " + file);
   }
 
   private void checkNoFallback(CatalogCommand<?> command) {

@@ -29,6 +29,10 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
 
   private static final String READER = "user" + (CLIENTS + 1);
   private static final int LAYOUT_STEPS = 8;
+
+  /** Half of the runs have this many further clients, which delete, update and merge. */
+  private static final int CHANGERS = 2;
+
   private static final Duration LONGEST_FAULT_PHASE = Duration.ofSeconds(45);
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(5);
 
@@ -78,6 +82,11 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
       finish(simulation, List.of(start(clientProcess, () -> layouts.prepare(owner))));
     }
 
+    boolean withChanges = simulation.chance(0.5);
+    RowChangeWorkload changes = new RowChangeWorkload(simulation);
+    if (withChanges) {
+      finish(simulation, List.of(start(clientProcess, () -> changes.prepare(owner))));
+    }
     simulation.after(
         simulation.between(Duration.ofMillis(1), AFTERMATH),
         () -> cluster.startWorker(cluster.hosts.getLast()));
@@ -86,6 +95,12 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
       SimulatedSqlClient client =
           new SimulatedSqlClient(simulation, cluster, "user" + i, PlannerMode.values());
       clients.add(start(clientProcess, () -> repeat(STEPS, client, () -> workload.step(client))));
+    }
+    for (int i = 0; withChanges && i < CHANGERS; i++) {
+      SimulatedSqlClient client =
+          new SimulatedSqlClient(
+              simulation, cluster, "user" + (CLIENTS + 2 + i), PlannerMode.values());
+      clients.add(start(clientProcess, () -> repeat(STEPS, client, () -> changes.step(client))));
     }
     SimulatedSqlClient reader =
         new SimulatedSqlClient(simulation, cluster, READER, PlannerMode.AWARE);
@@ -110,6 +125,9 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     if (withLayouts) {
       finish(simulation, List.of(start(clientProcess, () -> layouts.verify(reader))));
     }
+    if (withChanges) {
+      finish(simulation, List.of(start(clientProcess, () -> changes.verify(owner))));
+    }
     for (String table : workload.neverMade()) {
       assertThat(cluster.catalog.peek(new CatalogQuery.ReadManifest(table)))
           .as("the table of a failed job")
@@ -119,7 +137,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
 
   /** The users are superusers, because they all change the same tables. */
   private static void createUsers(SimulatedSqlClient admin) throws InterruptedException {
-    for (int i = 0; i < CLIENTS + 2; i++) {
+    for (int i = 0; i < CLIENTS + 2 + CHANGERS; i++) {
       assertThat(admin.write("CREATE USER user%d SUPERUSER".formatted(i))).isTrue();
     }
   }

@@ -1,12 +1,10 @@
 package io.stowage.acceptance.sqlfuzz.database;
 
-import io.stowage.model.table.Table;
-import io.stowage.catalog.request.CatalogQuery;
-
 import io.stowage.acceptance.fuzz.testbed.InProcessCoordinator;
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
@@ -14,6 +12,7 @@ import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -56,9 +55,11 @@ public final class InProcessCluster implements AutoCloseable {
     coordinator.set(setting, value);
   }
 
-  public Table table(String name) { return coordinator.read(new CatalogQuery.ReadManifest(name)).orElseThrow().table(); }
+  public Table table(String name) {
+    return coordinator.read(new CatalogQuery.ReadManifest(name)).orElseThrow().table();
+  }
 
-/** What the catalog recorded of the latest job. */
+  /** What the catalog recorded of the latest job. */
   public JobMetrics lastJob() {
     return coordinator.lastJob();
   }

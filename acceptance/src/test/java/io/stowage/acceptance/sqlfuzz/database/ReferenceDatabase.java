@@ -40,6 +40,15 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
     }
   }
 
+  /** Runs a statement that changes rows. Its answer is one row, with the number of those. */
+  public QueryAnswer change(String sql) {
+    try (Statement statement = connection.createStatement()) {
+      return new QueryAnswer.Rows(List.of(String.valueOf(statement.executeUpdate(sql))));
+    } catch (SQLException e) {
+      return QueryAnswer.Failure.of(e);
+    }
+  }
+
   /** Asks in a transaction of its own that starts with another statement, such as a SET LOCAL. */
   public QueryAnswer askAfter(String preparation, String sql) {
     try (Statement statement = connection.createStatement()) {

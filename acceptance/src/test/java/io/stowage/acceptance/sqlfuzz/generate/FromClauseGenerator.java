@@ -57,6 +57,11 @@ final class FromClauseGenerator {
         .orElse(first);
   }
 
+  /** An item without a comma, as MERGE takes it. */
+  FromItem single() {
+    return item(NOTHING);
+  }
+
   FromItem table(String name, GeneratorScope.VisibleTable table) {
     String alias = alias(choices.percent(70) ? choices.among(ALIASES) : name);
     return aliased(name, alias, table.columns(), alias.equals(name));

@@ -9,6 +9,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** A table of a few rows, with NULLs and duplicates, and a random layout for Stowage. */
@@ -98,6 +99,13 @@ public final class TinyRandomTable {
                 list(casts),
                 list(rows),
                 list(columns.stream().map(StoredColumn::name).toList())));
+  }
+
+  /** An INSERT of the rows that it began with, unless it had none. */
+  public Optional<String> refill() {
+    return rows.isEmpty()
+        ? Optional.empty()
+        : Optional.of("INSERT INTO %s VALUES %s".formatted(name, list(rows)));
   }
 
   GeneratorScope.VisibleTable inScope() {

@@ -121,7 +121,7 @@ final class ContendedTablesWorkload {
     }
   }
 
-  private TaggedWriteSummary nextBatch(Random random) {
+  TaggedWriteSummary nextBatch(Random random) {
     return batch(tags.incrementAndGet(), 1 + random.nextInt(LARGEST_BATCH));
   }
 
@@ -133,7 +133,7 @@ final class ContendedTablesWorkload {
     return "CREATE OR REPLACE TABLE %s %s AS %s".formatted(table, LAYOUT, rows(batch));
   }
 
-  private static String rows(TaggedWriteSummary batch) {
+  static String rows(TaggedWriteSummary batch) {
     return "SELECT CAST(%1$d AS BIGINT) AS tag, (%1$d + i * %2$d) %% %3$d AS k, %1$d + i * i AS v FROM %4$s"
         .formatted(batch.tag(), STRIDE, KEYS, series(batch.rows()));
   }

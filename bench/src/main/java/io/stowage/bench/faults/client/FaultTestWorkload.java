@@ -27,6 +27,7 @@ public final class FaultTestWorkload implements AutoCloseable {
   private final FreightWorkload freight;
   private final Random seeds;
   private final ContendedTablesWorkload shared = new ContendedTablesWorkload();
+  private final ConcurrentMergeWorkload merges = new ConcurrentMergeWorkload(shared);
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private boolean contended;
   private volatile boolean stopped;
@@ -61,7 +62,7 @@ public final class FaultTestWorkload implements AutoCloseable {
   public void startContention() throws IOException, InterruptedException {
     try (ReadBackClient analyst = analyst()) {
       load(ContendedTablesWorkload.fixed(), analyst);
-      if (!shared.open(analyst)) {
+      if (!shared.open(analyst) || !merges.open(analyst)) {
         throw new IOException("the shared tables could not be made");
       }
     }
@@ -75,6 +76,10 @@ public final class FaultTestWorkload implements AutoCloseable {
             shared::tally,
             shared::join,
             shared::rearrange,
+            merges::merge,
+            merges::merge,
+            merges::merge,
+            merges::disturb,
             new SecondLayoutDdlClientStep(shared::latestJoinOutput))
         .forEach(routine -> start(routine, PAUSE_BETWEEN_STEPS));
   }
@@ -101,6 +106,7 @@ public final class FaultTestWorkload implements AutoCloseable {
     try (ReadBackClient analyst = analyst()) {
       if (contended) {
         shared.tally(analyst);
+        merges.tally(analyst);
       }
       for (String table : new TreeSet<>(clients.tables())) {
         analyst.client().export(table);

@@ -22,7 +22,7 @@ public sealed interface WriteEffect {
   record Rearrange() implements WriteEffect {}
 
   /**
-   * Changes a second layout or compacts files, and changes no row.
+   * Changes a second layout or compacts files, and changes no row that a tally counts.
    *
    * @param racesDrop whether the table may not exist, since another client creates and drops it
    */

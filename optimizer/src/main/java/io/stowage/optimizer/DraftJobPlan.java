@@ -47,11 +47,29 @@ record DraftJobPlan(
     return materialized.size() > finished.size();
   }
 
+  Stream<LogicalPlan> nodes() {
+    return Stream.concat(materialized.values().stream(), Stream.of(root))
+        .flatMap(LogicalPlan::nodes);
+  }
+
+  /** The same job, with each subplan that is a key of the map replaced by its value. */
+  DraftJobPlan replacing(Map<LogicalPlan, LogicalPlan> replacements) {
+    SequencedMap<Integer, LogicalPlan> replaced = new LinkedHashMap<>(materialized);
+    replaced.replaceAll((_, plan) -> replace(plan, replacements));
+    return new DraftJobPlan(replaced, replace(root, replacements), finished, preferredLayouts);
+  }
+
+  private static LogicalPlan replace(LogicalPlan plan, Map<LogicalPlan, LogicalPlan> replacements) {
+    LogicalPlan replacement = replacements.get(plan);
+    return replacement != null
+        ? replacement
+        : new LogicalPlan(
+            plan.operator(),
+            plan.inputs().stream().map(input -> replace(input, replacements)).toList());
+  }
+
   int firstFreeColumnId() {
-    Stream<Column> logical =
-        Stream.concat(materialized.values().stream(), Stream.of(root))
-            .flatMap(LogicalPlan::nodes)
-            .flatMap(node -> node.columns().stream());
+    Stream<Column> logical = nodes().flatMap(node -> node.columns().stream());
     Stream<Column> states =
         finished.values().stream()
             .flatMap(PhysicalPlan::nodes)

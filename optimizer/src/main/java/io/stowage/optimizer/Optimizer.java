@@ -2,12 +2,15 @@ package io.stowage.optimizer;
 
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.check.PlanChecker;
+import io.stowage.optimizer.check.StoredJoinEquivalenceVerifier;
 import io.stowage.optimizer.search.SearchBudget;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The entry point of the optimizer: turns a logical query into a checked physical plan, against one
@@ -26,8 +29,8 @@ public final class Optimizer {
 
   /**
    * Chooses the logical plan, and then the physical plan for it. One search does both if it can. It
-   * cannot if a transformed plan wins, because it planned the operators above that with what it
-   * knew of the original's columns, some of which may no longer exist.
+   * cannot if a transformed plan or a stored join wins, because it planned the operators above that
+   * with what it knew of the original's columns, some of which may no longer exist.
    */
   public CheckedPlan plan(LogicalQuery query) {
     SearchBudget budget = budget();
@@ -37,17 +40,33 @@ public final class Optimizer {
     DraftJobPlan chosen;
     if (ordering.equals(settings) && !draft.hasUndecidedLayouts()) {
       OptimizerSearchPass.Outcome outcome = first.build(true);
-      if (first.transformations().isEmpty()) {
-        return checked(outcome, List.of(), budget);
-      }
       chosen = first.logicalPlanOf(outcome);
+      if (first.transformations().isEmpty() && first.storedJoinsIn(chosen).isEmpty()) {
+        return checked(query, outcome, List.of(), budget);
+      }
     } else {
       chosen = first.chooseSharedLayouts(true);
     }
+    chosen = settleStoredJoins(chosen, first.storedJoinsIn(chosen));
     return checked(
+        query,
         withJoinsAsWritten(chosen, settings, RuntimeFeedback.NONE, budget),
         first.transformations(),
         budget);
+  }
+
+  /**
+   * Keeps the reads of stored joins once the checker has accepted them, or else puts the joins
+   * back. The naive plan always runs the joins, so reading a stored one only takes exchanges away.
+   * So does a job that may not rely on the tables' data versions.
+   */
+  private DraftJobPlan settleStoredJoins(
+      DraftJobPlan chosen, Map<LogicalPlan, LogicalPlan> joinsByRead) {
+    if (settings.planner() == PlannerMode.AWARE && settings.trustContents()) {
+      StoredJoinEquivalenceVerifier.check(chosen.nodes(), joinsByRead, tables);
+      return chosen;
+    }
+    return joinsByRead.isEmpty() ? chosen : chosen.replacing(joinsByRead);
   }
 
   /**
@@ -104,9 +123,13 @@ public final class Optimizer {
   }
 
   private CheckedPlan checked(
-      OptimizerSearchPass.Outcome outcome, List<String> transformations, SearchBudget budget) {
+      LogicalQuery query,
+      OptimizerSearchPass.Outcome outcome,
+      List<String> transformations,
+      SearchBudget budget) {
     List<TableVersionAssumption> assumptions = PlanChecker.check(outcome.plan(), tables);
     return new CheckedPlan(
+        query,
         outcome.plan(),
         assumptions,
         transformations,

@@ -154,6 +154,19 @@ final class OptimizerSearchPass {
     return DraftJobPlan.of(LogicalQuery.of(logical(outcome.plan().root())));
   }
 
+  /** For each read of a stored join that this pass has chosen, the join that it replaces. */
+  Map<LogicalPlan, LogicalPlan> storedJoinsIn(DraftJobPlan chosen) {
+    Map<LogicalPlan, LogicalPlan> joins = new HashMap<>();
+    chosen
+        .nodes()
+        .forEach(
+            node ->
+                memo.storedJoinReads()
+                    .joinReplacedBy(node)
+                    .ifPresent(join -> joins.put(node, join)));
+    return joins;
+  }
+
   /** A pass that chooses between second layouts leaves that choice open for the next pass. */
   private LogicalPlan logical(PhysicalPlan chosen) {
     LogicalPlan plan = PhysicalToLogical.of(chosen);

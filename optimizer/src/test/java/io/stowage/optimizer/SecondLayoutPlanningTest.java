@@ -127,14 +127,18 @@ final class SecondLayoutPlanningTest {
       String sql = queries.next(1 + i % 2);
       CheckedPlan before = plan(sql, OptimizerSettings.DEFAULT);
       for (SecondLayoutCandidate candidate :
-          SecondLayoutCandidateFinder.of(before.plan(), PlannerTestTables.TABLES)) {
+          SecondLayoutCandidateFinder.of(
+              before.plan(), Optional.empty(), PlannerTestTables.TABLES)) {
         if (candidate.proposal().byRange()) {
           continue; // Its bounds are known only once it has been built.
         }
         Table table = PlannerTestTables.TABLES.get(candidate.proposal().table());
         Table built =
             table.withSecondLayouts(
-                List.of(candidate.proposal().asIfBuilt(table, PlannerTestTables.CLUSTER, "x")));
+                List.of(
+                    candidate
+                        .proposal()
+                        .asIfBuilt(PlannerTestTables.TABLES, PlannerTestTables.CLUSTER, "x")));
         TableLookup tables =
             name ->
                 name.equals(table.name())

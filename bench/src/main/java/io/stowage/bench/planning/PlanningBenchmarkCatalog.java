@@ -64,7 +64,7 @@ final class PlanningBenchmarkCatalog {
                   fields,
                   List.of(key),
                   List.of(new SortField(key, SortDirection.ASC)))
-              .asIfBuilt(table, CLUSTER, "layout" + i);
+              .asIfBuilt(TableLookup.of(List.of(table)), CLUSTER, "layout" + i);
       boolean lags = key % 2 == 1;
       layouts.add(
           new SecondLayout(

@@ -1,7 +1,10 @@
 package io.stowage.catalog.job;
 
 import io.stowage.model.layout.SortField;
+import io.stowage.model.table.JoinedTables;
+import io.stowage.model.table.TableJoin;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a finished job shows about the layouts that its tables should have. Coordinators read this
@@ -24,6 +27,8 @@ public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) 
    * @param fieldNamesHash a hash of all the table's field names, which each night's output of one
    *     job shares with the others
    * @param order the order that the rows were wanted in
+   * @param join present if they were the rows of a join of the table with another. The version, the
+   *     names and the positions are then those of {@link JoinedTables#asTable}.
    */
   public record ScanExchange(
       String table,
@@ -33,7 +38,8 @@ public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) 
       List<Integer> keys,
       List<SortField> order,
       boolean byRange,
-      long bytes) {}
+      long bytes,
+      Optional<TableJoin> join) {}
 
   /**
    * A scan of a second layout.

@@ -6,6 +6,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.Value;
@@ -43,7 +44,8 @@ public sealed interface TableChange {
               old.fields(),
               old.omittedKeys(),
               old.automatic(),
-              old.contents().withFiles(files));
+              old.contents().withFiles(files),
+              old.join());
       case ExtendLayout old -> new ExtendLayout(old.name(), (Append) old.rows().withFiles(files));
       case ChangeRows old -> old.replacingFiles(files);
       case Drop _, DropLayout _, AlterFields _, Truncate _ -> this;
@@ -233,7 +235,8 @@ public sealed interface TableChange {
    * Stores a second layout that covers all files of the target as the attempt pinned it.
    *
    * @param replaces the version of the layout that has this name, or empty if there must be none
-   * @param fields as in {@link SecondLayout}, as are {@code omittedKeys} and {@code automatic}
+   * @param fields as in {@link SecondLayout}, as are {@code omittedKeys}, {@code automatic} and
+   *     {@code join}
    * @param contents the layout's files, described as a table of their own
    */
   record BuildLayout(
@@ -242,7 +245,8 @@ public sealed interface TableChange {
       List<Integer> fields,
       List<Value> omittedKeys,
       boolean automatic,
-      TableContents contents)
+      TableContents contents,
+      Optional<StoredJoin> join)
       implements TableChange {
     @Override
     public List<DataFile> files() {

@@ -1,8 +1,11 @@
 package io.stowage.catalog.reply;
 
 import io.stowage.model.table.Field;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.TableLookup;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A row of {@code system.layouts}.
@@ -13,4 +16,19 @@ import java.util.List;
  *     the layout.
  */
 public record SecondLayoutSummary(
-    String table, List<Field> fields, SecondLayout layout, long bytes, int minCopies) {}
+    String table, List<Field> fields, SecondLayout layout, long bytes, int minCopies) {
+  /** The tables whose rows it holds: its own, and the partner if it is a stored join. */
+  public Stream<String> tables() {
+    return Stream.concat(
+        Stream.of(table), layout.join().map(stored -> stored.join().partner()).stream());
+  }
+
+  /** Whether it is a stored join that no job can read until it is built again. */
+  public boolean isStaleJoin(TableLookup tables) {
+    return layout.isJoin()
+        && tables
+            .find(table)
+            .filter(own -> new NamedStoredJoin(own, layout).isCurrent(tables))
+            .isEmpty();
+  }
+}

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -64,11 +65,7 @@ final class FieldAlteration {
   TableManifest apply() {
     Table table = before.table();
     List<SecondLayout> layouts =
-        table.secondLayouts().stream()
-            .filter(layout -> layout.layoutInTable().keyFields().allMatch(this::isKept))
-            .filter(layout -> layout.fields().stream().anyMatch(this::isKept))
-            .map(this::narrowed)
-            .toList();
+        table.secondLayouts().stream().flatMap(layout -> remaining(layout).stream()).toList();
     Table altered =
         new Table(
             table.name(),
@@ -138,6 +135,19 @@ final class FieldAlteration {
     return new FieldStatistics(rows, 0, 0, Value.NULL, Value.NULL, List.of());
   }
 
+  /**
+   * A stored join stays as it is. It is stale from now on, and a refresh finds its fields by name.
+   */
+  private Optional<SecondLayout> remaining(SecondLayout layout) {
+    if (layout.isJoin()) {
+      return Optional.of(layout);
+    }
+    boolean isUseful =
+        layout.layoutInTable().keyFields().allMatch(this::isKept)
+            && layout.fields().stream().anyMatch(this::isKept);
+    return isUseful ? Optional.of(narrowed(layout)) : Optional.empty();
+  }
+
   /** A layout that loses fields gets a new version, so that a running refresh starts again. */
   private SecondLayout narrowed(SecondLayout layout) {
     List<Integer> kept =
@@ -159,7 +169,8 @@ final class FieldAlteration {
         layout.automatic(),
         isWhole
             ? layout.storedIds()
-            : kept.stream().map(own -> stored.get(own).identityAt(own).id()).toList());
+            : kept.stream().map(own -> stored.get(own).identityAt(own).id()).toList(),
+        Optional.empty());
   }
 
   private boolean isKept(int field) {

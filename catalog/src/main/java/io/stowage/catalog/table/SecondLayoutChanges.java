@@ -135,8 +135,11 @@ final class SecondLayoutChanges {
             0,
             0,
             build.automatic(),
-            Field.idsOf(build.contents().fields()));
-    requireRowsOf(read, build.files(), layout);
+            Field.idsOf(build.contents().fields()),
+            build.join());
+    if (!layout.isJoin()) {
+      requireRowsOf(read, build.files(), layout);
+    }
     return put(
         current, layout, stored.files(), Sets.difference(ids(current.files()), ids(read.files())));
   }
@@ -181,7 +184,8 @@ final class SecondLayoutChanges {
             0,
             0,
             layout.automatic(),
-            layout.storedIds());
+            layout.storedIds(),
+            layout.join());
     return put(manifest, empty, List.of(), ids(manifest.files()));
   }
 
@@ -214,7 +218,8 @@ final class SecondLayoutChanges {
             rows(uncovered),
             uncovered.size(),
             layout.automatic(),
-            layout.storedIds());
+            layout.storedIds(),
+            layout.join());
     TableManifest others = dropped(manifest, layout.name());
     Map<String, LayoutFiles> layoutFiles = new HashMap<>(others.layouts());
     layoutFiles.put(layout.name(), new LayoutFiles(files, ids(uncovered)));
@@ -237,7 +242,8 @@ final class SecondLayoutChanges {
         layout.remainderRows(),
         layout.remainderFiles(),
         layout.automatic(),
-        layout.storedIds());
+        layout.storedIds(),
+        layout.join());
   }
 
   /** Checks that a job wrote as many rows as it read, or fewer if the layout omits some keys. */

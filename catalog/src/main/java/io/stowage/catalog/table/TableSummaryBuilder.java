@@ -59,7 +59,7 @@ public final class TableSummaryBuilder {
     StoredFileSet files = version.filesOf(layout).files();
     return new SecondLayoutSummary(
         version.table().name(),
-        layout.fields().stream().map(version.table().fields()::get).toList(),
+        layout.asTable(version.table()).fields(),
         layout,
         versionSet.files(files).mapToLong(DataFile::size).sum(),
         versionSet

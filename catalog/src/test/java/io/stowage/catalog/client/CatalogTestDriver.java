@@ -137,7 +137,8 @@ public final class CatalogTestDriver {
             List.of(0),
             List.of(Value.NULL),
             false,
-            contents(layout, files));
+            contents(layout, files),
+            Optional.empty());
     assertThat(commit(job, build)).isInstanceOf(CommitReply.Published.class);
   }
 

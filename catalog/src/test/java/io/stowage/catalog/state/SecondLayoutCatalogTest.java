@@ -236,7 +236,8 @@ class SecondLayoutCatalogTest {
         List.of(0),
         List.of(),
         false,
-        contents(HASHED, List.of(layoutFile(job, rows))));
+        contents(HASHED, List.of(layoutFile(job, rows))),
+        Optional.empty());
   }
 
   private TableChange extension(RunningJob job) {

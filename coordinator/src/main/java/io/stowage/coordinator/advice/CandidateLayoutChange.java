@@ -6,6 +6,7 @@ import io.stowage.coordinator.layouts.SecondLayoutSizeEstimator;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
 import io.stowage.optimizer.advice.LayoutProposal;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,11 +16,12 @@ sealed interface CandidateLayoutChange {
   LayoutProposal layout();
 
   /** The table as the planner would see it afterwards. */
-  Table applyTo(Table table, ClusterShape cluster);
+  Table applyTo(TableLookup tables, ClusterShape cluster);
 
   /** What follows {@code ALTER TABLE t}. */
-  String action(Table table);
+  String action(TableLookup tables);
 
+  /** The network bytes of making the change, given the layout's {@link LayoutProposal#source}. */
   long costBytes(Table table);
 
   long storedBytes(Table table);
@@ -27,15 +29,16 @@ sealed interface CandidateLayoutChange {
   /** ALTER TABLE ... ADD LAYOUT. */
   record AddSecondLayout(LayoutProposal layout) implements CandidateLayoutChange {
     @Override
-    public Table applyTo(Table table, ClusterShape cluster) {
+    public Table applyTo(TableLookup tables, ClusterShape cluster) {
+      Table table = tables.get(layout.table());
       List<SecondLayout> all = new ArrayList<>(table.secondLayouts());
-      all.add(layout.asIfBuilt(table, cluster, name(table)));
+      all.add(layout.asIfBuilt(tables, cluster, name(tables)));
       return table.withSecondLayouts(all);
     }
 
     @Override
-    public String action(Table table) {
-      return "ADD LAYOUT " + name(table) + " " + layout.sql(table);
+    public String action(TableLookup tables) {
+      return "ADD LAYOUT " + name(tables) + " " + layout.sql(layout.source(tables));
     }
 
     @Override
@@ -48,21 +51,25 @@ sealed interface CandidateLayoutChange {
       return SecondLayoutSizeEstimator.storedBytes(table, layout);
     }
 
-    private String name(Table table) {
+    private String name(TableLookup tables) {
       return SecondLayoutNameGenerator.choose(
-          "by", table, layout, table.secondLayouts().stream().map(SecondLayout::name).toList());
+          "by",
+          layout.source(tables),
+          layout,
+          tables.get(layout.table()).secondLayouts().stream().map(SecondLayout::name).toList());
     }
   }
 
   /** ALTER TABLE ... SET, which rewrites the whole table under the keys and order of the layout. */
   record SetOwnLayout(LayoutProposal layout) implements CandidateLayoutChange {
     @Override
-    public Table applyTo(Table table, ClusterShape cluster) {
-      return table.with(layout.asIfBuilt(table, cluster, "").layoutInTable());
+    public Table applyTo(TableLookup tables, ClusterShape cluster) {
+      return layout.source(tables).with(layout.asIfBuilt(tables, cluster, "").layoutInTable());
     }
 
     @Override
-    public String action(Table table) {
+    public String action(TableLookup tables) {
+      Table table = layout.source(tables);
       return "SET " + layout.layoutClauses(table, table.layout().subpartitioning());
     }
 

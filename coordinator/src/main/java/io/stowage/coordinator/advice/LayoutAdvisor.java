@@ -32,6 +32,7 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.advice.LayoutProposal;
 import io.stowage.optimizer.advice.SecondLayoutCandidate;
 import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import io.stowage.sql.bind.StatementBinder;
@@ -46,7 +47,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -172,7 +172,8 @@ public final class LayoutAdvisor {
    * nor refreshing. So it is preferred where it saves as much, hurts no job, and still pays.
    */
   private Optional<Trial> withoutExtraDisk(Trial trial) {
-    return Optional.of(tryOut(new CandidateLayoutChange.SetOwnLayout(trial.change().layout())))
+    return asOwnLayout(trial.change().layout())
+        .map(this::tryOut)
         .filter(
             own ->
                 own.advice().netBytes() > 0
@@ -181,43 +182,49 @@ public final class LayoutAdvisor {
                         >= (1 - NEGLIGIBLE_SHARE) * trial.advice().savedBytes());
   }
 
+  private static Optional<CandidateLayoutChange> asOwnLayout(LayoutProposal layout) {
+    return layout.join().isEmpty()
+        ? Optional.of(new CandidateLayoutChange.SetOwnLayout(layout))
+        : Optional.empty();
+  }
+
   private Stream<CandidateLayoutChange> suggestions() {
-    Map<String, List<LayoutDemand>> demands = new TreeMap<>();
+    List<LayoutDemand> demands = new ArrayList<>();
     for (PlannedJob job : jobs) {
       for (SecondLayoutCandidate candidate :
-          SecondLayoutCandidateFinder.of(job.plan(), lookup(tables))) {
-        String table = candidate.proposal().table();
-        long runs = job.job().runsThatReadThisVersion(table(table));
+          SecondLayoutCandidateFinder.of(job.plan(), Optional.of(job.query()), lookup(tables))) {
+        long runs = runsHelpedBy(candidate.proposal(), job);
         double bytes =
             runs * job.scale() * candidate.share() * estimatedBytes(candidate.exchange());
-        demands
-            .computeIfAbsent(table, _ -> new ArrayList<>())
-            .add(
-                new LayoutDemand(
-                    candidate.proposal(),
-                    0,
-                    new RecurrenceStatistics(runs, Math.round(bytes), 0, 0, 0)));
+        demands.add(
+            new LayoutDemand(
+                candidate.proposal(),
+                0,
+                new RecurrenceStatistics(runs, Math.round(bytes), 0, 0, 0)));
       }
     }
-    return demands.entrySet().stream()
-        .flatMap(
-            entry ->
-                new LayoutDemandMerger(table(entry.getKey()), cluster.slices())
-                    .design(entry.getValue()).stream())
+    return LayoutDemandMerger.designAll(demands.stream(), lookup(tables), cluster.slices())
         // A range layout cannot be tried out, since its bounds come from a sample of the rows.
         .filter(design -> !design.layout().byRange())
         .sorted(Comparator.comparingLong(design -> -design.exchanges().bytes()))
         .limit(MOST_DESIGNS)
         .flatMap(
             design ->
-                Stream.of(
-                    new CandidateLayoutChange.AddSecondLayout(design.layout()),
-                    new CandidateLayoutChange.SetOwnLayout(design.layout())));
+                Stream.concat(
+                    Stream.of(new CandidateLayoutChange.AddSecondLayout(design.layout())),
+                    asOwnLayout(design.layout()).stream()));
+  }
+
+  /** A stored join would have helped only the runs since either of its tables last changed. */
+  private long runsHelpedBy(LayoutProposal layout, PlannedJob job) {
+    return layout.join().isEmpty()
+        ? job.job().runsThatReadThisVersion(table(layout.table()))
+        : job.job().runsThatReadTheseRows(layout.tables().map(this::table).toList());
   }
 
   private Trial tryOut(CandidateLayoutChange change) {
     Table table = table(change.layout().table());
-    Table changed = change.applyTo(table, cluster);
+    Table changed = change.applyTo(lookup(tables), cluster);
     TableLookup after =
         name -> name.equals(table.name()) ? Optional.of(changed) : lookup(tables).find(name);
     List<PlannedJob> replanned = new ArrayList<>();
@@ -236,7 +243,7 @@ public final class LayoutAdvisor {
       double before = estimatedBytes(job.plan());
       double gain = before - estimatedBytes(plan) - costToLaterReaders(job, plan);
       if (gain > NEGLIGIBLE_SHARE * before) {
-        long runs = job.job().runsThatReadThisVersion(table);
+        long runs = runsHelpedBy(change.layout(), job);
         saved += Math.round(runs * gain * job.scale());
         helped += runs;
       } else if (-gain > NEGLIGIBLE_SHARE * before) {
@@ -253,8 +260,12 @@ public final class LayoutAdvisor {
         hurt += Long.signum(atRisk);
       }
     }
+    Table source = change.layout().source(lookup(tables));
     String statement =
-        "ALTER TABLE " + SqlIdentifiers.quoteTable(table.name()) + " " + change.action(table);
+        "ALTER TABLE "
+            + SqlIdentifiers.quoteTable(table.name())
+            + " "
+            + change.action(lookup(tables));
     return new Trial(
         change,
         new LayoutAdvice(
@@ -262,8 +273,8 @@ public final class LayoutAdvisor {
             statement,
             saved,
             added,
-            change.costBytes(table),
-            change.storedBytes(table),
+            change.costBytes(source),
+            change.storedBytes(source),
             helped,
             hurt),
         replanned);
@@ -279,8 +290,7 @@ public final class LayoutAdvisor {
   }
 
   private void keep(Trial trial) {
-    Table table = table(trial.advice().table());
-    tables.put(table.name(), trial.change().applyTo(table, cluster));
+    tables.put(trial.advice().table(), trial.change().applyTo(lookup(tables), cluster));
     jobs.clear();
     jobs.addAll(trial.jobs());
   }
@@ -342,9 +352,14 @@ public final class LayoutAdvisor {
         .flatMap(
             node ->
                 node.operator() instanceof TableScan table
-                        && table.scan().part() instanceof TablePart.InLayout(String name)
-                    ? Stream.of(SecondLayout.storedName(table.scan().table(), name))
+                    ? Stream.of(table.scan())
                     : Stream.empty())
+        .map(
+            scan ->
+                scan.part() instanceof TablePart.InLayout(String name)
+                    ? SecondLayout.storedName(scan.table(), name)
+                    : scan.table())
+        .filter(SecondLayout::isStoredName)
         .collect(Collectors.toSet());
   }
 

@@ -88,6 +88,13 @@ record RecurringJob(List<JobRecord> runs) {
         .count();
   }
 
+  /** The runs that read all of these tables with the rows that they have now. */
+  long runsThatReadTheseRows(List<Table> tables) {
+    List<JobAttempt.PinnedInput> present =
+        tables.stream().map(it -> new JobAttempt.PinnedInput(it.name(), it.dataVersion())).toList();
+    return runs.stream().filter(job -> job.inputs().containsAll(present)).count();
+  }
+
   /** A measure of its size that does not depend on the layouts that it ran with. */
   long naiveBytes() {
     return runs.stream().mapToLong(job -> job.metrics().naiveBytes()).sum();

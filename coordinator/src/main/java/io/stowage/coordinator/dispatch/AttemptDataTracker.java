@@ -14,8 +14,10 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +42,7 @@ public final class AttemptDataTracker implements DataLocations {
   private final Map<String, TableManifest> manifests;
   private final ExternalData external;
   private final Map<Scan, List<ExternalFile>> externalFiles = new HashMap<>();
+  private final Map<String, TableManifest> storedJoins = new HashMap<>();
   private final Supplier<ClusterTopology> topologies;
   private final Map<Integer, StageExecution> stages = new HashMap<>();
   private final Set<WorkerId> lost = new HashSet<>();
@@ -69,6 +72,15 @@ public final class AttemptDataTracker implements DataLocations {
         .tables()
         .forEach(
             (name, table) -> this.manifests.put(name, new TableManifest(table.table(), List.of())));
+    for (TableManifest manifest : manifests.values()) {
+      NamedStoredJoin.allOf(manifest.table())
+          .filter(stored -> manifest.layouts().containsKey(stored.layout().name()))
+          .forEach(
+              stored ->
+                  storedJoins.put(
+                      stored.storedName(),
+                      manifest.part(new TablePart.InLayout(stored.layout().name()))));
+    }
     this.topologies = topologies;
     this.topology = topologies.get();
     findUsable();
@@ -81,7 +93,9 @@ public final class AttemptDataTracker implements DataLocations {
 
   @Override
   public TableManifest manifest(String table) {
-    return Objects.requireNonNull(manifests.get(table), () -> "table " + table + " is not pinned");
+    return Objects.requireNonNull(
+        storedJoins.getOrDefault(table, manifests.get(table)),
+        () -> "table " + table + " is not pinned");
   }
 
   /** The pinned tables, without their lists of files. */

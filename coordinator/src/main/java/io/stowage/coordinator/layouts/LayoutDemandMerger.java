@@ -3,10 +3,12 @@ package io.stowage.coordinator.layouts;
 import io.stowage.coordinator.workload.LayoutDemand;
 import io.stowage.coordinator.workload.RecurrenceStatistics;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
 import io.stowage.optimizer.advice.LayoutProposal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,6 +48,21 @@ public final class LayoutDemandMerger {
   public LayoutDemandMerger(Table table, int slices) {
     this.table = table;
     this.slices = slices;
+  }
+
+  /** Designs the layouts of each table, and of each join, for the demands on that one. */
+  public static Stream<Design> designAll(
+      Stream<LayoutDemand> demands, TableLookup tables, int slices) {
+    return demands
+        .collect(
+            Collectors.groupingBy(
+                demand -> demand.layout().sourceName(), TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(
+            alike ->
+                new LayoutDemandMerger(alike.getFirst().layout().source(tables), slices)
+                    .design(alike).stream());
   }
 
   /** Layouts that together serve these demands, each demand once. */
@@ -102,8 +119,7 @@ public final class LayoutDemandMerger {
 
   private Design design(List<Integer> fields, List<Integer> keys, List<LayoutDemand> demands) {
     LayoutProposal largest = demands.getFirst().layout();
-    LayoutProposal layout =
-        new LayoutProposal(table.name(), fields, keys, largest.order(), largest.byRange());
+    LayoutProposal layout = largest.with(fields, keys);
     return new Design(
         layout, demands.stream().filter(demand -> layout.serves(demand.layout())).toList());
   }

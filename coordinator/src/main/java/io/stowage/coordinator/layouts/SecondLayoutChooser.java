@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,17 +30,20 @@ import java.util.stream.Stream;
  * then leave it 3 MB behind, a refresh costs 10 MB, and is made once reads have moved that much of
  * the newer rows. If the job is retired, the layout is dropped.
  *
+ * <p>A stored join is of no use once either table has changed. So its evidence starts afresh with
+ * every change, and a stale one is dropped. If it had paid for itself by then, the next is built as
+ * soon as the jobs are seen to come back.
+ *
  * @param tables must have the tables of the demands, unless they have been dropped
  * @param existing all second layouts, including those that users made. Those are refreshed, but are
  *     never dropped and do not count against the budget.
- * @param budgetBytes how large one copy of all automatic layouts may be
  */
 public record SecondLayoutChooser(
     WorkloadLayoutProfile workload,
     List<LayoutDemand> demands,
     TableLookup tables,
     List<SecondLayoutSummary> existing,
-    long budgetBytes,
+    LayoutBudget budget,
     int slices) {
 
   /** A demand that has come this often is taken for a job that repeats. */
@@ -85,11 +87,12 @@ public record SecondLayoutChooser(
   private List<SecondLayoutSummary> keptWithinBudget() {
     List<SecondLayoutSummary> ranked =
         existing.stream()
-            .filter(layout -> layout.layout().automatic() && budgetBytes > 0 && isStillRead(layout))
+            .filter(layout -> layout.layout().automatic() && budget.limit() > 0)
+            .filter(layout -> isStillRead(layout) && !layout.isStaleJoin(tables))
             .sorted(Comparator.comparingDouble(this::savingPerStoredByte).reversed())
             .toList();
     List<SecondLayoutSummary> kept = new ArrayList<>();
-    long free = budgetBytes;
+    long free = budget.limit();
     for (SecondLayoutSummary layout : ranked) {
       if (layout.bytes() <= free) {
         kept.add(layout);
@@ -122,6 +125,9 @@ public record SecondLayoutChooser(
    */
   private boolean isWorthRefreshing(SecondLayoutSummary summary) {
     SecondLayout layout = summary.layout();
+    if (layout.isJoin()) {
+      return summary.isStaleJoin(tables) && isWorthRebuilding(summary);
+    }
     Optional<Table> table = tables.find(summary.table());
     if (!layout.lags() || table.isEmpty()) {
       return false;
@@ -139,33 +145,39 @@ public record SecondLayoutChooser(
             table.get(), layout.fields(), layout.remainderRows());
   }
 
+  /** All demands that a stale join could serve have come since it became stale. */
+  private boolean isWorthRebuilding(SecondLayoutSummary join) {
+    long unserved = demandsServedBy(join).mapToLong(demand -> demand.exchanges().bytes()).sum();
+    return describe(join)
+        .filter(
+            layout ->
+                unserved
+                    >= SecondLayoutSizeEstimator.buildCost(layout.source(tables), layout.fields()))
+        .isPresent();
+  }
+
   /** The layouts that have paid for themselves in advance, the most valuable first. */
   private Stream<Candidate> candidates() {
     Set<LayoutDemand> served =
         existing.stream().flatMap(this::demandsServedBy).collect(Collectors.toSet());
-    return demands.stream()
-        .filter(demand -> isForCurrentTable(demand) && !served.contains(demand))
-        .collect(
-            Collectors.groupingBy(
-                demand -> demand.layout().table(), TreeMap::new, Collectors.toList()))
-        .entrySet()
-        .stream()
-        .flatMap(
-            entry ->
-                new LayoutDemandMerger(tables.get(entry.getKey()), slices)
-                    .design(entry.getValue()).stream())
+    Stream<LayoutDemand> open =
+        demands.stream().filter(demand -> isForCurrentTable(demand) && !served.contains(demand));
+    return LayoutDemandMerger.designAll(open, tables, slices)
         .flatMap(design -> candidate(design).stream())
         .sorted(Comparator.comparingDouble(Candidate::savingPerStoredByte).reversed());
   }
 
   private Optional<Candidate> candidate(LayoutDemandMerger.Design design) {
-    Table table = tables.get(design.layout().table());
+    Table table = design.layout().source(tables);
     String name =
         SecondLayoutNameGenerator.choose(
             "auto", table, design.layout(), layoutNamesOf(table.name()));
     long cost = SecondLayoutSizeEstimator.buildCost(table, design.layout().fields());
+    SecondLayoutCostBenefit earlier = workload.account(table.name(), name);
     double needed =
-        cost * Math.pow(UNPAID_BUILD_PENALTY, workload.account(table.name(), name).unpaidBuilds());
+        design.layout().join().isPresent() && earlier.hasPaid()
+            ? 1
+            : cost * Math.pow(UNPAID_BUILD_PENALTY, earlier.unpaidBuilds());
     boolean maySpeculate =
         design.exchanges().count() >= REPEATS
             && cost <= SPECULATION_SHARE * workload.shuffledBytes() + workload.netSavedBytes();
@@ -187,7 +199,7 @@ public record SecondLayoutChooser(
 
   /** The drops that make room for a candidate, and its build. Empty if there can be no room. */
   private Optional<List<LayoutAction>> build(Candidate candidate, List<SecondLayoutSummary> kept) {
-    long free = budgetBytes - kept.stream().mapToLong(SecondLayoutSummary::bytes).sum();
+    long free = budget.lowestLimit() - kept.stream().mapToLong(SecondLayoutSummary::bytes).sum();
     List<LayoutAction> actions = new ArrayList<>();
     for (SecondLayoutSummary victim : kept.reversed()) {
       if (free < candidate.storedBytes()
@@ -202,16 +214,21 @@ public record SecondLayoutChooser(
 
   /** A table that is replaced starts without evidence, so one that always is gets no layout. */
   private boolean isForCurrentTable(LayoutDemand demand) {
-    return tables
-        .find(demand.layout().table())
+    return demand
+        .layout()
+        .findSource(tables)
         .filter(table -> table.layoutVersion() == demand.layoutVersion())
         .isPresent();
   }
 
   private Stream<LayoutDemand> demandsServedBy(SecondLayoutSummary summary) {
-    return LayoutProposal.describing(summary.table(), summary.layout()).stream()
+    return describe(summary).stream()
         .flatMap(stored -> demands.stream().filter(demand -> stored.serves(demand.layout())))
         .filter(this::isForCurrentTable);
+  }
+
+  private Optional<LayoutProposal> describe(SecondLayoutSummary summary) {
+    return LayoutProposal.describing(summary.table(), summary.layout(), tables);
   }
 
   private List<String> layoutNamesOf(String table) {

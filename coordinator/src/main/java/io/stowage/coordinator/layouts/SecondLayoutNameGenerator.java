@@ -6,6 +6,7 @@ import io.stowage.optimizer.advice.LayoutProposal;
 import java.util.Collection;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Names the second layouts that the system proposes. */
 public final class SecondLayoutNameGenerator {
@@ -15,14 +16,16 @@ public final class SecondLayoutNameGenerator {
   private SecondLayoutNameGenerator() {}
 
   /**
-   * A name such as {@code auto_barcode}, with a number after it if that is taken. It needs no
-   * quotes.
+   * A name such as {@code auto_barcode} or {@code auto_with_parcels_vehicle}, with a number after
+   * it if that is taken. It needs no quotes.
    */
   public static String choose(
       String prefix, Table table, LayoutProposal layout, Collection<String> taken) {
     String keys =
-        layout.keys().stream()
-            .map(key -> table.fields().get(key).name().replaceAll("[^A-Za-z0-9]", "_"))
+        Stream.concat(
+                layout.join().map(join -> "with_" + join.partner()).stream(),
+                layout.keys().stream().map(key -> table.fields().get(key).name()))
+            .map(word -> word.replaceAll("[^A-Za-z0-9]", "_"))
             .collect(Collectors.joining("_"));
     String name = Ascii.truncate(prefix + "_" + Ascii.toLowerCase(keys), LONGEST, "");
     return IntStream.iterate(1, number -> number + 1)

@@ -5,6 +5,7 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.layouts.LayoutAction;
+import io.stowage.coordinator.layouts.LayoutBudget;
 import io.stowage.coordinator.layouts.SecondLayoutChooser;
 import io.stowage.coordinator.layouts.SecondLayoutSizeEstimator;
 import io.stowage.coordinator.membership.ClusterView;
@@ -32,6 +33,7 @@ public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
   private final ClusterView view;
   private final WorkloadProfileUpdater history;
   private final int budgetPercent;
+  private final LayoutBudget.Tracker limits = new LayoutBudget.Tracker();
 
   /** The budget is the disk that automatic layouts may use, as a percentage of the tables' disk. */
   public SecondLayoutJobGenerator(
@@ -59,7 +61,7 @@ public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
             demands,
             tables,
             existing,
-            budgetBytes(existing),
+            budget(existing, workload),
             view.topology().placement().slices())
         .choose().stream().map(action -> jobFor(action, tables)).toList();
   }
@@ -69,11 +71,23 @@ public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
       List<LayoutDemand> demands, List<SecondLayoutSummary> existing) {
     Map<String, Long> exchanged = new TreeMap<>();
     demands.forEach(
-        demand -> exchanged.merge(demand.layout().table(), demand.exchanges().bytes(), Long::sum));
+        demand ->
+            demand
+                .layout()
+                .tables()
+                .forEach(table -> exchanged.merge(table, demand.exchanges().bytes(), Long::sum)));
     exchanged.values().removeIf(bytes -> bytes < SecondLayoutSizeEstimator.JOB_OVERHEAD_BYTES);
     return Stream.concat(
-            exchanged.keySet().stream(), existing.stream().map(SecondLayoutSummary::table))
+            exchanged.keySet().stream(), existing.stream().flatMap(SecondLayoutSummary::tables))
         .collect(Collectors.toSet());
+  }
+
+  /** Until there is an automatic layout, a low limit only means that tables were still loading. */
+  private LayoutBudget budget(List<SecondLayoutSummary> existing, WorkloadLayoutProfile workload) {
+    long limit = budgetBytes(existing);
+    return existing.stream().anyMatch(summary -> summary.layout().automatic())
+        ? limits.observe(workload.jobs(), limit)
+        : LayoutBudget.steady(limit);
   }
 
   /** A table has three replicas on disk, and a second layout two. */
@@ -92,7 +106,7 @@ public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
     return switch (action) {
       case LayoutAction.Build(String name, LayoutProposal layout) ->
           MaintenanceJob.alterTable(
-              layout.table(), "ADD LAYOUT " + name + " " + layout.sql(tables.get(layout.table())));
+              layout.table(), "ADD LAYOUT " + name + " " + layout.sql(layout.source(tables)));
       case LayoutAction.Refresh(String table, String name) ->
           MaintenanceJob.alterTable(table, "REFRESH LAYOUT " + SqlIdentifiers.quote(name));
       case LayoutAction.Drop(String table, String name) ->

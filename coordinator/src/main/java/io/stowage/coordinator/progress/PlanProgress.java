@@ -121,7 +121,7 @@ public final class PlanProgress implements DispatchListener {
         plan,
         tables,
         new IdentityHashMap<>(actuals),
-        List.of(),
+        Optional.empty(),
         Optional.of(new PlanReport.Totals(counters(), naiveBytes)));
   }
 }

@@ -22,7 +22,7 @@ public final class PlanReport {
   private final JobPlan plan;
   private final TableLookup tables;
   private final IdentityHashMap<PhysicalPlan, OperatorActuals> actuals;
-  private final List<String> transformations;
+  private final Optional<CheckedPlan> firstPlan;
   private final Optional<Totals> totals;
 
   /** {@code actuals} is keyed by identity. There are no totals for a plan that was not run. */
@@ -30,28 +30,24 @@ public final class PlanReport {
       JobPlan plan,
       TableLookup tables,
       IdentityHashMap<PhysicalPlan, OperatorActuals> actuals,
-      List<String> transformations,
+      Optional<CheckedPlan> firstPlan,
       Optional<Totals> totals) {
     this.plan = plan;
     this.tables = tables;
     this.actuals = actuals;
-    this.transformations = transformations;
+    this.firstPlan = firstPlan;
     this.totals = totals;
   }
 
   /** The report of a plan that is not run. */
   public static PlanReport estimated(CheckedPlan checked, TableLookup tables) {
     return new PlanReport(
-        checked.plan(),
-        tables,
-        new IdentityHashMap<>(),
-        checked.transformations(),
-        Optional.empty());
+        checked.plan(), tables, new IdentityHashMap<>(), Optional.of(checked), Optional.empty());
   }
 
   /** The same, with what is known only from the planning of the statement. */
   public PlanReport plannedAs(CheckedPlan checked, TableLookup allTables) {
-    return new PlanReport(plan, allTables, actuals, checked.transformations(), totals);
+    return new PlanReport(plan, allTables, actuals, Optional.of(checked), totals);
   }
 
   public long operators() {
@@ -59,17 +55,24 @@ public final class PlanReport {
   }
 
   public String text() {
-    PlanExplanation explanation = new PlanExplanation(plan, tables);
+    PlanExplanation explanation = explanation();
     String tree = totals.isEmpty() ? explanation.text() : explanation.text(this::figures);
     return tree.stripTrailing()
         + "\n"
         + totals.map(PlanReport::summary).orElse("")
-        + PlanExplanation.describeTransformations(transformations);
+        + PlanExplanation.describeTransformations(transformations());
   }
 
   public String json() {
-    return new PlanJsonWriter(plan, new PlanExplanation(plan, tables), actuals)
-        .write(transformations, totals);
+    return new PlanJsonWriter(plan, explanation(), actuals).write(transformations(), totals);
+  }
+
+  private PlanExplanation explanation() {
+    return new PlanExplanation(plan, firstPlan.map(CheckedPlan::query), tables);
+  }
+
+  private List<String> transformations() {
+    return firstPlan.map(CheckedPlan::transformations).orElse(List.of());
   }
 
   private String figures(PhysicalPlan node) {

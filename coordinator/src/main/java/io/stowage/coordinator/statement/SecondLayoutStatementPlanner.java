@@ -4,6 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -18,6 +19,8 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.JoinedTables;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -27,6 +30,7 @@ import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.bind.LayoutJoinBinder;
 import io.stowage.sql.bind.SecondLayoutDefinition;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -66,7 +70,13 @@ record SecondLayoutStatementPlanner(
           "table \"%s\" already has a layout \"%s\"; drop it, or choose another name"
               .formatted(table.name(), add.name()));
     }
-    SecondLayoutDefinition definition = SecondLayoutDefinition.bind(add, table, snapshot.cluster());
+    Optional<JoinedTables> joined =
+        add.join()
+            .map(join -> LayoutJoinBinder.bind(join, table, snapshot.tables().get(join.partner())));
+    SecondLayoutDefinition definition =
+        joined
+            .map(both -> SecondLayoutDefinition.bind(add, both, snapshot.cluster()))
+            .orElseGet(() -> SecondLayoutDefinition.bind(add, table, snapshot.cluster()));
     SecondLayout empty =
         new SecondLayout(
             add.name(),
@@ -79,12 +89,24 @@ record SecondLayoutStatementPlanner(
             List.of(),
             table.statistics().rows(),
             table.statistics().files(),
-            snapshot.user().equals(UserIdentity.SYSTEM));
+            snapshot.user().equals(UserIdentity.SYSTEM),
+            List.of(),
+            joined.map(both -> both.storing(definition.fields())));
+    if (joined.isPresent()) {
+      return storedJoins().build(joined.get(), empty, OptionalLong.empty());
+    }
     return writing(
         table, empty, Map.of(), context -> build(empty, OptionalLong.empty(), context, table));
   }
 
+  private StoredJoinStatementPlanner storedJoins() {
+    return new StoredJoinStatementPlanner(catalog, snapshot, settings);
+  }
+
   private PlannedStatement refresh(Table table, SecondLayout layout) {
+    if (layout.isJoin()) {
+      return storedJoins().refresh(new NamedStoredJoin(table, layout));
+    }
     if (!layout.lags()) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
@@ -143,7 +165,8 @@ record SecondLayoutStatementPlanner(
             built.fields(),
             built.omittedKeys(),
             built.automatic(),
-            write(source, built, context)));
+            write(source, built, context),
+            Optional.empty()));
   }
 
   private AttemptResult extend(SecondLayout layout, AttemptContext context, Table table)
@@ -181,20 +204,28 @@ record SecondLayoutStatementPlanner(
             ? Literal.TRUE
             : layout.stores(columns.get(layout.fields().indexOf(layout.firstKeyField())));
     LogicalQuery query =
-        LogicalQuery.of(
-            LogicalPlan.of(
-                new LogicalWrite(stored.name(), fields, columns, layout.layout()),
-                LogicalPlan.of(new Scan(table.name(), columns, layout.fields(), filter))));
-    PlanWithReplanSettings plan = planOver(table, query, context);
-    TableChange.TableContents written =
-        ((ExecutedPlanOutput.Files) context.run(plan, source, 0).output()).contents();
+        writeInto(stored, LogicalPlan.of(new Scan(table.name(), columns, layout.fields(), filter)));
+    return contentsOf(stored, context.run(planOver(table, query, context), source, 0));
+  }
+
+  /** A query that writes rows into the files of a layout, which is described as a table. */
+  static LogicalQuery writeInto(Table stored, LogicalPlan rows) {
+    return LogicalQuery.of(
+        LogicalPlan.of(
+            new LogicalWrite(stored.name(), stored.fields(), rows.columns(), stored.layout()),
+            rows));
+  }
+
+  /** The files that such a query has written. */
+  static TableChange.TableContents contentsOf(Table stored, ExecutedPlan executed) {
+    TableChange.TableContents written = ((ExecutedPlanOutput.Files) executed.output()).contents();
     // The files may be sorted further than the layout is. Without files, no range bounds are
     // chosen.
     return written.files().isEmpty()
-        ? TableChange.TableContents.empty(fields, layout.layout())
+        ? TableChange.TableContents.empty(stored.fields(), stored.layout())
         : new TableChange.TableContents(
-            fields,
-            layout.layout().withPartitioning(written.layout().partitioning()),
+            stored.fields(),
+            stored.layout().withPartitioning(written.layout().partitioning()),
             List.of(),
             written.statistics(),
             written.files());

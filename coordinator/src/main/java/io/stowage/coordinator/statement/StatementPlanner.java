@@ -238,13 +238,22 @@ public final class StatementPlanner {
                 .metrics()
                 .recordLayoutUsage(
                     LayoutUsageRecorder.of(
-                        executed, snapshot.tables(), snapshot.cluster().slices()));
+                        executed,
+                        forStoredJoins(query),
+                        snapshot.tables(),
+                        snapshot.cluster().slices()));
           }
           return new AttemptResult(
               targets.change(statement, query, executed, attemptContext),
               answer.apply(
                   executed, () -> attemptContext.report(plan.checked(), snapshot.tables())));
         });
+  }
+
+  /** The query from which stored joins are proposed, once the cluster can record those. */
+  private Optional<LogicalQuery> forStoredJoins(LogicalQuery query) {
+    return Optional.of(query)
+        .filter(_ -> snapshot.topology().clusterVersion() >= SoftwareRelease.STORED_JOINS_VERSION);
   }
 
   /** The exchanges of any other job are no evidence for a second layout. */

@@ -12,6 +12,7 @@ import io.stowage.coordinator.workload.SecondLayoutCostBenefit;
 import io.stowage.coordinator.workload.WorkloadLayoutProfile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.TableLookup;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.LayoutClauseFormatter;
 import java.util.List;
@@ -19,10 +20,16 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** {@code system.layouts}. A user sees the second layouts of the tables that the user sees. */
+/**
+ * {@code system.layouts}. A user sees the second layouts of the tables that the user sees, and a
+ * stored join only by seeing both of its tables.
+ */
 final class SecondLayoutsSystemTable {
   record LayoutRow(
-      SecondLayoutSummary summary, SecondLayoutCostBenefit account, boolean showsBounds) {
+      SecondLayoutSummary summary,
+      SecondLayoutCostBenefit account,
+      boolean showsBounds,
+      boolean isStaleJoin) {
     SecondLayout layout() {
       return summary.layout();
     }
@@ -31,6 +38,17 @@ final class SecondLayoutsSystemTable {
       return showsBounds
           ? LayoutClauseFormatter.of(layout().layout(), summary.fields())
           : LayoutClauseFormatter.withoutBounds(layout().layout(), summary.fields());
+    }
+
+    /** No row of a stale join can be read, so all count as behind. */
+    long rowsBehind() {
+      return isStaleJoin
+          ? Math.max(1, Math.max(layout().statistics().rows(), layout().remainderRows()))
+          : layout().remainderRows();
+    }
+
+    Optional<String> joinedWith() {
+      return layout().join().map(stored -> stored.join().sql());
     }
 
     String columns() {
@@ -48,14 +66,15 @@ final class SecondLayoutsSystemTable {
               text("columns", LayoutRow::columns),
               truth("automatic", row -> row.layout().automatic()),
               bigint("bytes", row -> row.summary().bytes()),
-              bigint("rows_behind", row -> row.layout().remainderRows()),
+              bigint("rows_behind", LayoutRow::rowsBehind),
               bigint("reads", row -> row.account().reads().count()),
               bigint("saved_bytes", row -> row.account().reads().bytes()),
               bigint("version", row -> row.layout().version()),
               bigint("row_count", row -> row.layout().statistics().rows()),
               bigint("files", row -> row.layout().statistics().files()),
               bigint("min_copies", row -> row.summary().minCopies()),
-              bigint("omitted_keys", row -> row.layout().omittedKeys().size())),
+              bigint("omitted_keys", row -> row.layout().omittedKeys().size()),
+              SystemTable.nullableText("joined_with", LayoutRow::joinedWith)),
           SecondLayoutsSystemTable::rows);
 
   private SecondLayoutsSystemTable() {}
@@ -67,13 +86,24 @@ final class SecondLayoutsSystemTable {
     }
     SystemTableVisibility visibility = pushdown.visibility();
     WorkloadLayoutProfile workload = sources.workload().catchUp();
-    return catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
-        .filter(summary -> visibility.includes(summary.table()))
+    List<SecondLayoutSummary> visible =
+        catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
+            .filter(summary -> summary.tables().allMatch(visibility::includes))
+            .toList();
+    TableLookup joined =
+        catalog.tables(
+            visible.stream()
+                .filter(summary -> summary.layout().isJoin())
+                .flatMap(SecondLayoutSummary::tables)
+                .distinct()
+                .toList());
+    return visible.stream()
         .map(
             summary ->
                 new LayoutRow(
                     summary,
                     workload.account(summary.table(), summary.layout().name()),
-                    visibility.seesBoundsOf(summary.table())));
+                    summary.tables().allMatch(visibility::seesBoundsOf),
+                    summary.isStaleJoin(joined)));
   }
 }

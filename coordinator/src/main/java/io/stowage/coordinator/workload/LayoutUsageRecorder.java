@@ -6,12 +6,15 @@ import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
@@ -56,14 +59,15 @@ public final class LayoutUsageRecorder {
   }
 
   /** Empty if the job exchanged no table scan and read no second layout. */
-  public static Optional<LayoutUsage> of(ExecutedPlan executed, TableLookup tables, int slices) {
+  public static Optional<LayoutUsage> of(
+      ExecutedPlan executed, Optional<LogicalQuery> query, TableLookup tables, int slices) {
     LayoutUsageRecorder recorder = new LayoutUsageRecorder(executed, tables, slices);
-    return Optional.of(new LayoutUsage(recorder.exchanges(), recorder.reads()))
+    return Optional.of(new LayoutUsage(recorder.exchanges(query), recorder.reads()))
         .filter(usage -> !usage.equals(LayoutUsage.NONE));
   }
 
-  private List<LayoutUsage.ScanExchange> exchanges() {
-    return SecondLayoutCandidateFinder.of(executed.plan(), tables).stream()
+  private List<LayoutUsage.ScanExchange> exchanges(Optional<LogicalQuery> query) {
+    return SecondLayoutCandidateFinder.of(executed.plan(), query, tables).stream()
         .map(this::exchange)
         .filter(exchange -> exchange.bytes() > 0 && exchange.fields().size() <= MOST_FIELDS)
         .sorted(Comparator.comparingLong(LayoutUsage.ScanExchange::bytes).reversed())
@@ -73,7 +77,7 @@ public final class LayoutUsageRecorder {
 
   private LayoutUsage.ScanExchange exchange(SecondLayoutCandidate candidate) {
     LayoutProposal layout = candidate.proposal();
-    Table table = tables.get(layout.table());
+    Table table = layout.source(tables);
     return new LayoutUsage.ScanExchange(
         table.name(),
         table.layoutVersion(),
@@ -82,7 +86,8 @@ public final class LayoutUsageRecorder {
         layout.keys(),
         layout.order(),
         layout.byRange(),
-        Math.round(candidate.share() * sizeOf(candidate.exchange()).bytes()));
+        Math.round(candidate.share() * sizeOf(candidate.exchange()).bytes()),
+        layout.join());
   }
 
   private List<LayoutUsage.LayoutRead> reads() {
@@ -92,17 +97,24 @@ public final class LayoutUsageRecorder {
         .flatMap(
             node ->
                 node.operator() instanceof TableScan table
-                        && table.scan().part() instanceof TablePart.InLayout(String layout)
-                    ? Stream.of(
-                        new LayoutUsage.LayoutRead(
-                            table.scan().table(),
-                            layout,
-                            savedAbove(node, 1),
-                            remainderBeside(node)))
+                    ? read(node, table.scan()).stream()
                     : Stream.empty())
         .sorted(Comparator.comparingLong(LayoutUsage.LayoutRead::savedBytes).reversed())
         .limit(MOST_ENTRIES)
         .toList();
+  }
+
+  private Optional<LayoutUsage.LayoutRead> read(PhysicalPlan node, Scan scan) {
+    if (scan.part() instanceof TablePart.InLayout(String layout)) {
+      return Optional.of(
+          new LayoutUsage.LayoutRead(
+              scan.table(), layout, savedAbove(node, 1), remainderBeside(node)));
+    }
+    return NamedStoredJoin.find(scan.table(), tables)
+        .map(
+            stored ->
+                new LayoutUsage.LayoutRead(
+                    stored.table().name(), stored.layout().name(), savedAbove(node, 1), 0));
   }
 
   /**

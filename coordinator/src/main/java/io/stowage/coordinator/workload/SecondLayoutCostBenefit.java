@@ -32,6 +32,11 @@ public record SecondLayoutCostBenefit(
     return reads.bytes() < TRANSFERS_PER_BUILD * buildBytes ? earlierUnpaidBuilds + 1 : 0;
   }
 
+  /** Whether there was a build, and it has saved what it cost. */
+  public boolean hasPaid() {
+    return buildBytes > 0 && unpaidBuilds() == 0;
+  }
+
   SecondLayoutCostBenefit built(long now, long shuffledBytes) {
     return new SecondLayoutCostBenefit(
         shuffledBytes, RecurrenceStatistics.startingAt(now), 0, now, unpaidBuilds());

@@ -113,11 +113,12 @@ public final class WorkloadLayoutProfile {
                 exchange.fields(),
                 exchange.keys(),
                 exchange.order(),
-                exchange.byRange()),
+                exchange.byRange(),
+                exchange.join()),
             exchange.layoutVersion());
     RecurrenceStatistics before = demands.getOrDefault(key, RecurrenceStatistics.startingAt(jobs));
     putNewest(demands, key, before.plus(jobs, exchange.bytes()));
-    if (!exchange.byRange()) {
+    if (!exchange.byRange() && exchange.join().isEmpty()) {
       addReaderKeys(exchange);
     }
   }

@@ -21,6 +21,7 @@ import io.stowage.optimizer.advice.LayoutProposal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,16 @@ final class SecondLayoutChooserTest {
 
     carryOut();
     assertThat(choose()).isEmpty();
+  }
+
+  @Test
+  void aBuildMustFitTheLowestRecentBudgetAndNotOnlyAPeak() {
+    LayoutBudget.Tracker limits = new LayoutBudget.Tracker();
+    exchange(BY_A, 10 * MB, 4);
+
+    assertThat(choose(limits.observe(0, MB))).isEmpty();
+    assertThat(choose(limits.observe(600, 100 * MB))).isEmpty();
+    assertThat(choose(limits.observe(1200, 100 * MB))).hasSize(1);
   }
 
   @Test
@@ -187,12 +198,16 @@ final class SecondLayoutChooserTest {
   }
 
   private List<LayoutAction> choose() {
+    return choose(LayoutBudget.steady(budget));
+  }
+
+  private List<LayoutAction> choose(LayoutBudget within) {
     return new SecondLayoutChooser(
             workload,
             workload.currentDemands(),
             TableLookup.of(List.of(table())),
             existing,
-            budget,
+            within,
             CLUSTER.slices())
         .choose();
   }
@@ -211,7 +226,7 @@ final class SecondLayoutChooserTest {
   }
 
   private void add(String name, LayoutProposal proposal, long rowsBehind, boolean automatic) {
-    SecondLayout built = proposal.asIfBuilt(table(), CLUSTER, name);
+    SecondLayout built = proposal.asIfBuilt(_ -> Optional.of(table()), CLUSTER, name);
     SecondLayout layout =
         new SecondLayout(
             name,
@@ -231,7 +246,15 @@ final class SecondLayoutChooserTest {
   private void exchange(LayoutProposal layout, long bytes, int times) {
     var exchange =
         new LayoutUsage.ScanExchange(
-            "t", tableVersion, 0, layout.fields(), layout.keys(), layout.order(), false, bytes);
+            "t",
+            tableVersion,
+            0,
+            layout.fields(),
+            layout.keys(),
+            layout.order(),
+            false,
+            bytes,
+            Optional.empty());
     for (int i = 0; i < times; i++) {
       workload.addJob(bytes, new LayoutUsage(List.of(exchange), List.of()));
     }

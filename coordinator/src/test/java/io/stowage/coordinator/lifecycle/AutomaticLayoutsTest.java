@@ -2,11 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.coordinator.maintenance.MaintenanceRunner;
-import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.workload.RecurrenceStatistics;
-import io.stowage.coordinator.workload.WorkloadProfileUpdater;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,11 +36,11 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
     String answer = client.run(BY_CODE);
     long moved = lastShuffledBytes();
     elsewhere().run((BY_CODE + ";").repeat(2));
-    maintain();
+    maintainLayouts();
     assertThat(client.run(LAYOUTS)).isEmpty();
 
     client.run(BY_CODE);
-    maintain();
+    maintainLayouts();
     assertThat(client.run(BY_CODE)).isEqualTo(answer);
     assertThat(lastShuffledBytes()).isLessThan(1000);
     assertThat(elsewhere().run(LAYOUTS)).isEqualTo("auto_code|k, code, v|t|0|1");
@@ -53,19 +49,19 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
 
     client.run("INSERT INTO t " + ROWS.formatted(200_001, 260_000));
     client.run(BY_CODE);
-    maintain();
+    maintainLayouts();
     assertThat(client.run(LAYOUTS)).endsWith("|60000|2");
     client.run((BY_CODE + ";").repeat(7));
-    maintain();
+    maintainLayouts();
     assertThat(client.run(LAYOUTS)).endsWith("|0|9");
 
     int many = (int) RecurrenceStatistics.SHORTEST_IDLE_JOBS + 1;
     client.run("CREATE TABLE small AS SELECT 1 AS k;" + "SELECT 1;".repeat(many));
-    maintain();
+    maintainLayouts();
     assertThat(client.run(LAYOUTS)).as("trivial jobs are no change of workload").isNotEmpty();
 
     client.run("INSERT INTO small SELECT k FROM small WHERE k = 0;".repeat(many));
-    maintain();
+    maintainLayouts();
     assertThat(client.run(LAYOUTS)).isEmpty();
   }
 
@@ -75,7 +71,7 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
         "CREATE OR REPLACE TABLE export AS SELECT v, code, k, k + 1 AS next FROM t ORDER BY v, code DESC, k;";
     client.run(export.repeat(4));
     String answer = client.run("TABLE export");
-    maintain();
+    maintainLayouts();
 
     client.run(export);
     assertThat(client.lastJob("shuffled_bytes, sorted_rows")).isEqualTo("0|0");
@@ -87,7 +83,7 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
     for (String setting : List.of("planner = naive", "planner = blind", "second_layouts = off")) {
       cluster.connect().run("SET " + setting + ";" + (BY_CODE + ";").repeat(4));
     }
-    maintain();
+    maintainLayouts();
 
     assertThat(client.run(LAYOUTS)).isEmpty();
   }
@@ -143,17 +139,5 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
 
   private long lastShuffledBytes() {
     return Long.parseLong(client.lastJob("shuffled_bytes"));
-  }
-
-  /** With a new history each time, as after a restart. */
-  private void maintain() {
-    InMemoryTestCluster.TestCoordinator first = cluster.first();
-    var planner =
-        new SecondLayoutJobGenerator(
-            first,
-            first.view,
-            new WorkloadProfileUpdater(first),
-            SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT);
-    var _ = new MaintenanceRunner(first, first.view, first.jobs, () -> Duration.ZERO).step(planner);
   }
 }

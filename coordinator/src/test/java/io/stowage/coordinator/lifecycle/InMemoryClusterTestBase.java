@@ -2,7 +2,11 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.coordinator.maintenance.MaintenanceRunner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,5 +57,17 @@ abstract class InMemoryClusterTestBase {
             "SET broadcast = off; SELECT count(*) FROM %s JOIN probe USING (k)".formatted(table));
     assertThat(Long.parseLong(client.lastJob("shuffled_bytes"))).isLessThan(500);
     return count;
+  }
+
+  /** Runs the next change of layouts, with a new history each time, as after a restart. */
+  void maintainLayouts() {
+    InMemoryTestCluster.TestCoordinator first = cluster.first();
+    var planner =
+        new SecondLayoutJobGenerator(
+            first,
+            first.view,
+            new WorkloadProfileUpdater(first),
+            SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT);
+    var _ = new MaintenanceRunner(first, first.view, first.jobs, () -> Duration.ZERO).step(planner);
   }
 }

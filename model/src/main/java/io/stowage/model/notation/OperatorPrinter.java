@@ -42,6 +42,7 @@ import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.function.Function;
@@ -107,7 +108,11 @@ final class OperatorPrinter {
           case TablePart.Remainder(String layout) -> " remainder of " + layout;
           case TablePart.OmittedKeys(String layout) -> " keys omitted by " + layout;
         };
-    return "Scan " + scan.table() + part + columns(scan.columns()) + where(scan.filter());
+    return "Scan "
+        + SecondLayout.displayName(scan.table())
+        + part
+        + columns(scan.columns())
+        + where(scan.filter());
   }
 
   private String assignment(Assignment assignment) {

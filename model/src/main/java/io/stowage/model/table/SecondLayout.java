@@ -12,6 +12,7 @@ import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,6 +32,8 @@ import java.util.stream.Stream;
  * @param automatic whether the system chose it, and so may drop it
  * @param storedIds for each of {@code fields}, the id of its column in the layout's files. It is
  *     empty while the ids are the positions, which holds until one of the fields is dropped.
+ * @param join present if it stores a join of the table with another. The positions in {@code
+ *     fields} are then those of {@link JoinedTables}.
  */
 public record SecondLayout(
     String name,
@@ -42,9 +45,13 @@ public record SecondLayout(
     long remainderRows,
     int remainderFiles,
     boolean automatic,
-    List<Long> storedIds) {
+    List<Long> storedIds,
+    Optional<StoredJoin> join) {
   /** A key is omitted if it alone has the rows of this many average slices. */
   private static final int HOT_KEY_SLICES = 2;
+
+  /** No table has two dots in a row in its name, with or without a schema. */
+  private static final String STORED_NAME_SEPARATOR = "..";
 
   public SecondLayout {
     fields = List.copyOf(fields);
@@ -52,7 +59,7 @@ public record SecondLayout(
     storedIds = List.copyOf(storedIds);
   }
 
-  /** A layout that has lost none of its fields. */
+  /** A layout of one table that has lost none of its fields. */
   public SecondLayout(
       String name,
       List<Integer> fields,
@@ -73,7 +80,8 @@ public record SecondLayout(
         remainderRows,
         remainderFiles,
         automatic,
-        List.of());
+        List.of(),
+        Optional.empty());
   }
 
   /**
@@ -91,9 +99,9 @@ public record SecondLayout(
         .toList();
   }
 
-  /** The name under which a layout's files are written and read. No table has a dot in its name. */
+  /** The name under which a layout's files are written and read. No table's begins with a dot. */
   public static String storedName(String table, String layout) {
-    return table + "." + layout;
+    return "." + table + STORED_NAME_SEPARATOR + layout;
   }
 
   /** A key that has more than this many of the rows is omitted. */
@@ -103,7 +111,27 @@ public record SecondLayout(
 
   /** Whether this is the {@link #storedName} of a second layout, and not the name of a table. */
   public static boolean isStoredName(String name) {
-    return name.contains(".");
+    return name.startsWith(".") && name.indexOf(STORED_NAME_SEPARATOR, 1) > 0;
+  }
+
+  /** The table in a {@link #storedName}. Empty for the name of a table. */
+  static Optional<String> tableOfStoredName(String name) {
+    return isStoredName(name)
+        ? Optional.of(name.substring(1, name.indexOf(STORED_NAME_SEPARATOR, 1)))
+        : Optional.empty();
+  }
+
+  /**
+   * A stored name as people read it, such as {@code legs layout by_lane}. A table's is unchanged.
+   */
+  public static String displayName(String name) {
+    return isStoredName(name)
+        ? name.substring(1).replaceFirst(Pattern.quote(STORED_NAME_SEPARATOR), " layout ")
+        : name;
+  }
+
+  public boolean isJoin() {
+    return join.isPresent();
   }
 
   /** The same layout, with these as its omitted keys. */
@@ -118,7 +146,8 @@ public record SecondLayout(
         remainderRows,
         remainderFiles,
         automatic,
-        storedIds);
+        storedIds,
+        join);
   }
 
   /** Whether the table has files that it does not cover. */
@@ -161,7 +190,12 @@ public record SecondLayout(
   public Table asTable(Table table) {
     return new Table(
         storedName(table.name(), name),
-        IntStream.range(0, fields.size()).mapToObj(i -> storedField(i, table)).toList(),
+        join.map(StoredJoin::fields)
+            .orElseGet(
+                () ->
+                    IntStream.range(0, fields.size())
+                        .mapToObj(i -> storedField(i, table))
+                        .toList()),
         layout,
         version,
         version,

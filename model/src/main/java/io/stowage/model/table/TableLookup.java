@@ -34,7 +34,15 @@ public interface TableLookup {
     };
   }
 
+  /** The table that a scan of this name reads, which may be the files of a stored join. */
   default Table get(String name) {
+    return NamedStoredJoin.find(name, this)
+        .map(NamedStoredJoin::asTable)
+        .orElseGet(() -> getNamedInSql(name));
+  }
+
+  /** The table that a statement names. No statement can name a stored join. */
+  default Table getNamedInSql(String name) {
     return find(name)
         .orElseThrow(
             () ->

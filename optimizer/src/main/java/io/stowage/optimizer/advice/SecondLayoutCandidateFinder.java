@@ -1,5 +1,6 @@
 package io.stowage.optimizer.advice;
 
+import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
@@ -7,6 +8,7 @@ import io.stowage.model.layout.HashFunction;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
@@ -15,8 +17,10 @@ import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
@@ -37,14 +41,22 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableJoin;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
+import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
+import io.stowage.optimizer.memo.JoinOfTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds, for each repartitioning or gathering exchange of a plan, the second layout that would
@@ -53,8 +65,9 @@ import java.util.function.Function;
  * <p>It follows the exchange's keys down through the operators that work on rows wherever they are,
  * until it reaches a scan. For {@code Sort [barcode, at]} over {@code Repartition hash(barcode)}
  * over {@code Scan parcels [barcode, at, weight]}, it proposes those three columns of {@code
- * parcels}, partitioned by barcode and sorted by barcode and time. There is no proposal if a
- * co-located join or an aggregate stands in between, since that relies on the table's own layout.
+ * parcels}, partitioned by barcode and sorted by barcode and time. If it reaches a join of two
+ * tables first, it proposes to store that join. There is no proposal if an aggregate of the query
+ * stands in between, since that relies on the table's own layout.
  *
  * <p>It accepts a plan before or after it has run.
  */
@@ -67,6 +80,8 @@ public final class SecondLayoutCandidateFinder {
 
   private final JobPlan plan;
   private final TableLookup tables;
+  private final StorableJoins storableJoins;
+  private final Set<Column> columnsOfQuery;
   private final List<SecondLayoutCandidate> found = new ArrayList<>();
 
   /** What the operator above an exchange needs of its rows. */
@@ -96,13 +111,31 @@ public final class SecondLayoutCandidateFinder {
     }
   }
 
-  private SecondLayoutCandidateFinder(JobPlan plan, TableLookup tables) {
+  private SecondLayoutCandidateFinder(
+      JobPlan plan, Optional<LogicalQuery> query, TableLookup tables) {
     this.plan = plan;
     this.tables = tables;
+    storableJoins =
+        new StorableJoins(
+            query.stream()
+                .flatMap(it -> Stream.concat(it.shared().values().stream(), Stream.of(it.root())))
+                .toList(),
+            tables);
+    columnsOfQuery =
+        query.stream()
+            .flatMap(LogicalQuery::nodes)
+            .flatMap(node -> node.columns().stream())
+            .collect(Collectors.toSet());
   }
 
-  public static List<SecondLayoutCandidate> of(JobPlan plan, TableLookup tables) {
-    SecondLayoutCandidateFinder candidates = new SecondLayoutCandidateFinder(plan, tables);
+  /**
+   * The candidates for a plan.
+   *
+   * @param query what the plan was made from. Without it, no stored joins are proposed.
+   */
+  public static List<SecondLayoutCandidate> of(
+      JobPlan plan, Optional<LogicalQuery> query, TableLookup tables) {
+    SecondLayoutCandidateFinder candidates = new SecondLayoutCandidateFinder(plan, query, tables);
     plan.nodes()
         .filter(node -> NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()))
         .forEach(candidates::findExchanges);
@@ -182,15 +215,21 @@ public final class SecondLayoutCandidateFinder {
         descend(node.input(), target, column -> sourceOf(column, node.columns(), values), 1);
       }
       case UnionAll union -> descendIntoInputs(node, union, target);
-      case PhysicalJoin _ -> {
-        List<PhysicalPlan> spread =
-            node.inputs().stream()
-                .filter(input -> !(input.distribution() instanceof Distribution.Replicated))
-                .toList();
+      case PhysicalJoin joining -> {
+        List<PhysicalPlan> spread = spreadInputsOf(node);
         if (spread.size() == 1) {
           descendIntoColumnsOf(spread.getFirst(), target);
+        } else if (joining.join().kind() == JoinKind.INNER
+            && node.inputs().stream().allMatch(this::hasOneSource)) {
+          storableJoins
+              .find(joining.join().keys())
+              .ifPresent(join -> propose(join, node.estimate().rows(), target));
         }
       }
+      case HashAggregate hash when isEager(hash.aggregate()) ->
+          descendIntoColumnsOf(node.input(), target);
+      case StreamAggregate stream when isEager(stream.aggregate()) ->
+          descendIntoColumnsOf(node.input(), target);
       case Filter _, Expand _, Sort _, PartialAggregate _, TopNPerGroup _ ->
           descendIntoColumnsOf(node.input(), target);
       case Exchange _,
@@ -206,6 +245,33 @@ public final class SecondLayoutCandidateFinder {
           TableWrite _,
           DeletionVectorWrite _ -> {}
     }
+  }
+
+  private static List<PhysicalPlan> spreadInputsOf(PhysicalPlan join) {
+    return join.inputs().stream()
+        .filter(input -> !(input.distribution() instanceof Distribution.Replicated))
+        .toList();
+  }
+
+  /** Whether the optimizer added an aggregate below a join. The plan is right without it too. */
+  private boolean isEager(Aggregate aggregate) {
+    return !columnsOfQuery.isEmpty()
+        && !aggregate.calls().isEmpty()
+        && aggregate.calls().stream()
+            .map(AggregateCall::output)
+            .noneMatch(columnsOfQuery::contains);
+  }
+
+  /** Whether a node's rows come from one table, at most filtered or joined with replicated rows. */
+  private boolean hasOneSource(PhysicalPlan node) {
+    if (node.operator() instanceof MaterializedScan scan) {
+      return hasOneSource(plan.materialized(scan.outputId()));
+    }
+    if (node.operator() instanceof PhysicalJoin joining && !joining.join().kind().isFilter()) {
+      List<PhysicalPlan> spread = spreadInputsOf(node);
+      return spread.size() == 1 && hasOneSource(spread.getFirst());
+    }
+    return node.inputs().isEmpty() || hasOneSource(node.input());
   }
 
   private void descendIntoInputs(PhysicalPlan node, UnionAll union, Target target) {
@@ -252,13 +318,59 @@ public final class SecondLayoutCandidateFinder {
       return;
     }
     Table table = tables.get(scan.table());
-    Function<Column, Integer> field = column -> scan.fields().get(scan.columns().indexOf(column));
-    List<Integer> keys = target.keys().stream().map(field).distinct().toList();
     boolean isMissingRows =
         scan.part() instanceof TablePart.Remainder || scan.part() instanceof TablePart.OmittedKeys;
+    if (!isMissingRows && !SecondLayout.isStoredName(table.name())) {
+      propose(
+          table,
+          Optional.empty(),
+          scan.columns(),
+          column -> scan.fields().get(scan.columns().indexOf(column)),
+          rows,
+          target);
+    }
+  }
+
+  private void propose(StorableJoins.StorableJoin join, long rows, Target above) {
+    JoinOfTables pair = join.tables();
+    Table wide = pair.joined().asTable();
+    above
+        .through(column -> Optional.of(column).filter(join.columns()::contains), 1)
+        .filter(target -> !hasHotKey(pair, wide.statistics(), target))
+        .ifPresent(
+            target ->
+                propose(
+                    wide,
+                    Optional.of(pair.joined().join()),
+                    join.columns(),
+                    pair::positionOf,
+                    rows,
+                    target));
+  }
+
+  /** A stored join can omit no hot key but NULL, and that only if the query drops those rows. */
+  private static boolean hasHotKey(JoinOfTables pair, TableStatistics joined, Target target) {
+    Column key = target.keys().getFirst();
+    int slices =
+        pair.joined().table().layout().partitioning() instanceof TablePartitioning.Partitioned own
+            ? own.slices().partitions()
+            : partitionsOf(target);
+    return target.keys().size() == 1
+        && SecondLayout.keysToOmit(joined.fields().get(pair.positionOf(key)), joined.rows(), slices)
+            .stream()
+            .anyMatch(hot -> !hot.equals(Value.NULL) || !pair.rejectsNull(key));
+  }
+
+  private void propose(
+      Table table,
+      Optional<TableJoin> join,
+      List<Column> columns,
+      Function<Column, Integer> field,
+      long rows,
+      Target target) {
+    List<Integer> keys = target.keys().stream().map(field).distinct().toList();
     boolean byRange = target.need() == Need.GLOBAL_ORDER;
-    if (isMissingRows
-        || table.isExternal()
+    if (table.isExternal()
         || !spreadsEvenly(table, keys, rows, target)
         || (!byRange && isStoredBy(table, keys))) {
       return;
@@ -272,7 +384,12 @@ public final class SecondLayoutCandidateFinder {
                 .toList();
     LayoutProposal proposal =
         new LayoutProposal(
-            table.name(), scan.fields().stream().sorted().toList(), keys, order, byRange);
+            table.name(),
+            columns.stream().map(field).distinct().sorted().toList(),
+            keys,
+            order,
+            byRange,
+            join);
     found.add(new SecondLayoutCandidate(target.exchange(), proposal, target.share()));
   }
 
@@ -281,12 +398,14 @@ public final class SecondLayoutCandidateFinder {
         keys.stream()
             .mapToDouble(key -> table.statistics().fields().get(key).distinct())
             .reduce(1, (a, b) -> a * b);
-    int partitions =
-        target.exchange().distribution() instanceof Distribution.Partitioned routed
-            ? routed.scheme().partitions()
-            : GATHERED_AS_PARTITIONS;
     return Math.min(combinations, (double) rows)
-        >= (double) FEWEST_VALUES_PER_PARTITION * partitions;
+        >= (double) FEWEST_VALUES_PER_PARTITION * partitionsOf(target);
+  }
+
+  private static int partitionsOf(Target target) {
+    return target.exchange().distribution() instanceof Distribution.Partitioned routed
+        ? routed.scheme().partitions()
+        : GATHERED_AS_PARTITIONS;
   }
 
   private static boolean isStoredBy(Table table, List<Integer> keys) {

@@ -23,12 +23,14 @@ public final class PlanChecker {
   private final JobPlan plan;
   private final Map<String, Table> scanned = new LinkedHashMap<>();
   private final SecondLayoutCoverageVerifier secondLayouts;
+  private final StoredJoinVersionVerifier storedJoins;
 
   private PlanChecker(JobPlan plan, TableLookup tables) {
     this.plan = plan;
     plan.materialized().values().forEach(materialized -> findTables(materialized, tables));
     findTables(plan.root(), tables);
     secondLayouts = new SecondLayoutCoverageVerifier(plan, scanned);
+    storedJoins = new StoredJoinVersionVerifier(plan, tables);
   }
 
   /**
@@ -39,7 +41,8 @@ public final class PlanChecker {
   public static List<TableVersionAssumption> check(JobPlan plan, TableLookup tables) {
     try {
       OperatorPositionVerifier.check(plan);
-      return new PlanChecker(plan, tables).assumptions();
+      PlanChecker checker = new PlanChecker(plan, tables);
+      return checker.storedJoins.inTermsOfTables(checker.assumptions());
     } catch (PlanRejection rejection) {
       throw rejection.forUser(plan);
     }

@@ -160,6 +160,7 @@ final class SecondLayoutCoverageVerifier {
         SecondLayout layout =
             table
                 .findSecondLayout(part.layout())
+                .filter(found -> !found.isJoin())
                 .orElseThrow(() -> new PlanRejection("the table has no such layout"));
         versions
             .computeIfAbsent(table.name(), _ -> new HashMap<>())
@@ -205,14 +206,15 @@ final class SecondLayoutCoverageVerifier {
           "the rows that the layout stores are also read from the table");
     } else {
       PlanRejection.require(
-          layout.omittedKeys().stream().allMatch(value -> rejects(first, layout, value)),
+          layout.omittedKeys().stream()
+              .allMatch(value -> rejects(first, layout.firstKeyField(), value)),
           "it leaves out the rows of the keys that the layout omits");
     }
   }
 
-  /** Whether a scan's filter fails for every row that has this value in the layout's key. */
-  private static boolean rejects(Scan scan, SecondLayout layout, Value value) {
-    Optional<Column> key = scan.columnOf(layout.firstKeyField());
+  /** Whether a scan's filter fails for every row that has this value in a field. */
+  static boolean rejects(Scan scan, int field, Value value) {
+    Optional<Column> key = scan.columnOf(field);
     if (key.isEmpty()) {
       return false;
     }

@@ -6,6 +6,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
@@ -13,6 +14,8 @@ import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
+import io.stowage.model.table.NamedStoredJoin;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.optimizer.advice.LayoutProposal;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,6 +43,11 @@ public final class PlanExplanation {
   private final IdentityHashMap<PhysicalPlan, Set<String>> hints = new IdentityHashMap<>();
 
   public PlanExplanation(JobPlan plan, TableLookup tables) {
+    this(plan, Optional.empty(), tables);
+  }
+
+  /** Given the query that the plan was made from, it also suggests stored joins. */
+  public PlanExplanation(JobPlan plan, Optional<LogicalQuery> query, TableLookup tables) {
     this.plan = plan;
     this.printer = PlanPrinter.of(plan);
     this.origins = new PropertyOriginTracer(plan, tables, printer);
@@ -48,7 +57,8 @@ public final class PlanExplanation {
             node ->
                 HiddenKeyFinder.hints(node, plan, tables, printer)
                     .forEach(text -> hint(node, text)));
-    SecondLayoutCandidateFinder.of(plan, tables).forEach(candidate -> suggest(candidate, tables));
+    SecondLayoutCandidateFinder.of(plan, query, tables)
+        .forEach(candidate -> suggest(candidate, tables));
   }
 
   /**
@@ -110,22 +120,39 @@ public final class PlanExplanation {
         candidate.share() < 1
             ? "would keep its rows out of this exchange"
             : "would remove this exchange";
-    Table table = tables.get(proposal.table());
     String text =
-        table.secondLayouts().stream()
-            .filter(proposal::isServedBy)
+        proposal
+            .tables()
+            .map(tables::get)
+            .flatMap(
+                table ->
+                    table.secondLayouts().stream()
+                        .filter(existing -> proposal.isServedBy(table.name(), existing, tables))
+                        .map(
+                            existing ->
+                                "layout %s of %s %s, but %s"
+                                    .formatted(
+                                        existing.name(),
+                                        table.name(),
+                                        effect,
+                                        whyUnread(table, existing, tables))))
             .findFirst()
-            .map(
-                existing ->
-                    "layout %s of %s %s, but it is estimated to cost more or second layouts are not in use"
-                        .formatted(existing.name(), table.name(), effect))
             .orElseGet(
-                () -> "a layout of %s %s: %s".formatted(table.name(), effect, proposal.sql(table)));
+                () ->
+                    "a layout of %s %s: %s"
+                        .formatted(
+                            proposal.table(), effect, proposal.sql(proposal.source(tables))));
     hint(candidate.exchange(), text);
   }
 
   private void hint(PhysicalPlan node, String text) {
     hints.computeIfAbsent(node, _ -> new LinkedHashSet<>()).add(text);
+  }
+
+  private static String whyUnread(Table table, SecondLayout layout, TableLookup tables) {
+    return layout.isJoin() && !new NamedStoredJoin(table, layout).isCurrent(tables)
+        ? "one of its tables has changed since it was built"
+        : "it is estimated to cost more or second layouts are not in use";
   }
 
   private void explainInputs(PhysicalPlan consumer) {

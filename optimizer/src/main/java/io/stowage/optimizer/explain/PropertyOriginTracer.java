@@ -28,6 +28,7 @@ import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
@@ -113,9 +114,20 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
         scan.scan().part() instanceof TablePart.InLayout(String layout)
             ? "layout %s@%d of %s"
                 .formatted(layout, table.secondLayout(layout).version(), table.name())
-            : table.name() + "@" + table.layoutVersion();
+            : NamedStoredJoin.find(table.name(), tables)
+                .map(PropertyOriginTracer::nameOf)
+                .orElse(table.name() + "@" + table.layoutVersion());
     return "%s is stored %s"
         .formatted(name, PlanPrinter.layout(table.layoutOf(scan.scan().part()), table.fields()));
+  }
+
+  private static String nameOf(NamedStoredJoin stored) {
+    return "layout %s@%d of %s joined with %s"
+        .formatted(
+            stored.layout().name(),
+            stored.layout().version(),
+            stored.table().name(),
+            stored.partnerName());
   }
 
   static boolean isReplicated(PhysicalPlan node) {

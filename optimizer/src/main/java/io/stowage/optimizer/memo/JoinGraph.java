@@ -148,25 +148,26 @@ final class JoinGraph {
   }
 
   /**
-   * For each stored routing of one relation that a join could use, the key classes that it needs.
+   * For each routing that a join could use, the key classes that it needs.
+   *
+   * @param stored reads the rows of {@code set}: one relation, or a stored join of two
    */
-  List<Long> storedKeys(long single) {
-    MemoGroup relation = relation(single);
-    return relation.offers().routings().stream()
-        .map(offer -> classesOf(offer.keys(), single, relation.facts()))
+  List<Long> storedKeys(long set, MemoGroup stored) {
+    return stored.offers().routings().stream()
+        .map(offer -> classesOf(offer.keys(), set, stored.facts()))
         .filter(needed -> needed != 0)
         .toList();
   }
 
-  private long classesOf(List<ColumnOrLiteral> keys, long single, LogicalFacts facts) {
+  private long classesOf(List<ColumnOrLiteral> keys, long set, LogicalFacts facts) {
     long needed = 0;
     for (ColumnOrLiteral key : keys) {
       OptionalInt found =
           IntStream.range(0, classes.size())
               .filter(
                   i ->
-                      (classes.get(i).relations() & single) != 0
-                          && facts.same(member(classes.get(i), single), key))
+                      (classes.get(i).relations() & set) != 0
+                          && facts.same(member(classes.get(i), set), key))
               .findFirst();
       if (found.isEmpty() && key instanceof Column) {
         return 0;

@@ -16,7 +16,7 @@ final class JoinGroupBuilder {
 
   JoinGroupBuilder(JoinGraph graph, Memo memo) {
     this.graph = graph;
-    this.orders = new JoinOrderEnumerator(graph, memo.costs());
+    this.orders = new JoinOrderEnumerator(graph, memo.costs(), memo.storedJoinReads());
     this.memo = memo;
   }
 

@@ -25,6 +25,7 @@ final class JoinOrderEnumerator {
 
   private final JoinGraph graph;
   private final CostModel costs;
+  private final StoredJoinReads storedJoins;
   private final Map<Long, JoinableSet> sets = new HashMap<>();
 
   /** {@code left} joined with the rest of its set, and the rough cost of that with all below it. */
@@ -46,8 +47,9 @@ final class JoinOrderEnumerator {
     }
   }
 
-  JoinOrderEnumerator(JoinGraph graph, CostModel costs) {
+  JoinOrderEnumerator(JoinGraph graph, CostModel costs, StoredJoinReads storedJoins) {
     this.graph = graph;
+    this.storedJoins = storedJoins;
     this.costs = costs;
     for (long single = 1; single > 0 && single <= graph.all(); single <<= 1) {
       MemoGroup relation = graph.relation(single);
@@ -56,7 +58,7 @@ final class JoinOrderEnumerator {
           new JoinableSet(
               relation.estimate(),
               relation.estimate().bytes(),
-              graph.storedKeys(single),
+              graph.storedKeys(single, relation),
               relation.offers().replicated(),
               List.of()));
     }
@@ -168,9 +170,19 @@ final class JoinOrderEnumerator {
     long greedyHalf = greedy.getOrDefault(leftSet | rightSet, 0L);
     if (links != 0 || greedyHalf == leftSet || greedyHalf == rightSet) {
       JoinableSet both = sets.computeIfAbsent(leftSet | rightSet, set -> merge(set, left, right));
-      both.splits()
-          .add(new Split(leftSet, left.cost() + right.cost() + stepCost(left, right, both, links)));
+      List<MemoGroup> stored = storedJoinsOf(leftSet, rightSet);
+      stored.forEach(read -> both.storedKeys().addAll(graph.storedKeys(leftSet | rightSet, read)));
+      double step = stored.isEmpty() ? stepCost(left, right, both, links) : 0;
+      both.splits().add(new Split(leftSet, left.cost() + right.cost() + step));
     }
+  }
+
+  /** Two relations whose join is stored cost nothing to join, and can be had by other keys. */
+  private List<MemoGroup> storedJoinsOf(long left, long right) {
+    return Long.bitCount(left | right) == 2
+        ? storedJoins.find(
+            () -> graph.join(left, right), graph.relation(left), graph.relation(right))
+        : List.of();
   }
 
   private void rank(long set) {
@@ -184,7 +196,7 @@ final class JoinOrderEnumerator {
     return new JoinableSet(
         graph.estimate(set),
         larger.largest(),
-        larger.storedKeys(),
+        new ArrayList<>(larger.storedKeys()),
         left.replicated() && right.replicated(),
         new ArrayList<>());
   }

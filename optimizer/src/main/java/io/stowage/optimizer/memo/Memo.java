@@ -44,6 +44,7 @@ public final class Memo {
   private final Map<Integer, MaterializedSubplan> materialized = new HashMap<>();
   private final Map<Aggregate, Aggregate.PartialStates> states = new HashMap<>();
   private final SecondLayoutReads secondLayoutReads = new SecondLayoutReads(this);
+  private final StoredJoinReads storedJoinReads = new StoredJoinReads(this);
   private final IdentityHashMap<LogicalPlan, MemoGroup> groupsByPlan = new IdentityHashMap<>();
   private final Map<MemoGroup, LogicalPlan> plansByGroup = new HashMap<>();
   private int nextColumnId;
@@ -65,6 +66,10 @@ public final class Memo {
 
   public SecondLayoutReads secondLayoutReads() {
     return secondLayoutReads;
+  }
+
+  public StoredJoinReads storedJoinReads() {
+    return storedJoinReads;
   }
 
   public void registerMaterialized(int id, MaterializedSubplan output) {
@@ -244,7 +249,11 @@ public final class Memo {
       case Filter _, Project _ -> expression.input().offers();
       case Expand expand -> OfferedPropertyDerivation.expand(expand, expression.input());
       case Join join ->
-          OfferedPropertyDerivation.join(join, inputs.getFirst(), inputs.getLast(), costs);
+          storedJoinReads.of(expression).stream()
+              .map(MemoGroup::offers)
+              .reduce(
+                  OfferedPropertyDerivation.join(join, inputs.getFirst(), inputs.getLast(), costs),
+                  OfferedProperties::plus);
       case Aggregate aggregate ->
           OfferedPropertyDerivation.aggregate(aggregate, expression.input(), estimate, costs);
       case Window window -> OfferedPropertyDerivation.window(window, expression.input(), costs);

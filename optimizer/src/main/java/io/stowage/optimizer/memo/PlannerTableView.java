@@ -7,6 +7,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
@@ -75,7 +76,16 @@ public record PlannerTableView(
     Table table = tables.get(scan.table());
     boolean isEverywhere = table.layout().partitioning() instanceof TablePartitioning.Replicated;
     return secondLayouts && scan.part().equals(TablePart.WHOLE) && !isEverywhere
-        ? table.secondLayouts()
+        ? table.secondLayouts().stream().filter(layout -> !layout.isJoin()).toList()
+        : List.of();
+  }
+
+  /** The stored joins of a scan's table that are up to date, if the planner may read them. */
+  List<NamedStoredJoin> storedJoinsOf(Scan scan) {
+    return secondLayouts && contents
+        ? NamedStoredJoin.allOf(tables.get(scan.table()))
+            .filter(it -> it.isCurrent(tables))
+            .toList()
         : List.of();
   }
 

@@ -121,17 +121,21 @@ public final class SecondLayoutReads {
       return false;
     }
     return switch (layout.layout().partitioning()) {
-      case TablePartitioning.Partitioned partitioned ->
-          !isSkewed(layout.statistics(), partitioned.slices().partitions())
+      case TablePartitioning.Partitioned _ ->
+          !isSkewed(layout)
               && (layout.omittedKeys().isEmpty() || scan.fields().contains(layout.firstKeyField()));
       case TablePartitioning.Unpartitioned _ -> true;
       case TablePartitioning.Replicated _ -> false;
     };
   }
 
-  private static boolean isSkewed(TableStatistics layout, int slices) {
-    return layout.largestSliceRows()
-        > Math.max((double) SMALL_SLICE_ROWS, MOST_SKEW * layout.rows() / slices);
+  static boolean isSkewed(SecondLayout layout) {
+    TableStatistics rows = layout.statistics();
+    return layout.layout().partitioning() instanceof TablePartitioning.Partitioned partitioned
+        && rows.largestSliceRows()
+            > Math.max(
+                (double) SMALL_SLICE_ROWS,
+                MOST_SKEW * rows.rows() / partitioned.slices().partitions());
   }
 
   private List<Scan> parts(Scan scan, SecondLayout layout) {

@@ -8,6 +8,7 @@ import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.estimate.OutputEstimate;
@@ -58,7 +59,9 @@ public final class ScanPruningEstimator {
             && scan.columnOf(layout.order().getFirst().field()).equals(Optional.of(column));
     boolean isTime =
         column.type().equals(DataType.DATE) || column.type().equals(DataType.TIMESTAMP);
-    return isFirstSortKey || (isTime && !(scan.part() instanceof TablePart.InLayout));
+    boolean isOwnFiles =
+        !(scan.part() instanceof TablePart.InLayout) && !SecondLayout.isStoredName(scan.table());
+    return isFirstSortKey || (isTime && isOwnFiles);
   }
 
   private static double shareOfFiles(Scan scan, Layout layout) {

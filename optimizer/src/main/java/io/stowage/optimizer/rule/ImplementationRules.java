@@ -16,6 +16,7 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoExpression;
+import io.stowage.optimizer.memo.StoredJoinReads;
 import io.stowage.optimizer.property.RequiredDistribution;
 import io.stowage.optimizer.search.AlternativeGenerator;
 import io.stowage.optimizer.search.OptimizationGoal;
@@ -28,6 +29,7 @@ public final class ImplementationRules implements AlternativeGenerator {
   private final SortAndExchangeEnforcers enforcers;
   private final ScanRules scans;
   private final SecondLayoutScanRule secondLayouts;
+  private final StoredJoinReads storedJoins;
   private final JoinImplementationRule joins;
   private final AggregateImplementationRule aggregates;
   private final WindowImplementationRule windows;
@@ -38,6 +40,7 @@ public final class ImplementationRules implements AlternativeGenerator {
     enforcers = new SortAndExchangeEnforcers(memo, policy);
     scans = new ScanRules(memo);
     secondLayouts = new SecondLayoutScanRule(memo.secondLayoutReads());
+    storedJoins = memo.storedJoinReads();
     joins = new JoinImplementationRule(memo.costs(), secondLayouts, policy);
     aggregates = new AggregateImplementationRule(memo, enforcers, policy);
     windows = new WindowImplementationRule(memo.costs(), enforcers, policy);
@@ -70,13 +73,22 @@ public final class ImplementationRules implements AlternativeGenerator {
       case Expand expand ->
           FilterAndProjectImplementationRules.expand(goal, expand, expression.input());
       case UnionAll union -> UnionImplementationRule.inPlace(goal, union, expression.inputs());
-      case Join join -> joins.alternatives(goal, join, expression.inputs());
+      case Join join ->
+          both(
+              joins.alternatives(goal, join, expression.inputs()),
+              readsOfStoredJoins(goal, expression));
       case Aggregate aggregate -> aggregates.alternatives(goal, aggregate, expression.input());
       case Window window -> windows.alternatives(goal, window, expression.input());
       case Limit limit -> limits.alternatives(goal, limit, expression.input());
       case ResultSink result -> sinks.result(result, expression.input());
       case LogicalWrite write -> sinks.write(write, expression.input());
     };
+  }
+
+  private List<PlanAlternative> readsOfStoredJoins(OptimizationGoal goal, MemoExpression join) {
+    return storedJoins.of(join).stream()
+        .<PlanAlternative>map(read -> OptimizationGoal.inPlace(read, goal.required()))
+        .toList();
   }
 
   private static List<PlanAlternative> both(

@@ -26,6 +26,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version that added schemas, views, temporary tables and transactions. */
   public static final int SCHEMAS_VERSION = 4;
 
+  /** The cluster version that added stored joins. */
+  public static final int STORED_JOINS_VERSION = 4;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 4;
 

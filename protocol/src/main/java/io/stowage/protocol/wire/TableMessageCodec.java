@@ -140,7 +140,9 @@ public final class TableMessageCodec {
   }
 
   public static ModelProto.SecondLayout encode(SecondLayout layout) {
-    return ModelProto.SecondLayout.newBuilder()
+    var message = ModelProto.SecondLayout.newBuilder();
+    layout.join().map(StoredJoinMessageCodec::encode).ifPresent(message::setJoin);
+    return message
         .setName(layout.name())
         .addAllFields(layout.fields())
         .setLayout(LayoutMessageCodec.encode(layout.layout()))
@@ -165,7 +167,10 @@ public final class TableMessageCodec {
         message.getRemainderRows(),
         message.getRemainderFiles(),
         message.getAutomatic(),
-        message.getStoredIdsList());
+        message.getStoredIdsList(),
+        message.hasJoin()
+            ? Optional.of(StoredJoinMessageCodec.decode(message.getJoin()))
+            : Optional.empty());
   }
 
   public static ModelProto.FileId encode(FileId id) {

@@ -42,7 +42,7 @@ record RelationBinder(StatementBindingContext context) {
     return tables
         .findView(relation)
         .map(this::expand)
-        .orElseGet(() -> BoundQuery.scan(tables.get(relation), context.ids));
+        .orElseGet(() -> BoundQuery.scan(tables.getNamedInSql(relation), context.ids));
   }
 
   private BoundQuery expand(View view) {

@@ -23,10 +23,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Resolves layout clauses against a table's fields. */
-record LayoutBinder(List<Field> fields, ClusterShape cluster) {
+/**
+ * Resolves layout clauses against a table's fields.
+ *
+ * @param positionOf gives the position of the field that a name refers to, or -1
+ */
+record LayoutBinder(
+    List<Field> fields, ClusterShape cluster, Function<String, Integer> positionOf) {
+  LayoutBinder(List<Field> fields, ClusterShape cluster) {
+    this(fields, cluster, fields.stream().map(Field::name).toList()::indexOf);
+  }
+
   TablePartitioning spread(LayoutClauses.Partitioning clause) {
     return switch (clause) {
       case LayoutClauses.Replicated _ -> new TablePartitioning.Replicated();
@@ -61,10 +71,10 @@ record LayoutBinder(List<Field> fields, ClusterShape cluster) {
 
   /** The positions of the named fields, none of which may be named twice. */
   List<Integer> positions(List<SqlToken> names) {
-    List<String> known = fields.stream().map(Field::name).toList();
+
     Set<Integer> positions = new LinkedHashSet<>();
     for (SqlToken name : names) {
-      int position = known.indexOf(name.value());
+      int position = positionOf.apply(name.value());
       if (position < 0) {
         throw name.error(
             SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist".formatted(name.value()));

@@ -5,12 +5,12 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.JoinedTables;
 import io.stowage.model.table.Table;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * What ALTER TABLE ... ADD LAYOUT asks for.
@@ -26,7 +26,24 @@ public record SecondLayoutDefinition(List<Integer> fields, Layout layout) {
    */
   public static SecondLayoutDefinition bind(
       SqlStatement.AddLayout add, Table table, ClusterShape cluster) {
-    LayoutBinder binder = new LayoutBinder(table.fields(), cluster);
+    return bind(add, table, new LayoutBinder(table.fields(), cluster));
+  }
+
+  /**
+   * Likewise for a stored join. A name without a table refers to the table's own column, if it has
+   * one, and otherwise to its partner's.
+   */
+  public static SecondLayoutDefinition bind(
+      SqlStatement.AddLayout add, JoinedTables joined, ClusterShape cluster) {
+    return bind(
+        add,
+        joined.table(),
+        new LayoutBinder(
+            joined.fields(), cluster, name -> LayoutJoinBinder.positionOf(name, joined)));
+  }
+
+  private static SecondLayoutDefinition bind(
+      SqlStatement.AddLayout add, Table table, LayoutBinder binder) {
     Layout layout = binder.layout(add.layout(), table.layout().partitioning());
     if (layout.partitioning() instanceof TablePartitioning.Replicated) {
       throw new StowageException(
@@ -36,7 +53,7 @@ public record SecondLayoutDefinition(List<Integer> fields, Layout layout) {
 
     Set<Integer> stored = new LinkedHashSet<>(binder.positions(add.columns()));
     if (stored.isEmpty()) {
-      IntStream.range(0, table.fields().size()).forEach(stored::add);
+      binder.fields().forEach(field -> stored.add(binder.positionOf().apply(field.name())));
     }
     layout.keyFields().forEach(stored::add);
     List<Integer> fields = List.copyOf(stored);

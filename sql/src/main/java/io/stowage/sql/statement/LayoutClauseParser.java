@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Reads the layout clauses at a cursor, if there are any. */
 final class LayoutClauseParser {
@@ -16,9 +17,15 @@ final class LayoutClauseParser {
   private static final int MAX_PARTITIONS = 1 << 20;
 
   private final TokenCursor tokens;
+  private final Supplier<SqlToken> columnName;
 
   LayoutClauseParser(TokenCursor tokens) {
+    this(tokens, tokens::name);
+  }
+
+  LayoutClauseParser(TokenCursor tokens, Supplier<SqlToken> columnName) {
     this.tokens = tokens;
+    this.columnName = columnName;
   }
 
   LayoutClauses clauses() {
@@ -53,7 +60,7 @@ final class LayoutClauseParser {
       return Optional.empty();
     }
     if (tokens.accept("hash")) {
-      return Optional.of(new LayoutClauses.Hash(tokens.list(tokens::name), partitions()));
+      return Optional.of(new LayoutClauses.Hash(tokens.list(columnName), partitions()));
     }
     if (tokens.accept("bucket")) {
       List<SqlToken> keys = tokens.list(tokens::name);
@@ -80,7 +87,7 @@ final class LayoutClauseParser {
   }
 
   private OrderedColumn ordered() {
-    SqlToken column = tokens.name();
+    SqlToken column = columnName.get();
     boolean descending = !tokens.accept("asc") && tokens.accept("desc");
     boolean nullsFirst =
         tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);

@@ -166,7 +166,12 @@ public sealed interface SqlStatement {
 
   /** ALTER TABLE ... ADD LAYOUT; without {@code columns}, of all of them. */
   record AddLayout(
-      String text, String table, String name, List<SqlToken> columns, LayoutClauses layout)
+      String text,
+      String table,
+      String name,
+      List<SqlToken> columns,
+      Optional<LayoutJoinClause> join,
+      LayoutClauses layout)
       implements ChangeSecondLayout {}
 
   /** ALTER TABLE ... REFRESH LAYOUT. */
@@ -274,6 +279,8 @@ public sealed interface SqlStatement {
       case SplitLargePartitions alter -> Set.of(alter.table());
       case SplitPartition alter -> Set.of(alter.table());
       case CompactTable alter -> Set.of(alter.table());
+      case AddLayout add when add.join().isPresent() ->
+          Set.copyOf(List.of(add.table(), add.join().get().partner()));
       case ChangeSecondLayout alter -> Set.of(alter.table());
       case Explain explain -> explain.statement().reads();
       case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();

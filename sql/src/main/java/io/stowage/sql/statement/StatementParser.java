@@ -251,8 +251,7 @@ public final class StatementParser {
       return new SqlStatement.CompactTable(text, table, layout, tokens.accept("minor"));
     }
     if (tokens.accept("add", "layout")) {
-      return new SqlStatement.AddLayout(
-          text, table, tokens.name().value(), columns(), requiredLayout());
+      return AddLayoutParser.parse(tokens, text, table);
     }
     if (tokens.accept("refresh", "layout")) {
       return new SqlStatement.RefreshLayout(text, table, tokens.name().value());

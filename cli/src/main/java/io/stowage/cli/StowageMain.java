@@ -13,6 +13,7 @@ import io.stowage.cli.command.ExportTableCommand;
 import io.stowage.cli.command.ImportTableCommand;
 import io.stowage.cli.command.InitSecretsCommand;
 import io.stowage.cli.command.RunJobFilesCommand;
+import io.stowage.cli.command.ShellCompletionCommand;
 import io.stowage.cli.command.SqlShellCommand;
 import io.stowage.cli.command.StartNodeCommand;
 import io.stowage.cli.command.TlsCertificatesCommand;
@@ -52,7 +53,8 @@ import picocli.CommandLine.ScopeType;
       DrainWorkerCommand.class,
       UpgradeClusterCommand.class,
       CatalogBackupRestoreCommand.class,
-      TlsCertificatesCommand.class
+      TlsCertificatesCommand.class,
+      ShellCompletionCommand.class
     },
     footer = {
       "  demo     Runs a night of jobs on a temporary cluster, and shows what was saved.",

@@ -1,6 +1,8 @@
 package io.stowage.cli.command;
 
+import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlQuoting;
+import io.stowage.cli.progress.JobProgressBar;
 import io.stowage.cli.transfer.ClusterLocations;
 import io.stowage.cli.transfer.ExternalFilesImport;
 import io.stowage.cli.transfer.TableImporter;
@@ -84,13 +86,20 @@ public final class ImportTableCommand extends CliSubcommand {
       description = "Stands for NULL in CSV, unless quoted. Default: nothing.")
   String nullText = "";
 
+  @Mixin ProgressOption progressOption;
+
   @Override
   public Integer call() throws IOException, SQLException {
     require(
         !append || (layout.isEmpty() && types.isEmpty()),
         "With --append, the table has its layout and its types already.");
-    try (Connection connection = target.coordinators().connect()) {
-      out().printf("Imported %d rows into %s.%n", load(connection, SqlQuoting.table(table)), table);
+    CoordinatorConnector coordinators = target.coordinators();
+    String quoted = SqlQuoting.table(table);
+    try (Connection connection = coordinators.connect()) {
+      long rows =
+          new JobProgressBar(coordinators, progressOption.line(spec))
+              .follow(text -> text.contains(quoted), () -> load(connection, quoted));
+      out().printf("Imported %d rows into %s.%n", rows, table);
     }
     return OK;
   }

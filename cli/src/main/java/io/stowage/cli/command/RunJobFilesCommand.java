@@ -5,6 +5,7 @@ import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.cli.night.ScriptJob;
 import io.stowage.cli.night.ScriptParameters;
+import io.stowage.cli.progress.ProgressLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +57,8 @@ public final class RunJobFilesCommand extends CliSubcommand {
       description = "Fills each $${NAME} in the files with the value, as it is.")
   Map<String, String> parameters = new HashMap<>();
 
+  @Mixin ProgressOption progressOption;
+
   @Override
   public Integer call() throws IOException, SQLException {
     require(concurrency > 0, "The concurrency must be positive.");
@@ -67,9 +72,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
     }
     try (RetryingJobSubmitter submitter = new RetryingJobSubmitter(target.coordinators())) {
       out().printf("Running %d jobs as %s%n", jobs.size(), name);
-      List<JobGraphRunner.JobEndState> endings =
-          new JobGraphRunner(name, submitter, concurrency, out()::println)
-              .run(JobDependencyGraph.of(jobs));
+      List<JobGraphRunner.JobEndState> endings = run(jobs, submitter);
       int done = Collections.frequency(endings, JobGraphRunner.JobEndState.DONE);
       out()
           .printf(
@@ -78,6 +81,28 @@ public final class RunJobFilesCommand extends CliSubcommand {
               Collections.frequency(endings, JobGraphRunner.JobEndState.FAILED),
               Collections.frequency(endings, JobGraphRunner.JobEndState.SKIPPED));
       return done == jobs.size() ? OK : CommandLine.ExitCode.SOFTWARE;
+    }
+  }
+
+  private List<JobGraphRunner.JobEndState> run(
+      List<ScriptJob> jobs, RetryingJobSubmitter submitter) {
+    AtomicInteger ended = new AtomicInteger();
+    try (ProgressLine bar = progressOption.line(spec)) {
+      IntConsumer show =
+          count ->
+              bar.show(
+                  100 * count / Math.max(1, jobs.size()),
+                  "%,d of %,d jobs have ended".formatted(count, jobs.size()));
+      show.accept(0);
+      return new JobGraphRunner(
+              name,
+              submitter,
+              concurrency,
+              line -> {
+                bar.printAbove(out(), line);
+                show.accept(ended.incrementAndGet());
+              })
+          .run(JobDependencyGraph.of(jobs));
     }
   }
 }

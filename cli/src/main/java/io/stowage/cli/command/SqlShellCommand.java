@@ -2,9 +2,11 @@ package io.stowage.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.progress.JobProgressBar;
 import io.stowage.cli.shell.InteractiveSqlShell;
+import io.stowage.cli.shell.OutputFormat;
 import io.stowage.cli.shell.SqlScriptRunner;
-import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,22 +37,41 @@ public final class SqlShellCommand extends CliSubcommand {
       description = "A file of them, run after any -c.")
   List<Path> files = new ArrayList<>();
 
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "How rows are printed: table, csv or json. Default: table.")
+  OutputFormat format = OutputFormat.TABLE;
+
+  @Mixin ProgressOption progressOption;
+
+  @Option(names = "--csv", description = "The same as --format csv.")
+  void csv(boolean chosen) {
+    format = chosen ? OutputFormat.CSV : format;
+  }
+
+  @Option(names = "--json", description = "The same as --format json.")
+  void json(boolean chosen) {
+    format = chosen ? OutputFormat.JSON : format;
+  }
+
   @Override
   public Integer call() throws IOException, SQLException {
     List<String> scripts = new ArrayList<>(commands);
     for (Path file : files) {
       scripts.add(Files.readString(file));
     }
-    try (Connection connection = target.coordinators().connect()) {
-      if (scripts.isEmpty()
-          && Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent()) {
-        InteractiveSqlShell.run(connection);
+    CoordinatorConnector coordinators = target.coordinators();
+    JobProgressBar progress = new JobProgressBar(coordinators, progressOption.line(spec));
+    try (Connection connection = coordinators.connect()) {
+      if (scripts.isEmpty() && ProgressOption.isTerminal()) {
+        InteractiveSqlShell.run(connection, format, progress);
         return OK;
       }
       if (scripts.isEmpty()) {
         scripts.add(new String(System.in.readAllBytes(), UTF_8));
       }
-      SqlScriptRunner runner = new SqlScriptRunner(connection, out());
+      SqlScriptRunner runner = new SqlScriptRunner(connection, out(), format, progress);
       for (String script : scripts) {
         runner.run(script);
       }

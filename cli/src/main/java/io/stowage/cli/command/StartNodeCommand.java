@@ -27,9 +27,21 @@ import picocli.CommandLine.Option;
  * {@code stowage node}, which runs one node. It writes the node's command line to a file, and the
  * launcher script then replaces its own process with that command.
  */
-@Command(name = "node", sortOptions = false, description = "Runs one node in the foreground.")
+@Command(
+    name = "node",
+    sortOptions = false,
+    preprocessor = NodeConfigurationFile.class,
+    description = "Runs one node in the foreground.")
 public final class StartNodeCommand extends CliSubcommand {
   private static final int SQL_PORT = 5432;
+
+  /** {@link NodeConfigurationFile} has read it before the other options are parsed. */
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "Options from a file such as deploy/stowage.conf. Those on the command line win.")
+  @Nullable Path config;
 
   @Option(
       names = "--role",

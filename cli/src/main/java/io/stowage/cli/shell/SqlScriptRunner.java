@@ -1,18 +1,14 @@
 package io.stowage.cli.shell;
 
 import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.cli.progress.JobProgressBar;
 import io.stowage.sql.lexer.SqlToken;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Types;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.postgresql.core.BaseConnection;
@@ -20,15 +16,18 @@ import org.postgresql.core.TransactionState;
 
 /** Runs statements over one connection, and prints what comes back. */
 public final class SqlScriptRunner {
-  private static final int PAGE_ROWS = 1000;
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
-  private static final Set<Integer> NUMBERS =
-      Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.DOUBLE, Types.NUMERIC);
 
   private final BaseConnection connection;
   private final PrintWriter out;
+  private final JobProgressBar progress;
+  private OutputFormat format;
 
-  public SqlScriptRunner(Connection connection, PrintWriter out) throws SQLException {
+  public SqlScriptRunner(
+      Connection connection, PrintWriter out, OutputFormat format, JobProgressBar progress)
+      throws SQLException {
+    this.format = format;
+    this.progress = progress;
     this.connection = connection.unwrap(BaseConnection.class);
     this.out = out;
   }
@@ -43,7 +42,7 @@ public final class SqlScriptRunner {
         out.flush();
       } else if (IntStream.range(1, tokens.size())
           .anyMatch(i -> tokens.get(i - 1).is("from") && tokens.get(i).is("stdin"))) {
-        out.println("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
+        report("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
       } else if (first.isOneOf(QUERY_STARTS)
           && connection.getTransactionState() == TransactionState.IDLE) {
         stream(sql);
@@ -51,6 +50,10 @@ public final class SqlScriptRunner {
         execute(sql);
       }
     }
+  }
+
+  void setFormat(OutputFormat chosen) {
+    format = chosen;
   }
 
   /** Cancels the statement that another thread is running. */
@@ -63,7 +66,7 @@ public final class SqlScriptRunner {
   }
 
   /** The driver fetches a result page by page only inside a transaction. */
-  private void stream(String query) throws SQLException {
+  private void stream(String query) throws SQLException, IOException {
     connection.setAutoCommit(false);
     try {
       execute(query);
@@ -75,46 +78,23 @@ public final class SqlScriptRunner {
     }
   }
 
-  private void execute(String sql) throws SQLException {
+  private void execute(String sql) throws SQLException, IOException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.setFetchSize(PAGE_ROWS);
-      if (statement.execute(sql)) {
-        print(statement.getResultSet());
+      statement.setFetchSize(OutputFormat.PAGE_ROWS);
+      if (progress.follow(sql, () -> statement.execute(sql))) {
+        format.print(statement.getResultSet(), out);
       } else {
         long rows = statement.getLargeUpdateCount();
-        out.println(rows > 0 ? "Done " + count(rows) : "Done");
+        report(rows > 0 ? "Done " + OutputFormat.count(rows) : "Done");
       }
     }
   }
 
-  private void print(ResultSet result) throws SQLException {
-    ResultSetMetaData columns = result.getMetaData();
-    List<ResultTablePrinter.Heading> headings = new ArrayList<>();
-    for (int column = 1; column <= columns.getColumnCount(); column++) {
-      headings.add(
-          new ResultTablePrinter.Heading(
-              columns.getColumnLabel(column), NUMBERS.contains(columns.getColumnType(column))));
+  /** CSV and JSON are read by programs, so nothing but rows is printed beside them. */
+  private void report(String outcome) {
+    if (format == OutputFormat.TABLE) {
+      out.println(outcome);
     }
-    ResultTablePrinter printer = new ResultTablePrinter(headings, out);
-    List<List<String>> page = new ArrayList<>();
-    long rows = 0;
-    while (result.next()) {
-      List<String> row = new ArrayList<>();
-      for (int column = 1; column <= headings.size(); column++) {
-        row.add(Objects.requireNonNullElse(result.getString(column), ""));
-      }
-      page.add(row);
-      if (++rows % PAGE_ROWS == 0) {
-        printer.print(page);
-        page.clear();
-      }
-    }
-    printer.print(page);
-    out.println(count(rows));
-  }
-
-  private static String count(long rows) {
-    return rows == 1 ? "(1 row)" : "(" + rows + " rows)";
   }
 }

@@ -14,6 +14,7 @@ import io.stowage.model.table.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -44,6 +45,10 @@ public final class SystemTableScanInliner {
 
   static Stream<Table> all() {
     return BY_NAME.values().stream().map(SystemTable::table);
+  }
+
+  public static Set<String> names() {
+    return BY_NAME.keySet();
   }
 
   public static Optional<Table> find(String name) {

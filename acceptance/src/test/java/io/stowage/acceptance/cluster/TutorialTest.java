@@ -1,0 +1,64 @@
+package io.stowage.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs the commands of docs/tutorial.md in one shell, in an unpacked release. Each line of a text
+ * block must be found in the output of the commands just before it.
+ */
+final class TutorialTest {
+  private static final Path ROOT = Path.of("..").toAbsolutePath();
+  private static final Pattern STEP =
+      Pattern.compile("```sh\n(.*?)```\n(?:```text\n(.*?)```)?", Pattern.DOTALL);
+  private static final String END_OF_STEP = "=== end of step ===";
+
+  @Test
+  void everyCommandWorksAndPrintsWhatTheTutorialSays(@TempDir Path folder) throws IOException {
+    Path archive = folder.resolve("stowage.tar");
+    ExternalProcessRun.run(ROOT.resolve("scripts/release"), archive).succeeded();
+    ExternalProcessRun.run("tar", "-xf", archive, "-C", folder, "--strip-components=1").succeeded();
+    List<MatchResult> steps =
+        STEP.matcher(Files.readString(folder.resolve("docs/tutorial.md"))).results().toList();
+    String script =
+        steps.stream()
+            .map(step -> step.group(1) + "echo '" + END_OF_STEP + "'\n")
+            .collect(Collectors.joining());
+
+    List<String> outputs;
+    try {
+      outputs =
+          Splitter.on(END_OF_STEP)
+              .splitToList(
+                  ExternalProcessRun.run("bash", "-euc", "cd \"$0\"\n" + script, folder)
+                      .succeeded());
+    } finally {
+      var _ =
+          ExternalProcessRun.run(
+              folder.resolve("stowage"), "down", "--dir", folder.resolve(".stowage"));
+    }
+
+    assertThat(steps).hasSizeGreaterThan(8);
+    for (int i = 0; i < steps.size(); i++) {
+      for (String line : Objects.requireNonNullElse(steps.get(i).group(2), "").lines().toList()) {
+        assertThat(outputs.get(i)).as(steps.get(i).group(1)).containsPattern(pattern(line));
+      }
+    }
+  }
+
+  /** Three dots stand for anything, and a space for any number of them. */
+  private static String pattern(String line) {
+    return Pattern.quote(line).replace("...", "\\E.*\\Q").replace(" ", "\\E +\\Q");
+  }
+}

@@ -1,0 +1,5 @@
+/** Shows the progress of jobs on one line of a terminal. */
+@NullMarked
+package io.stowage.cli.progress;
+
+import org.jspecify.annotations.NullMarked;

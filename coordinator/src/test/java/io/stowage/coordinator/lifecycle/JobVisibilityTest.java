@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.execution.task.OperatorOutputObserver;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What EXPLAIN ANALYZE and the system tables say of running and finished jobs. */
 class JobVisibilityTest extends InMemoryClusterTestBase {
@@ -114,6 +116,36 @@ class JobVisibilityTest extends InMemoryClusterTestBase {
     assertThat(eve.run("SELECT sql_text FROM system.jobs")).contains(BY_V);
     assertThat(eve.run(plan)).isEmpty();
     assertThat(eve.run("SELECT job_id FROM system.plans")).isEmpty();
+  }
+
+  @Test
+  void everyKindOfStatementThatRunsTasksLeavesAPlan(@TempDir Path folder) throws IOException {
+    makeT("PARTITIONED BY HASH (k)");
+    SessionTestClient bob = cluster.first().connect("bob");
+    bob.run("CREATE LOCATION lake 'file://%s'".formatted(folder));
+
+    for (String sql :
+        List.of(
+            "UPDATE t SET v = 1 WHERE k < 10",
+            "DELETE FROM t WHERE k IN (SELECT v FROM t)",
+            "ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v)",
+            "SELECT v, rank() OVER (PARTITION BY v ORDER BY k) FROM t",
+            "ALTER TABLE t SPLIT PARTITION 0",
+            "COPY (SELECT * FROM t) TO 'file://%s/t' (FORMAT parquet)".formatted(folder),
+            "SELECT count(*) FROM read_parquet('file://%s/t') JOIN t USING (k)"
+                .formatted(folder))) {
+      bob.run(sql);
+      JsonNode plan =
+          json(bob.run("SELECT plan FROM system.plans WHERE job_id = " + bob.lastJob("id")));
+      assertThat(plan.findValues("time_ms")).as(sql).isNotEmpty();
+    }
+    assertThat(
+            operator(
+                    json(bob.run("EXPLAIN (ANALYZE, FORMAT JSON) DELETE FROM t WHERE k = 500")),
+                    "Scan")
+                .path("actual_rows")
+                .asLong())
+        .isEqualTo(1);
   }
 
   @Test

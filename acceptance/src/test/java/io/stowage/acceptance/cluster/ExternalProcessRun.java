@@ -1,6 +1,7 @@
 package io.stowage.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.io.IOException;
@@ -49,6 +50,14 @@ public record ExternalProcessRun(int exit, String out, String err) {
         new ProcessBuilder(command).directory(new File(System.getProperty("java.io.tmpdir")));
     builder.environment().remove("STOWAGE_URL");
     return builder;
+  }
+
+  /** Takes this run for a probe of a tool. If it failed, the test is skipped, or fails in CI. */
+  public void require(String tool) {
+    assumeTrue(
+        exit == 0 || Boolean.parseBoolean(System.getenv("CI")),
+        () -> "install " + tool + " to run this test");
+    succeeded();
   }
 
   /** Asserts that the program succeeded, and returns its standard output. */

@@ -106,16 +106,21 @@ public final class MultiProcessTestCluster implements AutoCloseable {
   private static List<String> rows(Connection connection, String query) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(query)) {
-      List<String> rows = new ArrayList<>();
-      while (result.next()) {
-        StringJoiner row = new StringJoiner("|");
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          row.add(result.getString(column));
-        }
-        rows.add(row.toString());
-      }
-      return rows;
+      return rows(result);
     }
+  }
+
+  /** Each row as the text of its values, separated by {@code |}. */
+  public static List<String> rows(ResultSet result) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    while (result.next()) {
+      StringJoiner row = new StringJoiner("|");
+      for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+        row.add(result.getString(column));
+      }
+      rows.add(row.toString());
+    }
+    return rows;
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.stowage.acceptance.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stowage.bench.reference.DuckDbDatabase;
 import java.io.IOException;
@@ -44,7 +43,7 @@ final class SqlClientsTest {
 
   @Test
   void psqlCopiesQueriesAndShowsWhereAnErrorIs() throws IOException {
-    require("psql (postgresql-client)", ExternalProcessRun.run("psql", "--version"));
+    ExternalProcessRun.run("psql", "--version").require("psql (postgresql-client)");
     Path csv = write("ports.csv", "id,name\n1,\"Le Havre, FR\"\n2,\n3,\"\"\n");
     Path script =
         write(
@@ -108,7 +107,7 @@ final class SqlClientsTest {
 
   @Test
   void psycopg2RunsATransactionWithParametersAndCopy() throws IOException {
-    require("psycopg2 (python3-psycopg2)", ExternalProcessRun.run(PYTHON, "-c", "import psycopg2"));
+    ExternalProcessRun.run(PYTHON, "-c", "import psycopg2").require("psycopg2 (python3-psycopg2)");
     Path script =
         write(
             "client.py",
@@ -358,12 +357,5 @@ final class SqlClientsTest {
 
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
-  }
-
-  private static void require(String tool, ExternalProcessRun probe) {
-    assumeTrue(
-        probe.exit() == 0 || Boolean.parseBoolean(System.getenv("CI")),
-        () -> "install " + tool + " to run this test");
-    probe.succeeded();
   }
 }

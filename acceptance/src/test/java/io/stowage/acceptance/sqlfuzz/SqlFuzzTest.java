@@ -1,14 +1,11 @@
 package io.stowage.acceptance.sqlfuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import io.stowage.acceptance.sqlfuzz.generate.SqlFeature;
 import io.stowage.optimizer.transform.rules.TransformationRules;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The short run of the SQL fuzzer. For a long one: {@code scripts/fuzz-sql FIRST_SEED QUERIES}. */
@@ -17,14 +14,8 @@ class SqlFuzzTest {
 
   @Test
   void randomQueriesMeanWhatTheyMeanInPostgreSql() throws Exception {
-    Optional<Path> programs = PostgresServer.programs();
-    assumeTrue(
-        programs.isPresent() || Boolean.parseBoolean(System.getenv("CI")),
-        PostgresServer.HOW_TO_INSTALL);
-    assertThat(programs).as(PostgresServer.HOW_TO_INSTALL).isPresent();
-
     SqlFuzzResults results = new SqlFuzzResults(1);
-    new SqlFuzzer(programs.get(), results).run(0, QUERIES, 4);
+    new SqlFuzzer(PostgresServer.requirePrograms(), results).run(0, QUERIES, 4);
 
     // Speed is for the long run to judge, on a machine that does nothing else.
     assertThat(results.failures()).isEmpty();

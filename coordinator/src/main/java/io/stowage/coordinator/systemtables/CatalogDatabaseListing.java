@@ -50,6 +50,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
 
   @Override
   public List<ListedSchema> schemas() {
+    var _ = visibility.get();
     return Stream.of(PUBLIC, SYSTEM)
         .map(name -> new ListedSchema(name, BuiltInUsers.ADMIN, Optional.empty()))
         .toList();

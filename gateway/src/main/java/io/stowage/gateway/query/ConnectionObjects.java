@@ -114,6 +114,13 @@ final class ConnectionObjects {
           statements.removeNamed();
           closePortalsBut(running);
         }
+        case ConnectionCommand.IgnoredIndex index -> {
+          var _ = session.describe(index.keys(), List.of());
+          client
+              .out()
+              .notice(
+                  "there are no indexes, so none was made; to find rows faster, partition or sort the table");
+        }
         case ConnectionCommand.Ignored _ -> {}
       }
     }

@@ -7,6 +7,7 @@ import io.stowage.sql.pgtype.ResultColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -49,6 +50,7 @@ public final class BackendMessageWriter {
   }
 
   private final OutputStream socket;
+  private final List<String> notices = new ArrayList<>();
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
   public BackendMessageWriter(OutputStream socket) {
@@ -120,6 +122,17 @@ public final class BackendMessageWriter {
   }
 
   public void complete(String tag) throws IOException {
+    for (String notice : notices) {
+      send(
+          'N',
+          new MessageBodyBuilder()
+              .string("SNOTICE")
+              .string("VNOTICE")
+              .string("C00000")
+              .string("M" + notice)
+              .letter('\0'));
+    }
+    notices.clear();
     send('C', new MessageBodyBuilder().string(tag));
   }
 
@@ -135,6 +148,11 @@ public final class BackendMessageWriter {
   public void copyData(byte[] bytes, int from, int length) throws IOException {
     header('d', length);
     put(bytes, from, length);
+  }
+
+  /** Has a notice sent as the current statement completes. */
+  public void notice(String message) {
+    notices.add(message);
   }
 
   /** Ends a statement. */

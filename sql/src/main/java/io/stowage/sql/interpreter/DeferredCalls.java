@@ -62,7 +62,12 @@ final class DeferredCalls {
       rankings.put(result, ranking(call, call.over().get(), clause));
       type = PgBaseType.INT8.type();
     } else if (InterpretedAggregate.exists(call.name())) {
-      InterpretedAggregate aggregate = InterpretedAggregate.of(call, clause.in(clause.scope()));
+      var tracked =
+          context.tracking(() -> InterpretedAggregate.of(call, clause.in(clause.scope())));
+      if (!tracked.reads().isEmpty() && !tracked.readsAny(variables)) {
+        throw call.token().unsupported("an aggregate of nothing but an outer query's columns");
+      }
+      InterpretedAggregate aggregate = tracked.compiled();
       aggregates.put(result, aggregate);
       type = aggregate.type();
     } else {

@@ -87,6 +87,12 @@ record ExpressionInterpreter(
       case ExpressionSyntax.PgCast cast -> types().cast(compile(cast.operand()), cast.type());
       case ExpressionSyntax.Case choice -> choice(choice);
       case ExpressionSyntax.Between between -> between(between);
+      case ExpressionSyntax.Comparison(
+              _,
+              _,
+              ExpressionSyntax.Row _,
+              ExpressionSyntax.NestedQuery _) ->
+          throw token.unsupported("comparing a row with a subquery of the catalogs");
       case ExpressionSyntax.Comparison comparison ->
           predicates()
               .compare(comparison.operator(), row(comparison.left()), row(comparison.right()));
@@ -145,6 +151,9 @@ record ExpressionInterpreter(
   }
 
   private InterpretedExpression call(ExpressionSyntax.FunctionCall call) {
+    if (call.name().equals("grouping")) {
+      throw call.token().unsupported("a query of the catalogs with grouping sets");
+    }
     if (DeferredCalls.takes(call)) {
       return deferred
           .orElseThrow(() -> call.token().unsupported(call.name() + " in this clause"))

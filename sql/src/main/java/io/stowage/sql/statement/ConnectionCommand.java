@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A statement about the prepared statements and cursors of a connection, which the gateway keeps.
+ * A statement that changes nothing but the prepared statements and cursors of a connection, which
+ * the gateway keeps.
  */
 public sealed interface ConnectionCommand {
   /** The command tag, without any count of rows. */
@@ -80,6 +81,18 @@ public sealed interface ConnectionCommand {
     }
   }
 
-  /** A statement that pools send to undo what cannot be done here, such as UNLISTEN. */
+  /**
+   * CREATE INDEX, which pandas sends for each table that it writes. An index that is not UNIQUE
+   * changes no answer, so the statement is only checked, by binding a query of its table and
+   * columns.
+   */
+  record IgnoredIndex(SqlStatement.Select keys) implements ConnectionCommand {
+    @Override
+    public String tag() {
+      return "CREATE INDEX";
+    }
+  }
+
+  /** A statement that undoes what cannot be done here, such as the UNLISTEN that pools send. */
   record Ignored(String tag) implements ConnectionCommand {}
 }

@@ -32,6 +32,8 @@ record ConnectionCommandParser(
           case "fetch", "move" -> fetch(verb.is("move"));
           case "close" -> new ConnectionCommand.Close(nameOrAll());
           case "discard" -> discard();
+          case "create" -> tokens.accept("index") ? createIndex() : null;
+          case "drop" -> tokens.accept("index") ? dropIndex() : null;
           case "unlisten" -> {
             tokens.take();
             yield new ConnectionCommand.Ignored("UNLISTEN");
@@ -131,6 +133,33 @@ record ConnectionCommandParser(
     }
     return new ConnectionCommand.Ignored(
         "DISCARD " + tokens.peek(-1).value().toUpperCase(Locale.ROOT));
+  }
+
+  private ConnectionCommand createIndex() {
+    tokens.takeUntil(token -> token.is("on"));
+    SqlToken on = tokens.peek();
+    tokens.expect("on");
+    List<SqlToken> table = tokens.takeUntil(token -> token.is("(") || token.is("using"));
+    if (tokens.accept("using")) {
+      tokens.name();
+    }
+    List<SqlToken> columns = tokens.list(this::indexColumn);
+    if (table.size() == 1) {
+      throw on.syntaxError();
+    }
+    LazilyParsedQuery keys = StatementParser.selectFrom(table, columns);
+    return new ConnectionCommand.IgnoredIndex(new SqlStatement.Select("", keys));
+  }
+
+  private SqlToken indexColumn() {
+    SqlToken name = tokens.name();
+    tokens.takeUntil(token -> !token.isOneOf(Set.of("asc", "desc", "nulls", "first", "last")));
+    return name;
+  }
+
+  private ConnectionCommand dropIndex() {
+    tokens.takeUntil(_ -> false);
+    return new ConnectionCommand.Ignored("DROP INDEX");
   }
 
   private Optional<String> nameOrAll() {

@@ -101,6 +101,7 @@ public final class StatementParser {
         new AccessCommandParser(tokens, verb, text)
             .statement()
             .or(new LocationCommandParser(tokens, verb, text)::statement)
+            .or(() -> onConnection(verb))
             .orElseGet(() -> after(verb));
     tokens.expectEnd();
     return statement;
@@ -116,10 +117,7 @@ public final class StatementParser {
       case "comment" -> new SchemaStatementParser(tokens, text).comment();
       case "explain" -> explain();
       default ->
-          new SessionStatementParser(tokens, text)
-              .statement(verb)
-              .or(() -> onConnection(verb))
-              .orElseThrow(verb::syntaxError);
+          new SessionStatementParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
     };
   }
 
@@ -210,7 +208,7 @@ public final class StatementParser {
     return new SqlStatement.CopyOut(text, query, CopyOptionsParser.parse(tokens));
   }
 
-  private static LazilyParsedQuery selectFrom(List<SqlToken> table, List<SqlToken> columns) {
+  static LazilyParsedQuery selectFrom(List<SqlToken> table, List<SqlToken> columns) {
     SqlToken at = table.getFirst();
     List<SqlToken> query = new ArrayList<>(List.of(at.synthetic(SqlToken.Kind.WORD, "select")));
     for (SqlToken column : columns) {

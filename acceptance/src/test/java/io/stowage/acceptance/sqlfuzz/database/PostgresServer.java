@@ -1,11 +1,14 @@
 package io.stowage.acceptance.sqlfuzz.database;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.google.common.io.Resources;
 import io.stowage.bench.reference.TemporaryFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -82,6 +85,15 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
+  /**
+   * The folder of the server's programs. Without them the calling test is skipped, or fails in CI.
+   */
+  public static Path requirePrograms() throws IOException {
+    Optional<Path> programs = programs();
+    assumeTrue(programs.isPresent() || Boolean.parseBoolean(System.getenv("CI")), HOW_TO_INSTALL);
+    return programs.orElseThrow(() -> new AssertionError(HOW_TO_INSTALL));
+  }
+
   /** The folder of the server's programs: in POSTGRES_BIN, on the PATH, or the newest installed. */
   public static Optional<Path> programs() throws IOException {
     List<Path> folders = new ArrayList<>();
@@ -99,6 +111,10 @@ public final class PostgresServer implements AutoCloseable {
     return folders.stream()
         .filter(folder -> Files.isExecutable(folder.resolve("postgres")))
         .findFirst();
+  }
+
+  public URI url() {
+    return URI.create("postgresql://fuzzer:%s@127.0.0.1:%d/postgres".formatted(password, port));
   }
 
   public ReferenceDatabase connect() throws SQLException {

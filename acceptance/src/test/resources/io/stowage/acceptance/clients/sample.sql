@@ -1,0 +1,7 @@
+-- The objects that the clients look at, in Stowage and in PostgreSQL alike.
+CREATE TABLE parcels (id BIGINT NOT NULL, depot VARCHAR(10) DEFAULT 'none', fee DECIMAL(9,2), day DATE);
+INSERT INTO parcels SELECT n, 'd' || n % 10, n * 0.25, DATE '2024-01-01' + n % 100 FROM generate_series(1, 5000) g(n);
+CREATE TABLE "Odd one" (
+  small SMALLINT DEFAULT 7, "select" INTEGER DEFAULT 0 NOT NULL, ok BOOLEAN DEFAULT true, ratio DOUBLE PRECISION, note TEXT, at TIMESTAMP);
+CREATE USER clerk PASSWORD 'secret';
+GRANT SELECT, INSERT ON parcels TO clerk;

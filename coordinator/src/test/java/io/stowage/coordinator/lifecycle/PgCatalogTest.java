@@ -1,0 +1,175 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.pgcatalog.SessionDirectory;
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.statement.StatementParser;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ann owns {@code t}, and Eve starts with no right to it. */
+class PgCatalogTest extends InMemoryClusterTestBase {
+  private SessionTestClient admin;
+  private SessionTestClient eve;
+
+  @BeforeEach
+  void meetEve() {
+    makeT("PARTITIONED BY RANGE (k) BOUNDS (123)");
+    admin = cluster.first().connect(BuiltInUsers.ADMIN);
+    admin.run("CREATE USER eve PASSWORD 'secret'");
+    eve = cluster.first().connect("eve");
+  }
+
+  @Test
+  void aTableShowsOnlyToThoseWithAPrivilegeOnIt() {
+    String oid = client.run("SELECT 't'::regclass::oid");
+    List<String> counts =
+        Stream.of(
+                "pg_class WHERE relname = 't'",
+                "pg_tables",
+                "pg_attribute WHERE attname = 'k' AND attrelid = " + oid,
+                "information_schema.tables WHERE table_name = 't'",
+                "information_schema.columns WHERE table_name = 't' AND column_name = 'k'",
+                "information_schema.table_privileges WHERE grantee = 'ann' AND privilege_type = 'SELECT'",
+                "pg_am WHERE pg_table_size(%s) > 0".formatted(oid),
+                "pg_am WHERE pg_database_size('stowage') > 0",
+                "pg_am WHERE %s::regclass::text = 't'".formatted(oid),
+                "pg_am WHERE to_regclass('t') IS NOT NULL")
+            .map("SELECT count(*) FROM "::concat)
+            .toList();
+    assertThat(counts).allSatisfy(sql -> assertThat(eve.run(sql)).as(sql).isEqualTo("0"));
+    client.run("GRANT INSERT ON t TO eve");
+    assertThat(counts).allSatisfy(sql -> assertThat(eve.run(sql)).as(sql).isEqualTo("1"));
+  }
+
+  @Test
+  void rangeBoundsShowOnlyToReadersAndPasswordsToNobody() {
+    String options = "SELECT reloptions FROM pg_class WHERE relname = 't'";
+    client.run("GRANT INSERT ON t TO eve");
+    assertThat(eve.run(options)).contains("RANGE").doesNotContain("123");
+    client.run("GRANT SELECT ON t TO eve");
+    assertThat(eve.run(options)).contains("123");
+    assertThat(admin.run("SELECT DISTINCT rolpassword FROM pg_roles")).isEqualTo("********");
+  }
+
+  @Test
+  void aDroppedUserCanListNothing() {
+    admin.run("DROP USER eve");
+    for (String table : List.of("pg_class", "pg_roles", "pg_namespace")) {
+      assertThat(eve.error("TABLE " + table)).contains("eve");
+    }
+  }
+
+  @Test
+  void onlyASuperuserSignalsAnotherUsersSession() {
+    List<Integer> signalled = new ArrayList<>();
+    SessionDirectory directory =
+        new SessionDirectory() {
+          @Override
+          public int ownProcessId() {
+            return 1;
+          }
+
+          @Override
+          public Map<Integer, String> users() {
+            return Map.of(1, "eve", 2, "ann");
+          }
+
+          @Override
+          public boolean signal(int processId, boolean terminate) {
+            return signalled.add(processId);
+          }
+        };
+    eve.session().join(directory);
+    assertThat(eve.error("SELECT pg_terminate_backend(2)")).startsWith("42501");
+    assertThat(
+            eve.error("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'ann'"))
+        .startsWith("42501");
+    eve.run("SELECT pg_cancel_backend(pg_backend_pid()), pg_cancel_backend(3)");
+    admin.run("ALTER USER eve SUPERUSER");
+    eve.run("SELECT pg_terminate_backend(2)");
+    assertThat(signalled).containsExactly(1, 2);
+  }
+
+  @Test
+  void aCatalogQueryIsNoJobAndNeedsNoWorker() {
+    cluster.engine().workers().forEach(cluster::killAndDeclareDead);
+    long jobs = cluster.catalog().allJobs().count();
+    client.run("SET job_key = 'later'");
+    assertThat(
+            client.run(
+                "SELECT count(*) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname = 't'"))
+        .isEqualTo("2");
+    assertThat(client.run("SELECT version()")).startsWith("PostgreSQL 16");
+    assertThat(client.error("SELECT nothing FROM pg_class")).startsWith("42703");
+    assertThat(cluster.catalog().allJobs()).hasSize((int) jobs);
+    assertThat(client.run("SHOW job_key")).isEqualTo("later");
+  }
+
+  @Test
+  void everyRelationCanBeRead() {
+    client.run("CREATE TABLE defaults (n INTEGER DEFAULT 1)");
+    String names =
+        "SELECT schemaname || '.' || viewname FROM pg_views WHERE schemaname <> 'system'";
+    assertThat(client.run(names).lines())
+        .hasSizeGreaterThan(50)
+        .allSatisfy(name -> client.run("TABLE " + name));
+  }
+
+  @Test
+  void aQueryThatKeepsTooMuchOrNeverEndsIsStopped() {
+    for (String sql :
+        List.of(
+            "SELECT * FROM pg_attribute a, pg_attribute b, pg_attribute c",
+            "WITH RECURSIVE r (n) AS (SELECT oid FROM pg_am UNION ALL SELECT n FROM r) TABLE r",
+            "WITH RECURSIVE r (a) AS (SELECT ARRAY[amname] FROM pg_am UNION ALL SELECT a || a FROM r) TABLE r",
+            "SELECT count(*) FROM pg_am, generate_series(1, 2000000000)")) {
+      assertThat(eve.error(sql)).as(sql).startsWith("54000");
+    }
+    eve.run("SET statement_timeout = 1");
+    assertThat(
+            eve.error(
+                "SELECT 1 FROM pg_attribute a, pg_attribute b, pg_attribute c WHERE c.attnum < 0"))
+        .startsWith("57014");
+  }
+
+  @Test
+  void resetGoesBackToWhatTheClientSentAtLogin() {
+    client.session().set("planner", "naive");
+    assertThat(client.run("SET planner = blind; RESET ALL; SHOW planner")).endsWith("naive");
+    assertThat(client.run("SET planner = blind; DISCARD ALL; SHOW planner")).endsWith("naive");
+  }
+
+  @Test
+  void anArrayParameterIsPlannedAsAListAndSurvivesItsCoordinator() {
+    String sql = "SELECT count(*) FROM t WHERE k = ANY ($1)";
+    var array = new ParameterValue.TypedArray(PgBaseType.NUMERIC.array(), "{1,2.0,2.5,NULL}");
+    assertThat(client.run(sql, array)).isEqualTo("2");
+    assertThat(client.run("EXPLAIN " + sql, new ParameterValue.Untyped(Optional.of("{1,2}"))))
+        .isEqualTo(client.run("EXPLAIN SELECT count(*) FROM t WHERE k IN (1, 2)"));
+    StatementRequest request =
+        new StatementRequest(
+            JobSettings.defaultsFor(UserIdentity.ADMIN),
+            StatementParser.parseOne(sql),
+            List.of(array),
+            Duration.ZERO);
+    assertThat(
+            JobSubmissionCodec.requestOf(
+                    JobSubmissionCodec.of(request, cluster.first().view.self()))
+                .parameters())
+        .containsExactly(array);
+  }
+}

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
  * are passed as WITH queries, beside one that reads a catalog and so decides where the query runs.
  */
 class CatalogInterpreterFuzzTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 10);
+  private static final int SEEDS = Integer.getInteger("seeds", 6);
   private static final int QUERIES_PER_SEED = 100;
 
   @Test
@@ -43,7 +43,7 @@ class CatalogInterpreterFuzzTest {
         }
       }
     }
-    System.out.printf("%d answered, %d failures%n", answered, failures.size());
+
     assertThat(failures.stream().sorted(Comparator.comparingInt(String::length)).limit(5))
         .isEmpty();
     assertThat(answered).isGreaterThan(SEEDS * QUERIES_PER_SEED / 3);

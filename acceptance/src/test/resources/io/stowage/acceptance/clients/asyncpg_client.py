@@ -29,7 +29,7 @@ async def main():
             assert await cursor.forward(10) == 10
             assert [row["id"] for row in await cursor.fetch(2)] == [12, 13]
 
-        row = await pool.fetchrow("SELECT relkind, ARRAY[relnatts, NULL] AS counts FROM pg_class WHERE relname = $1", "parcels")
+        row = await pool.fetchrow("SELECT relkind, ARRAY[relnatts, NULL] AS counts FROM pg_class WHERE oid = $1::text::regclass", "parcels")
         assert tuple(row) == (b"r", [4, None])
 
 

@@ -11,7 +11,7 @@ async function main() {
   }
 
   const columns = await pool.query(
-    "SELECT array_agg(column_name::text ORDER BY ordinal_position) AS names FROM information_schema.columns WHERE table_name = $1",
+    "SELECT array_agg(column_name::text ORDER BY ordinal_position) AS names FROM information_schema.columns WHERE table_schema = current_schema AND table_name = $1",
     ["parcels"],
   );
   assert.deepEqual(columns.rows, [{ names: ["id", "depot", "fee", "day"] }]);

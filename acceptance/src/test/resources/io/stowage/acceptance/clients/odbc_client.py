@@ -15,8 +15,8 @@ row = cursor.execute("SELECT * FROM parcels WHERE id = ? AND depot = ? AND day =
 assert tuple(row) == (1, "d1", decimal.Decimal("0.25"), datetime.date(2024, 1, 2))
 assert len(cursor.execute("SELECT id FROM parcels").fetchall()) == 5000
 
-assert [(row.table_schem, row.table_type) for row in cursor.tables(table="parcels")] == [("public", "TABLE")]
-assert [(row.column_name, row.type_name, row.nullable) for row in cursor.columns(table="parcels")] == [
+assert [(row.table_schem, row.table_type) for row in cursor.tables(table="parcels", schema="public")] == [("public", "TABLE")]
+assert [(row.column_name, row.type_name, row.nullable) for row in cursor.columns(table="parcels", schema="public")] == [
     ("id", "int8", 0),
     ("depot", "varchar", 1),
     ("fee", "numeric", 1),

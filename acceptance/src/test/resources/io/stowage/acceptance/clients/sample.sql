@@ -5,3 +5,11 @@ CREATE TABLE "Odd one" (
   small SMALLINT DEFAULT 7, "select" INTEGER DEFAULT 0 NOT NULL, ok BOOLEAN DEFAULT true, ratio DOUBLE PRECISION, note TEXT, at TIMESTAMP);
 CREATE USER clerk PASSWORD 'secret';
 GRANT SELECT, INSERT ON parcels TO clerk;
+CREATE SCHEMA sales;
+CREATE TABLE sales.parcels (order_id INTEGER);
+CREATE VIEW costly AS SELECT id, fee FROM parcels WHERE fee > 100;
+CREATE VIEW sales.costly_ids AS SELECT id FROM costly;
+COMMENT ON SCHEMA sales IS 'Orders';
+COMMENT ON TABLE parcels IS 'One row for each parcel';
+COMMENT ON COLUMN parcels.fee IS 'In euros';
+COMMENT ON VIEW costly IS 'Over a hundred';

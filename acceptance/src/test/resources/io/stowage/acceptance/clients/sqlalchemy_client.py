@@ -10,6 +10,9 @@ assert inspector.default_schema_name == "public"
 assert "public" in inspector.get_schema_names()
 assert "parcels" in inspector.get_table_names()
 assert not inspector.has_table("nowhere")
+assert inspector.get_view_names("sales") == ["costly_ids"]
+assert "fee > " in inspector.get_view_definition("costly")
+assert inspector.get_table_comment("parcels") == {"text": "One row for each parcel"}
 
 parcels = sqlalchemy.Table("parcels", sqlalchemy.MetaData(), autoload_with=engine)
 assert [(column.name, str(column.type), column.nullable) for column in parcels.columns] == [

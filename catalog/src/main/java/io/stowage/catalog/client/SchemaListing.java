@@ -35,6 +35,11 @@ public final class SchemaListing {
     return objects.values().stream().filter(object -> object.view().isPresent()).toList();
   }
 
+  /** The comments on an object, as {@link SchemaObject#comments} has them. */
+  public Map<String, String> comments(String object) {
+    return Optional.ofNullable(objects.get(object)).map(SchemaObject::comments).orElse(Map.of());
+  }
+
   /** The comment on a schema, a table or a view, or on one of its columns. */
   public Optional<String> comment(String object, Optional<String> column) {
     return Optional.ofNullable(objects.get(object))

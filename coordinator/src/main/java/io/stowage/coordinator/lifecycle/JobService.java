@@ -212,7 +212,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
           () ->
               work.apply(
                   new CatalogDatabaseListing(
-                      context.catalogFor(jobSettings), jobSettings.user(), reader)));
+                      context.catalogFor(jobSettings),
+                      context.clusterView().topology().clusterVersion(),
+                      jobSettings.user(),
+                      reader::hold)));
     }
   }
 

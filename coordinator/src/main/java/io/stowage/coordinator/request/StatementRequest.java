@@ -1,6 +1,7 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
@@ -49,6 +50,8 @@ public record StatementRequest(
   public static boolean isJob(SqlStatement statement) {
     return statement.writes().isPresent()
         || statement.writesOutside()
-        || statement.reads().stream().noneMatch(table -> table.startsWith(SYSTEM_SCHEMA));
+        || statement.reads().stream()
+            .noneMatch(
+                table -> table.startsWith(SYSTEM_SCHEMA) || PgCatalogDatabase.hasRelation(table));
   }
 }

@@ -138,7 +138,9 @@ final class PgCatalogQueries implements CatalogSession {
     return executor.withListing(
         jobSettings,
         cancellation,
-        listing -> work.apply(new QueryInterpreter(new PgCatalogDatabase(listing, this), session)));
+        listing ->
+            work.apply(
+                new QueryInterpreter(new PgCatalogDatabase(listing, Optional.of(this)), session)));
   }
 
   /** The whole result is encoded at once, so that its session is charged for just what it keeps. */

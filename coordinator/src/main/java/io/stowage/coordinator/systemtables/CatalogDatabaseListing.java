@@ -4,55 +4,79 @@ import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.SchemaListing;
+import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.View;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgcatalog.ListedRelation;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads from the catalog what one query of pg_catalog or information_schema may show its user. */
 public final class CatalogDatabaseListing implements DatabaseListing {
-  private static final String PUBLIC = "public";
-  private static final String SYSTEM = "system";
+  private static final String SYSTEM_SCHEMA = "system";
 
   private final Catalog catalog;
-  private final SystemTableReadLimiter.Reader reader;
+  private final LongConsumer reservation;
 
   /** Reading this fails for a user who has been dropped, so everything else comes after it. */
   private final Supplier<SystemTableVisibility> visibility;
 
+  private final Supplier<SchemaListing> objects;
+
+  /** {@code catalog} is that of the user's session, with its transaction and temporary tables. */
   public CatalogDatabaseListing(
-      Catalog catalog, UserIdentity user, SystemTableReadLimiter.Reader reader) {
+      Catalog catalog, int clusterVersion, UserIdentity user, LongConsumer reservation) {
     this.catalog = catalog;
-    this.reader = reader;
+    this.reservation = reservation;
     visibility = Suppliers.memoize(() -> SystemTableScanInliner.visibilityOf(user, catalog));
+    objects = Suppliers.memoize(() -> SchemaListing.read(catalog, clusterVersion));
   }
 
   @Override
   public List<ListedRelation> relations() {
+
     SystemTableVisibility visible = visibility.get();
-    return Stream.concat(
-            SystemTableScanInliner.all().map(CatalogDatabaseListing::systemTable),
+    return Stream.of(
+            SystemTableScanInliner.all()
+                .map(
+                    table ->
+                        relation(
+                            table.name(),
+                            BuiltInUsers.ADMIN,
+                            table.fields(),
+                            ListedRelation.Computed.BUILT_IN)),
             catalog
                 .allTables()
                 .filter(summary -> visible.includes(summary.table().name()))
-                .map(this::table))
+                .map(this::table),
+            objects.get().views().stream()
+                .filter(view -> visible.includes(view.name()))
+                .map(this::view))
+        .flatMap(some -> some)
         .toList();
   }
 
+  /** As in PostgreSQL, everybody may know the names of all schemas. */
   @Override
   public List<ListedSchema> schemas() {
     var _ = visibility.get();
-    return Stream.of(PUBLIC, SYSTEM)
-        .map(name -> new ListedSchema(name, BuiltInUsers.ADMIN, Optional.empty()))
+    return Stream.concat(
+            objects.get().schemas().stream()
+                .map(schema -> schema(ObjectNames.schemaOf(schema.name()), schema.owner())),
+            Stream.of(ObjectNames.PUBLIC_SCHEMA, ObjectNames.TEMPORARY_SCHEMA, SYSTEM_SCHEMA)
+                .map(name -> schema(name, BuiltInUsers.ADMIN)))
         .toList();
   }
 
@@ -80,7 +104,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
                 new ListedGrant(
                     Optional.of(grant.table())
                         .filter(name -> !name.equals(TableGrant.ALL_TABLES))
-                        .map(name -> PUBLIC + "." + name),
+                        .map(CatalogDatabaseListing::qualified),
                     grant.grantee(),
                     grant.privilege().name()))
         .toList();
@@ -88,29 +112,48 @@ public final class CatalogDatabaseListing implements DatabaseListing {
 
   @Override
   public void reserve(long bytes) {
-    reader.hold(bytes);
+    reservation.accept(bytes);
+  }
+
+  private ListedSchema schema(String name, String owner) {
+    return new ListedSchema(
+        name, owner, objects.get().comment(ObjectNames.ofSchema(name), Optional.empty()));
   }
 
   private ListedRelation table(TableSummary summary) {
     Table table = summary.table();
     var row =
         new ClusterSystemTables.TableRow(summary, visibility.get().seesBoundsOf(table.name()));
-    return new ListedRelation(
-        PUBLIC,
+    return relation(
         table.name(),
         summary.owner(),
-        ListedRelation.ListedColumn.of(table.fields()),
-        new ListedRelation.Stored(table.statistics().rows(), summary.bytes(), row::layout),
-        Map.of());
+        table.fields(),
+        new ListedRelation.Stored(table.statistics().rows(), summary.bytes(), row::layout));
   }
 
-  private static ListedRelation systemTable(Table table) {
+  private ListedRelation view(SchemaObject object) {
+    View view = object.view().orElseThrow();
+    List<String> inputs =
+        view.inputs().stream().map(input -> qualified(input.relation())).distinct().toList();
+    return relation(
+        view.name(),
+        object.owner(),
+        view.fields(),
+        new ListedRelation.Computed(Optional.of(view.query()), inputs));
+  }
+
+  private ListedRelation relation(
+      String name, String owner, List<Field> fields, ListedRelation.Contents contents) {
     return new ListedRelation(
-        SYSTEM,
-        table.name().substring(SYSTEM.length() + 1),
-        BuiltInUsers.ADMIN,
-        ListedRelation.ListedColumn.of(table.fields()),
-        ListedRelation.Computed.BUILT_IN,
-        Map.of());
+        ObjectNames.schemaOf(name),
+        ObjectNames.localName(name),
+        owner,
+        ListedRelation.ListedColumn.of(fields),
+        contents,
+        objects.get().comments(name));
+  }
+
+  private static String qualified(String name) {
+    return ObjectNames.schemaOf(name) + "." + ObjectNames.localName(name);
   }
 }

@@ -38,7 +38,7 @@ public final class SystemTableReadLimiter {
     private Reader() {}
 
     /** Waits for the permit if the statement needs it to hold so many bytes. */
-    void hold(long bytes) {
+    public void hold(long bytes) {
       for (long polls = 0; bytes > SMALL_BYTES && !hasPermit; polls++) {
         RowSizeAndCancellationGuard.checkCancelled();
         if (polls > patience.dividedBy(POLL)) {

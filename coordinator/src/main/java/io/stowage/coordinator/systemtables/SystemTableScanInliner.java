@@ -52,7 +52,12 @@ public final class SystemTableScanInliner {
   }
 
   public static Optional<Table> find(String name) {
-    return Optional.ofNullable(BY_NAME.get(name)).map(SystemTable::table);
+    return named(name).map(SystemTable::table);
+  }
+
+  private static Optional<SystemTable<?>> named(String name) {
+    return Optional.<SystemTable<?>>ofNullable(BY_NAME.get(name))
+        .or(() -> PgCatalogSystemTables.find(name));
   }
 
   public static LogicalQuery inline(
@@ -78,8 +83,8 @@ public final class SystemTableScanInliner {
       SystemTableSources sources,
       UserIdentity user,
       SystemTableReadLimiter.Reader reader) {
-    if (plan.operator() instanceof Scan scan && BY_NAME.containsKey(scan.table())) {
-      SystemTable<?> table = BY_NAME.get(scan.table());
+    if (plan.operator() instanceof Scan scan && named(scan.table()).isPresent()) {
+      SystemTable<?> table = named(scan.table()).orElseThrow();
       SystemTableVisibility visibility = visibilityOf(user, sources.catalog());
       boolean ordersByOwnColumns =
           limit.order().stream().map(SortKey::column).allMatch(scan.columns()::contains);

@@ -35,11 +35,14 @@ class PgCatalogTest extends InMemoryClusterTestBase {
 
   @Test
   void aTableShowsOnlyToThoseWithAPrivilegeOnIt() {
+    client.run("COMMENT ON TABLE t IS 'secret'");
     String oid = client.run("SELECT 't'::regclass::oid");
     List<String> counts =
         Stream.of(
                 "pg_class WHERE relname = 't'",
                 "pg_tables",
+                "pg_tables, system.users WHERE name = 'ann'",
+                "pg_description",
                 "pg_attribute WHERE attname = 'k' AND attrelid = " + oid,
                 "information_schema.tables WHERE table_name = 't'",
                 "information_schema.columns WHERE table_name = 't' AND column_name = 'k'",
@@ -53,6 +56,22 @@ class PgCatalogTest extends InMemoryClusterTestBase {
     assertThat(counts).allSatisfy(sql -> assertThat(eve.run(sql)).as(sql).isEqualTo("0"));
     client.run("GRANT INSERT ON t TO eve");
     assertThat(counts).allSatisfy(sql -> assertThat(eve.run(sql)).as(sql).isEqualTo("1"));
+  }
+
+  @Test
+  void viewsAndTemporaryTablesShowOnlyToTheirUsersAndSessions() {
+    client.run("CREATE VIEW v AS SELECT k FROM t WHERE k = 42");
+    client.run("CREATE TEMPORARY TABLE mine (n INTEGER)");
+    String names =
+        "SELECT string_agg(relname, ' ' ORDER BY relname) || '.' FROM pg_class WHERE relname IN ('t', 'v', 'mine', 'pg_am')";
+    assertThat(client.run(names)).isEqualTo("mine pg_am t v.");
+    assertThat(cluster.connect().run(names)).isEqualTo("pg_am t v.");
+    assertThat(admin.run(names)).isEqualTo("pg_am t v.");
+    assertThat(eve.run(names)).isEqualTo("pg_am.");
+    client.run("GRANT SELECT ON v TO eve");
+    assertThat(eve.run(names)).isEqualTo("pg_am v.");
+    assertThat(eve.run("SELECT pg_get_viewdef('v')")).contains("k = 42");
+    assertThat(eve.run("SELECT count(*) FROM pg_depend WHERE deptype = 'n'")).isEqualTo("0");
   }
 
   @Test

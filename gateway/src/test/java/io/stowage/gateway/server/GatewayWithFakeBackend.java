@@ -15,7 +15,6 @@ import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
-import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
@@ -36,6 +35,7 @@ import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.security.TlsKeyring;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
@@ -166,8 +166,9 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
     return work.apply(
         new CatalogDatabaseListing(
             new InMemoryCatalog(InstantSource.system()),
+            SoftwareRelease.SCHEMAS_VERSION,
             jobSettings.user(),
-            new SystemTableReadLimiter(Duration.ZERO).newReader()));
+            _ -> {}));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stowage.sql.pgcatalog;
 
 import com.google.common.io.Resources;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgtype.PgType;
 import java.io.IOException;
@@ -32,7 +33,7 @@ final class CatalogDefinitions {
   static Optional<ListedRelation> find(List<String> name) {
     String schema = name.size() == 1 ? PG_CATALOG : name.get(name.size() - 2);
     boolean isHere =
-        name.size() < 3 || (name.size() == 3 && name.getFirst().equals(CatalogObjects.DATABASE));
+        name.size() < 3 || (name.size() == 3 && name.getFirst().equals(ObjectNames.DATABASE));
     return Optional.ofNullable(BY_NAME.get(schema + "." + name.getLast())).filter(_ -> isHere);
   }
 

@@ -2,6 +2,7 @@ package io.stowage.sql.pgcatalog;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedGrant;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedUser;
@@ -47,7 +48,9 @@ final class CatalogPrivileges {
     return Stream.concat(
             LETTERS.keySet().stream().map(each -> new Holding(relation, relation.owner(), each)),
             Stream.concat(
-                    grantsOn(Optional.of(relation.qualifiedName())), grantsOn(Optional.empty()))
+                    grantsOn(Optional.of(relation.qualifiedName())),
+                    grantsOn(Optional.empty())
+                        .filter(_ -> relation.schema().equals(ObjectNames.PUBLIC_SCHEMA)))
                 .map(grant -> new Holding(relation, grant.grantee(), grant.privilege())))
         .distinct();
   }
@@ -59,12 +62,12 @@ final class CatalogPrivileges {
             .anyMatch(held -> covers(held.grantee(), user) && names(privileges, held.privilege()));
   }
 
-  /** Everybody may use every schema, and create tables in {@code public}. */
+  /** Everybody may use the built-in schemas, and create tables in {@code public}. */
   boolean has(ListedUser user, ListedSchema schema, String privileges) {
     return user.superuser()
-        || names(privileges, "USAGE")
+        || (ObjectNames.isReserved(schema.name()) && names(privileges, "USAGE"))
         || schema.owner().equals(user.name())
-        || schema.name().equals(PUBLIC)
+        || schema.name().equals(ObjectNames.PUBLIC_SCHEMA)
         || grantsOn(Optional.of(schema.name() + "."))
             .anyMatch(
                 grant -> covers(grant.grantee(), user) && names(privileges, grant.privilege()));

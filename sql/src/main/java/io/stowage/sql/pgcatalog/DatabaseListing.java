@@ -30,6 +30,7 @@ public interface DatabaseListing {
    * A privilege of a user, or of {@code public}.
    *
    * @param object {@code schema.relation}, or {@code schema.} for a schema, or empty for all tables
+   *     of public
    */
   record ListedGrant(Optional<String> object, String grantee, String privilege) {}
 }

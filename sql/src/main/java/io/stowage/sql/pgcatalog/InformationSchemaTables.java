@@ -1,8 +1,9 @@
 package io.stowage.sql.pgcatalog;
 
-import io.stowage.sql.pgcatalog.CatalogObjects.Attribute;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.pgcatalog.CatalogPrivileges.Holding;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
+import io.stowage.sql.pgcatalog.PgObjectDirectory.Attribute;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import java.util.Optional;
@@ -10,7 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The rows of the views of information_schema. */
-record InformationSchemaTables(CatalogObjects objects) {
+record InformationSchemaTables(PgObjectDirectory objects) {
   private static final int MOST_BYTES_PER_CHARACTER = 4;
   private static final int BITS_OF_DOUBLE = 53;
   private static final int BITS_OF_REAL = 24;
@@ -30,7 +31,7 @@ record InformationSchemaTables(CatalogObjects objects) {
 
   private CatalogRows<ListedSchema> schemata() {
     return CatalogRows.of(objects.schemas().all().stream())
-        .constant("catalog_name", CatalogObjects.DATABASE)
+        .constant("catalog_name", ObjectNames.DATABASE)
         .with("schema_name", ListedSchema::name)
         .with("schema_owner", ListedSchema::owner);
   }
@@ -77,7 +78,7 @@ record InformationSchemaTables(CatalogObjects objects) {
                     .map(_ -> attribute.type().is(PgBaseType.NUMERIC) ? 10 : 2))
         .with("numeric_scale", attribute -> scale(attribute.type()))
         .with("datetime_precision", attribute -> datetimePrecision(attribute.type()))
-        .constant("udt_catalog", CatalogObjects.DATABASE)
+        .constant("udt_catalog", ObjectNames.DATABASE)
         .constant("udt_schema", CatalogDefinitions.PG_CATALOG)
         .with("udt_name", attribute -> PgTypeCatalog.internalName(attribute.type()))
         .with("dtd_identifier", attribute -> Integer.toString(attribute.number()))
@@ -103,7 +104,7 @@ record InformationSchemaTables(CatalogObjects objects) {
 
   private static <T> CatalogRows<T> named(Stream<T> objects, Function<T, ListedRelation> relation) {
     return CatalogRows.of(objects)
-        .constant("table_catalog", CatalogObjects.DATABASE)
+        .constant("table_catalog", ObjectNames.DATABASE)
         .with("table_schema", relation.andThen(ListedRelation::schema))
         .with("table_name", relation.andThen(ListedRelation::name));
   }

@@ -1,6 +1,7 @@
 package io.stowage.sql.pgcatalog;
 
 import com.google.common.collect.Lists;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
@@ -89,6 +90,6 @@ public record ListedRelation(
   }
 
   boolean isTemporary() {
-    return schema.equals(CatalogObjects.TEMPORARY_SCHEMA);
+    return schema.equals(ObjectNames.TEMPORARY_SCHEMA);
   }
 }

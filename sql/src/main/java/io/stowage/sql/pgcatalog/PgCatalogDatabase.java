@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
 import io.stowage.sql.interpreter.VirtualDatabase;
 import io.stowage.sql.interpreter.VirtualFunction;
 import io.stowage.sql.interpreter.VirtualTable;
@@ -36,12 +37,13 @@ public final class PgCatalogDatabase implements VirtualDatabase {
   private static final String KEYWORDS = "pg_get_keywords";
 
   private final DatabaseListing listing;
-  private final CatalogObjects objects;
+  private final PgObjectDirectory objects;
   private final Map<String, VirtualTable> tables = new HashMap<>();
 
-  public PgCatalogDatabase(DatabaseListing listing, CatalogSession session) {
+  /** Without a session, only the tables that say nothing of sessions can be read. */
+  public PgCatalogDatabase(DatabaseListing listing, Optional<CatalogSession> session) {
     this.listing = listing;
-    objects = new CatalogObjects(listing, session);
+    objects = new PgObjectDirectory(listing, session);
   }
 
   /**
@@ -69,6 +71,16 @@ public final class PgCatalogDatabase implements VirtualDatabase {
    */
   public static boolean hasRelation(String name) {
     return CatalogDefinitions.find(Splitter.on('.').splitToList(name)).isPresent();
+  }
+
+  /** The columns of a relation, with the types that hold their values in a job. */
+  public static Optional<List<Field>> fieldsOf(String name) {
+    return CatalogDefinitions.find(Splitter.on('.').splitToList(name))
+        .map(
+            relation ->
+                relation.columns().stream()
+                    .map(column -> new Field(column.name(), column.type().dataType()))
+                    .toList());
   }
 
   private static boolean hasFunction(String name) {

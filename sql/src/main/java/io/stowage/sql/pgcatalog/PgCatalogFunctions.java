@@ -14,6 +14,7 @@ import static io.stowage.sql.pgtype.PgBaseType.UNKNOWN;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.Value;
 import io.stowage.sql.interpreter.VirtualFunction;
 import io.stowage.sql.lexer.SqlToken;
@@ -42,7 +43,7 @@ final class PgCatalogFunctions {
   private record Definition(List<PgType> parameters, PgType result, Function<Call, ?> body) {}
 
   /** The arguments of one call. */
-  private record Call(CatalogObjects objects, List<Value> arguments) {
+  private record Call(PgObjectDirectory objects, List<Value> arguments) {
     long whole(int index) {
       return PgValues.whole(arguments.get(index));
     }
@@ -94,7 +95,7 @@ final class PgCatalogFunctions {
     return BY_NAME.containsKey(name);
   }
 
-  static List<VirtualFunction> named(String name, CatalogObjects objects) {
+  static List<VirtualFunction> named(String name, PgObjectDirectory objects) {
     return BY_NAME.getOrDefault(name, List.of()).stream()
         .map(
             function ->
@@ -225,7 +226,7 @@ final class PgCatalogFunctions {
         "pg_my_temp_schema",
         OID,
         List.of(),
-        call -> call.objects().schemas().oidOf(CatalogObjects.TEMPORARY_SCHEMA));
+        call -> call.objects().schemas().oidOf(ObjectNames.TEMPORARY_SCHEMA));
     define("pg_is_other_temp_schema", BOOL, List.of(OID), _ -> false);
     define("pg_is_in_recovery", BOOL, List.of(), _ -> false);
     define("pg_client_encoding", NAME, List.of(), _ -> "UTF8");

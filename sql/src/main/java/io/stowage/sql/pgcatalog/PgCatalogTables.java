@@ -1,16 +1,17 @@
 package io.stowage.sql.pgcatalog;
 
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.Value;
-import io.stowage.sql.pgcatalog.CatalogObjects.Attribute;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedUser;
+import io.stowage.sql.pgcatalog.PgObjectDirectory.Attribute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** The rows of the relations of pg_catalog. */
-record PgCatalogTables(CatalogObjects objects) {
+record PgCatalogTables(PgObjectDirectory objects) {
   private static final int ACCESS_METHOD_OID = 2;
   private static final int TABLESPACE_OID = 1663;
   private static final int UTF8 = 6;
@@ -40,10 +41,10 @@ record PgCatalogTables(CatalogObjects objects) {
       case "pg_am" -> one(ACCESS_METHOD_OID, "amname", "parquet").constant("amtype", "t");
       case "pg_tablespace" ->
           one(TABLESPACE_OID, "spcname", "pg_default")
-              .constant("spcowner", CatalogObjects.ADMIN_OID);
+              .constant("spcowner", PgObjectDirectory.ADMIN_OID);
       case "pg_collation" ->
           one(PgTypeCatalog.DEFAULT_COLLATION_OID, "collname", "default")
-              .constant("collnamespace", CatalogObjects.PG_CATALOG_OID);
+              .constant("collnamespace", PgObjectDirectory.PG_CATALOG_OID);
       default -> CatalogRows.none();
     };
   }
@@ -120,7 +121,7 @@ record PgCatalogTables(CatalogObjects objects) {
       schema
           .comment()
           .ifPresent(
-              text -> all.add(new Description(oid, CatalogObjects.PG_NAMESPACE_OID, 0, text)));
+              text -> all.add(new Description(oid, PgObjectDirectory.PG_NAMESPACE_OID, 0, text)));
     }
     for (ListedRelation relation : objects.relations().all()) {
       long oid = objects.oidOf(relation);
@@ -131,7 +132,8 @@ record PgCatalogTables(CatalogObjects objects) {
         relation
             .comment(number)
             .ifPresent(
-                text -> all.add(new Description(oid, CatalogObjects.PG_CLASS_OID, number, text)));
+                text ->
+                    all.add(new Description(oid, PgObjectDirectory.PG_CLASS_OID, number, text)));
       }
     }
     return CatalogRows.of(all.stream())
@@ -165,9 +167,9 @@ record PgCatalogTables(CatalogObjects objects) {
       }
     }
     return CatalogRows.of(all.stream())
-        .constant("classid", CatalogObjects.PG_REWRITE_OID)
+        .constant("classid", PgObjectDirectory.PG_REWRITE_OID)
         .with("objid", Dependency::view)
-        .constant("refclassid", CatalogObjects.PG_CLASS_OID)
+        .constant("refclassid", PgObjectDirectory.PG_CLASS_OID)
         .with("refobjid", Dependency::input)
         .with("deptype", dependency -> dependency.view() == dependency.input() ? "i" : "n");
   }
@@ -199,8 +201,8 @@ record PgCatalogTables(CatalogObjects objects) {
   }
 
   private static CatalogRows<?> database() {
-    return one(CatalogObjects.DATABASE_OID, "datname", CatalogObjects.DATABASE)
-        .constant("datdba", CatalogObjects.ADMIN_OID)
+    return one(PgObjectDirectory.DATABASE_OID, "datname", ObjectNames.DATABASE)
+        .constant("datdba", PgObjectDirectory.ADMIN_OID)
         .constant("encoding", UTF8)
         .constant("datlocprovider", "c")
         .constant("datallowconn", true)
@@ -218,8 +220,8 @@ record PgCatalogTables(CatalogObjects objects) {
 
   private CatalogRows<Map.Entry<Integer, String>> sessions() {
     return CatalogRows.of(objects.session().directory().users().entrySet().stream())
-        .constant("datid", CatalogObjects.DATABASE_OID)
-        .constant("datname", CatalogObjects.DATABASE)
+        .constant("datid", PgObjectDirectory.DATABASE_OID)
+        .constant("datname", ObjectNames.DATABASE)
         .with("pid", Map.Entry::getKey)
         .with("usesysid", session -> objects.users().oidOf(session.getValue()))
         .with("usename", Map.Entry::getValue)

@@ -23,8 +23,8 @@ final class PgTypeCatalog {
     return CatalogRows.of(PgType.all())
         .with("oid", PgType::oid)
         .with("typname", PgTypeCatalog::internalName)
-        .constant("typnamespace", CatalogObjects.PG_CATALOG_OID)
-        .constant("typowner", CatalogObjects.ADMIN_OID)
+        .constant("typnamespace", PgObjectDirectory.PG_CATALOG_OID)
+        .constant("typowner", PgObjectDirectory.ADMIN_OID)
         .with("typlen", PgType::size)
         .with("typbyval", PgTypeCatalog::isPassedByValue)
         .with(

@@ -2,6 +2,9 @@ package io.stowage.sql.pgcatalog;
 
 import com.google.common.base.Suppliers;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
@@ -17,9 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The objects that one query of the catalogs sees, with their OIDs. */
-final class CatalogObjects {
-  static final String DATABASE = "stowage";
-  static final String TEMPORARY_SCHEMA = "pg_temp";
+final class PgObjectDirectory {
+
   static final int DATABASE_OID = 16_383;
   static final int ADMIN_OID = 10;
   static final int PG_CATALOG_OID = 11;
@@ -27,7 +29,7 @@ final class CatalogObjects {
   static final int PG_NAMESPACE_OID = 2615;
   static final int PG_REWRITE_OID = 2618;
 
-  private final CatalogSession session;
+  private final Optional<CatalogSession> session;
   private final Supplier<OidIndex<ListedRelation>> relations;
   private final Supplier<OidIndex<ListedSchema>> schemas;
   private final Supplier<OidIndex<ListedUser>> users;
@@ -44,7 +46,7 @@ final class CatalogObjects {
     }
   }
 
-  CatalogObjects(DatabaseListing listing, CatalogSession session) {
+  PgObjectDirectory(DatabaseListing listing, Optional<CatalogSession> session) {
     this.session = session;
     relations = Suppliers.memoize(() -> relationsOf(listing));
     schemas = Suppliers.memoize(() -> schemasOf(listing));
@@ -60,7 +62,11 @@ final class CatalogObjects {
   }
 
   CatalogSession session() {
-    return session;
+    return session.orElseThrow(
+        () ->
+            new StowageException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a table about sessions cannot be read by a job; use it in a query of nothing but the catalogs"));
   }
 
   OidIndex<ListedRelation> relations() {
@@ -93,7 +99,9 @@ final class CatalogObjects {
 
   /** The schemas of the search path that exist. */
   List<String> searchPath() {
-    return session.searchPath().stream().filter(name -> schemas().named(name).isPresent()).toList();
+    return session().searchPath().stream()
+        .filter(name -> schemas().named(name).isPresent())
+        .toList();
   }
 
   /** Whether its name alone means this relation. */
@@ -142,8 +150,8 @@ final class CatalogObjects {
         name.size() > 1
             ? Stream.of(name.get(name.size() - 2))
             : Stream.concat(
-                Stream.of(TEMPORARY_SCHEMA, CatalogDefinitions.PG_CATALOG),
-                session.searchPath().stream());
+                Stream.of(ObjectNames.TEMPORARY_SCHEMA, CatalogDefinitions.PG_CATALOG),
+                session().searchPath().stream());
     return candidates
         .flatMap(schema -> relations().named(schema + "." + name.getLast()).stream())
         .findFirst();
@@ -177,6 +185,6 @@ final class CatalogObjects {
         "schema",
         Stream.concat(builtIn, listing.schemas().stream()),
         ListedSchema::name,
-        Map.of(CatalogDefinitions.PG_CATALOG, PG_CATALOG_OID, "public", 2200));
+        Map.of(CatalogDefinitions.PG_CATALOG, PG_CATALOG_OID, ObjectNames.PUBLIC_SCHEMA, 2200));
   }
 }

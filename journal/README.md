@@ -89,6 +89,7 @@ terms. The entries also use these:
 - [The launcher](launcher.md). `./stowage` builds into immutable folders, and a cluster can be bootstrapped only by a permission that expires.
 
 ### Clients
+- [PostgreSQL's catalogs](pg-catalog.md). A small interpreter on the coordinator answers clients' queries of `pg_catalog`, with the parser and kernels of jobs.
 - [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with virtual threads and blocking sockets.
 - [The console and the job API](console.md). HTTP jobs are ordinary sessions, and the console only sends them SQL, so rights and limits are decided in one place.
 - [Users and rights](users-and-rights.md). The catalog checks rights within the three calls that a job already makes.
@@ -147,7 +148,7 @@ terms. The entries also use these:
 - [Background jobs](background-jobs.md#what-is-left) have the same network priority as users' jobs.
 
 ### Not started
-The whole hour on 600 workers, and MERGE, views, schemas and `pg_catalog`.
+The whole hour on 600 workers, and MERGE, views and schemas.
 
 ### The console and the job API
 - A job has no plan graph: no exchanges and sorts marked as kept or skipped, no estimated against actual rows, and no time, skew or spill for each operator.
@@ -162,7 +163,12 @@ The whole hour on 600 workers, and MERGE, views, schemas and `pg_catalog`.
 - A transformation is chosen from estimates and never undone. [It can raise the naive bound](transformation-rules.md#the-naive-twin), and under `blind`
   [it makes TPC-H 18 move 70% more](transformation-rules.md#what-did-not-pay).
 - Planning is bounded by counting work, and the bounds are calibrated, not proved. Very large plans get a greedy first pass that costs 23 to 32% more.
-- `x IN (...)::int`, `= ANY ('{...}')` and `USING (...) AS j` are syntax errors.
+- `x IN (...)::int` and `USING (...) AS j` are syntax errors.
+
+### Clients
+- Each query of `pg_catalog` about relations lists all tables, [which takes over a second for 10,000](pg-catalog.md#speed) on a busy machine. psql's `\d t` makes several.
+- Binary COPY, scrollable cursors and parameters of the types INTERVAL and TIME are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
+- One version of each client is tested. Cursors have not been through the fault tests.
 
 ### Limits and failures
 - [Compaction](compaction.md#left-alone) merges only files that one worker holds, so it does little for small INSERTs into an unpartitioned table on a large cluster.

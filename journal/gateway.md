@@ -37,5 +37,5 @@ the login 400 times. Any XX000 fails the test. A first run of 20,000 found nothi
 TLS came later ([tls.md](tls.md)), and so did the limits for each user ([client-limits.md](client-limits.md)).
 
 ## Not there
-Binary COPY, `pg_catalog`, and PostgreSQL's aborting of a transaction block after an error: each statement here is published on
+Binary COPY, and PostgreSQL's aborting of a transaction block after an error: each statement here is published on
 its own.

@@ -40,6 +40,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -174,6 +175,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
 
   @Override
   public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
+    requireReadableByAllCoordinators(request);
     if (request.statement() instanceof SqlStatement.Administer administer) {
       return runAccessCommand(request, administer.decree(), cancellation);
     }
@@ -221,6 +223,20 @@ public final class JobService implements StatementExecutor, AutoCloseable {
 
   public AdmissionQueue queue() {
     return queue;
+  }
+
+  /**
+   * Another coordinator may have to finish a write, and one of an older release knows no arrays.
+   */
+  private void requireReadableByAllCoordinators(StatementRequest request) {
+    if (request.statement().writes().isPresent()
+        && request.parameters().stream().anyMatch(ParameterValue.TypedArray.class::isInstance)
+        && context.clusterView().topology().clusterVersion() < SoftwareRelease.SCHEMAS_VERSION) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an array as a parameter of a write needs cluster version %d; upgrade every node, and then run `stowage upgrade --finalize`"
+              .formatted(SoftwareRelease.SCHEMAS_VERSION));
+    }
   }
 
   /** What past jobs of all coordinators wanted from layouts. */

@@ -92,6 +92,7 @@ terms. The entries also use these:
 - [PostgreSQL's catalogs](pg-catalog.md). A small interpreter on the coordinator answers clients' queries of `pg_catalog`, with the parser and kernels of jobs.
 - [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with virtual threads and blocking sockets.
 - [The console and the job API](console.md). HTTP jobs are ordinary sessions, and the console only sends them SQL, so rights and limits are decided in one place.
+- [Seeing what a job does](job-visibility.md). Every operator of every job is timed, and plans and progress stay in the coordinators' memory and out of the catalog.
 - [Users and rights](users-and-rights.md). The catalog checks rights within the three calls that a job already makes.
 - [Limits for each user](user-limits.md). Job keys, temporary bytes and stored bytes are limited for each user.
 - [Limits on clients](client-limits.md). A user's sessions may hold only as much memory as then remains free, and a cancellation works even if the client has stopped reading.
@@ -151,10 +152,11 @@ terms. The entries also use these:
 The whole hour on 600 workers, and MERGE, views and schemas.
 
 ### The console and the job API
-- A job has no plan graph: no exchanges and sorts marked as kept or skipped, no estimated against actual rows, and no time, skew or spill for each operator.
-- The console does not show why a job waits, a running job's figures, the use of links and cores, or single repairs. No system table has them yet.
-- Lists end at 100 jobs and 1,000 tables or partitions, without search or paging. The night's page downloads a row for each job. What that costs during a full night is not measured, and twelve hours of jobs may exceed what one query can keep.
-- The API has no COPY, does not return the id of a job in `system.jobs`, and cannot revoke one token. Its OpenAPI description is written by hand, and no test validates it.
+- A coordinator's restart loses its recent plans and its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.
+- `percent_done` counts whole tasks, so it stands still while a stage's only tasks are running. `import` shows no bar while it sends a client's files.
+- Lists of tables and partitions end at 1,000, and no list has a search. The night's page downloads a row for each job. It worked with 16,000, but twelve hours of jobs may exceed what one query can keep.
+- The API has no COPY, and cannot revoke one token.
+- The systemd unit was only checked by `systemd-analyze verify`, and never run. The metrics were never read by a real Prometheus, and have no histograms. Workers' logs carry no job ids.
 - The API has not been through the fault tests, and the console was tested only in Chromium.
 
 ### SQL

@@ -2,7 +2,7 @@
 
 Operators had nothing to look at, and schedulers could submit jobs only through a PostgreSQL driver. A second way in is also a second
 way around rights and limits, so the aim was to add as little as possible that decides anything. All choices here are reasoned; none was
-measured. [docs/console.md](../docs/console.md) describes the result.
+measured. [docs/console.md](../docs/console.md) describes the result, and [job-visibility.md](job-visibility.md) its plans and progress.
 
 ## The console has no endpoints of its own
 It sends SQL to the job API, and each job there is a `ClientSession` in the SQL server's own registry and pool of memory. Endpoints that
@@ -33,5 +33,5 @@ a verifier with a huge number of iterations, which any user could otherwise set 
 
 ## Handles instead of job ids
 A job's id exists only once the catalog has recorded it, and reads of system tables have none. So the API names a statement by a random
-handle at one coordinator, and the job's key is what survives a failure, as in SQL. Rows are pulled from the workers a page at a time.
+handle at one coordinator, and the job's key is what survives a failure, as in SQL. The id is returned too, once there is one. Rows are pulled from the workers a page at a time.
 Only the latest page is kept, so that a lost answer can be asked for again.

@@ -68,12 +68,13 @@ final class SqlShellTest {
         "install util-linux's script to run this test");
     CLUSTER.execute("CREATE TABLE shipments AS SELECT 4711 AS weight_in_kilos");
     Path screen = home.resolve("screen");
-    // script gives its command a terminal.
+    // script gives its command a terminal. A build that runs in the background ignores SIGINT, and
+    // so would the shell.
     ProcessBuilder builder =
         ExternalProcessRun.builder(
                 "script",
                 "-qfec",
-                "stty rows 50 cols 200; exec '%s' sql --dir '%s'"
+                "stty rows 50 cols 200; exec env --default-signal=INT '%s' sql --dir '%s'"
                     .formatted(ExternalProcessRun.STOWAGE, CLUSTER.folder()),
                 "/dev/null")
             .redirectErrorStream(true)

@@ -295,7 +295,7 @@ final class WebConsoleTest {
                 "--headless",
                 "--no-sandbox",
                 "--disable-dev-shm-usage",
-                "--window-size=1400,1100",
+                "--window-size=1400,1300",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
     return new ChromeDriver(
         new ChromeDriverService.Builder().usingDriverExecutable(CHROMEDRIVER).build(), options);

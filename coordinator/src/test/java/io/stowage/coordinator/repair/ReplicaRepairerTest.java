@@ -91,6 +91,23 @@ class ReplicaRepairerTest {
   }
 
   @Test
+  void aCopyIsShownUntilItEnds() {
+    listed = List.of(repair(50, 1));
+    round();
+    now = Duration.ofSeconds(3);
+
+    assertThat(repairer.underWay())
+        .singleElement()
+        .satisfies(
+            copy ->
+                assertThat(copy)
+                    .extracting("source", "target", "files", "urgent", "runningMs")
+                    .containsExactly(A, C, 1, true, 3000L));
+    orders.getFirst().outcome().complete(Optional.empty());
+    assertThat(repairer.underWay()).isEmpty();
+  }
+
+  @Test
   void aCoordinatorThatTakesOverKnowsHowLongCopiesHaveWaited() {
     load.report(C, WorkerLoad.of(new NetworkLinkLoad(1)));
     listed = List.of(repair(50, 2));

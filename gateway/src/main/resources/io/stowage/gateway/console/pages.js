@@ -98,8 +98,8 @@ async function night(chosen, act) {
   return [
     heading('The night', `The jobs that you may see, submitted in the last ${period.replace(/^1 /, '')}`,
       choices('night', Object.keys(PERIOD_SECONDS), period)),
-    card(`${count(ended)} of ${count(submitted.length)} submitted jobs have ended`,
-      element('progress', { max: Math.max(submitted.length, 1), value: ended })),
+    card(`${count(ended)} of ${count(ended + open.length)} submitted jobs have ended`,
+      element('progress', { max: Math.max(ended + open.length, 1), value: ended })),
     tiles(
       ['Done', count(done.length), `and ${count(inState('cancelled').length)} cancelled`],
       ['Running now', count(open.length - queued), `and ${count(queued)} in the queue`],

@@ -1,7 +1,7 @@
 // Draws the JSON of system.plans as a tree. D3 places the operators and draws the edges. Rows flow upwards.
 import { badge, bytes, code, count, element, note } from './widgets.js';
 
-const [CARD_WIDTH, GAP_X, GAP_Y] = [400, 28, 34];
+const [NARROWEST_CARD, WIDEST_CARD, GAP_X, GAP_Y] = [380, 720, 24, 26];
 const EXCHANGES = new Set(['Repartition', 'Broadcast', 'Gather', 'Align']);
 const MOST_OPERATORS = 400;
 const [NOTABLE_SKEW, NOTABLE_MISESTIMATE] = [2, 10];
@@ -58,14 +58,20 @@ function operatorCard(operator, totalMs) {
     operator.hints.map((hint) => element('p', {}, badge('hint', 'busy'), ' ', hint)));
 }
 
-/** Cards differ in height, so they can be placed only once they are in the page. */
+/** Cards are as wide as the page allows, and differ in height, so they can be placed only once they are in the page. */
 function place(d3, root, canvas) {
   const nodes = root.descendants();
+  const columns = 1 + d3.max(nodes, (node) => node.x) - d3.min(nodes, (node) => node.x);
+  const cardWidth = Math.max(NARROWEST_CARD, Math.min(WIDEST_CARD, Math.floor(canvas.clientWidth / columns) - GAP_X));
+  for (const node of nodes) {
+    node.x *= cardWidth + GAP_X;
+    node.card.style.width = `${cardWidth}px`;
+  }
   const heights = d3.rollup(nodes, (level) => d3.max(level, (node) => node.card.offsetHeight), (node) => node.depth);
   const tops = [0, ...d3.cumsum(heights.values(), (height) => height + GAP_Y)];
   const [left, right] = d3.extent(nodes, (node) => node.x);
-  const [width, height] = [right - left + CARD_WIDTH, tops.at(-1) - GAP_Y];
-  const centre = (node) => node.x - left + CARD_WIDTH / 2;
+  const [width, height] = [right - left + cardWidth, tops.at(-1) - GAP_Y];
+  const centre = (node) => node.x - left + cardWidth / 2;
   Object.assign(canvas.style, { width: `${width}px`, height: `${height}px` });
   for (const node of nodes) Object.assign(node.card.style, { left: `${node.x - left}px`, top: `${tops[node.depth]}px` });
   const curve = d3.linkVertical()
@@ -88,12 +94,9 @@ export async function planGraph(plan) {
   // D3 is large, so only this page loads it. It is not a module, and defines a global.
   await import('./d3.js');
   const { d3 } = globalThis;
-  const root = d3.tree().nodeSize([CARD_WIDTH + GAP_X, 1]).separation(() => 1)(d3.hierarchy(toTree(plan)));
+  const root = d3.tree().nodeSize([1, 1]).separation(() => 1)(d3.hierarchy(toTree(plan)));
   const totalMs = Math.max(0.001, d3.sum(plan.operators, (operator) => operator.time_ms));
-  for (const node of root) {
-    node.card = operatorCard(node.data.operator, totalMs);
-    node.card.style.width = `${CARD_WIDTH}px`;
-  }
+  for (const node of root) node.card = operatorCard(node.data.operator, totalMs);
   const canvas = element('div', {}, root.descendants().map((node) => node.card));
   const box = element('div', { className: 'plan' }, canvas);
   const attached = new ResizeObserver(() => {

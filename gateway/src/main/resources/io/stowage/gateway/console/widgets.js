@@ -81,7 +81,7 @@ export function barChart({ x, xLabel, overTime, format, height = 220 }, ...serie
     },
     axes: [
       { ...axis, size: 30, grid: { show: false }, ...(overTime ? { values: '{HH}:{mm}', space: 70 } : { incrs: wholeSteps }) },
-      { ...axis, size: 66, incrs: wholeSteps, grid: { stroke: '#7c8da330', width: 1 }, values: (_plot, ticks) => ticks.map(format) },
+      { ...axis, size: 66, space: 24, incrs: wholeSteps, grid: { stroke: '#7c8da330', width: 1 }, values: (_plot, ticks) => ticks.map(format) },
     ],
     series: [
       { label: xLabel, ...(overTime && { value: '{HH}:{mm}:{ss}' }) },

@@ -1,0 +1,170 @@
+package io.stowage.coordinator.lifecycle;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import io.stowage.catalog.request.CatalogQuery;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import com.google.common.base.Splitter;
+import java.util.stream.IntStream;
+import java.util.Optional;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.catalog.request.JobCatalogCommand;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.stowage.model.table.DataFile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DELETE, UPDATE and MERGE among other jobs, faults and users. */
+class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
+  private static final String BY_HASH = "PARTITIONED BY HASH (k) SORTED BY (k)";
+  private static final String TOTALS = "SELECT count(*), sum(v) FROM t";
+  private static final String UPSERT =
+      "MERGE INTO t USING (VALUES (1), (2000)) s(k) ON t.k = s.k WHEN MATCHED THEN UPDATE SET v = v + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 1)";
+
+  @ParameterizedTest
+  @CsvSource(delimiter = ';', textBlock = """
+      INSERT INTO t VALUES (2000, 10); 1001|4512
+      UPDATE t SET v = v + 10 WHERE k = 1; 1001|4512
+      DELETE FROM t WHERE k = 1; 1001|4501
+      TRUNCATE t; 2|2
+      ALTER TABLE t SPLIT PARTITION 0; 1001|4502
+      ALTER TABLE t SET PARTITIONED BY HASH (v); 1001|4502
+      """)
+  void aMergeThatLosesARaceIsAppliedOnTopOfTheWinner(String winner, String totals) {
+    makeT(BY_HASH);
+    SessionTestClient other = elsewhere();
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run(winner));
+
+    assertThat(client.run(UPSERT)).isEqualTo("MERGE 2");
+
+    assertThat(client.run("SELECT retries FROM system.jobs WHERE sql_text LIKE 'MERGE%'")).isEqualTo("1");
+    assertThat(client.run(TOTALS)).isEqualTo(totals);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE t COMPACT", "ALTER TABLE t SPLIT PARTITION 0", "ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v)"})
+  void aRewriteThatHasReadRowsDoesNotBringThemBackAfterADelete(String rewrite) {
+    makeT(BY_HASH);
+    client.run("DELETE FROM t WHERE v = 9");
+    SessionTestClient other = elsewhere();
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run("DELETE FROM t WHERE v = 8"));
+
+    client.run(rewrite);
+
+    assertThat(client.run("SELECT retries FROM system.jobs WHERE sql_text LIKE 'ALTER%'")).isEqualTo("1");
+    assertThat(client.run("SELECT max(v), count(*) FROM (SELECT v FROM t GROUP BY v) AS g")).isEqualTo("7|8");
+  }
+
+  @Test
+  void manyUpsertsAtOnceLoseNothing() {
+    makeT(BY_HASH);
+
+    IntStream.range(0, 12).mapToObj(_ -> cluster.connect().start(UPSERT)).toList().forEach(CompletableFuture::join);
+
+    assertThat(client.run(TOTALS)).isEqualTo("1001|4524");
+  }
+
+  @Test
+  void aChangeThatIsSentAgainUnderItsKeyRunsOnceAndKeepsItsCount() {
+    makeT(BY_HASH);
+    for (int sent = 0; sent < 2; sent++) {
+      client.run("SET job_key = 'raise'");
+      assertThat(client.run("UPDATE t SET v = v + $1 WHERE v = $2", text("1"), text("0"))).isEqualTo("UPDATE 100");
+    }
+    assertThat(client.run(TOTALS)).isEqualTo("1000|4600");
+  }
+
+  @Test
+  void aTransactionSeesItsOwnChangesAndCanUndoThem() {
+    makeT(BY_HASH);
+    client.run("DELETE FROM t WHERE v = 9");
+    for (String end : List.of("ROLLBACK", "COMMIT")) {
+      client.run("BEGIN");
+      client.run("DELETE FROM t WHERE v = 8");
+      client.run(UPSERT);
+      assertThat(client.run(TOTALS)).isEqualTo("801|2802");
+      assertThat(elsewhere().run(TOTALS)).isEqualTo("900|3600");
+      client.run(end);
+    }
+    assertThat(elsewhere().run(TOTALS)).isEqualTo("801|2802");
+  }
+
+  @Test
+  void aFileIsNeverReadWithoutItsDeletionVector() {
+    makeT("UNPARTITIONED PARTITIONS 1");
+    client.run("DELETE FROM t WHERE v = 9");
+    DataFile vector = cluster.manifest("t").files().getFirst().deletionVector().orElseThrow();
+    vector.holders().stream().skip(1).forEach(holder -> cluster.engine().link(holder).store().delete(vector.id()));
+    assertThat(client.run(TOTALS)).isEqualTo("900|3600");
+
+    cluster.engine().link(vector.holders().getFirst()).store().delete(vector.id());
+    assertThat(client.error(TOTALS)).contains("file ");
+  }
+
+  @Test
+  void aMinorCompactionRewritesAFileOnceATenthOfItIsDeleted() {
+    makeT("REPLICATED");
+    client.run("DELETE FROM t WHERE k < 100");
+    assertThat(cluster.catalog().call(new CatalogQuery.FindFragmentedTables(1))).isEmpty();
+
+    client.run("DELETE FROM t WHERE k = 100");
+    assertThat(cluster.catalog().call(new CatalogQuery.FindFragmentedTables(1))).hasSize(1);
+    client.run("ALTER TABLE t COMPACT MINOR");
+    assertThat(cluster.manifest("t").files()).extracting(DataFile::storedRows).containsExactly(900L);
+  }
+
+  @Test
+  void aSecondLayoutIsEmptiedOnlyWhenRowsThatItHoldsChange() {
+    makeT(BY_HASH);
+    client.run("ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v)");
+    client.run("INSERT INTO t SELECT i, 0 FROM generate_series(2001, 2040) g(i)");
+    String behind = "SELECT rows_behind FROM system.layouts";
+
+    client.run("DELETE FROM t WHERE k > 2030");
+    assertThat(client.run(behind)).isEqualTo("30");
+    client.run("DELETE FROM t WHERE k = 1");
+    assertThat(client.run(behind)).isEqualTo("1029");
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = ';', textBlock = """
+      DELETE FROM t; DELETE
+      DELETE FROM t WHERE k = 1; DELETE, SELECT
+      UPDATE t SET v = 0; UPDATE
+      UPDATE t SET v = k; UPDATE, SELECT
+      DELETE FROM t WHERE EXISTS (SELECT 1 FROM t OFFSET 5); DELETE, SELECT
+      TRUNCATE t; TRUNCATE
+      MERGE INTO t USING (VALUES (1)) s(k) ON t.k = s.k WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (1); DELETE, INSERT, SELECT
+      """)
+  void aStatementTakesJustThesePrivileges(String sql, String privileges) {
+    makeT(BY_HASH);
+    cluster.first().connect("bob").run("CREATE USER eve");
+    SessionTestClient eve = cluster.first().connect("eve");
+    for (String missing : Splitter.on(", ").split(privileges)) {
+      client.run("GRANT ALL ON t TO eve");
+      client.run("REVOKE %s ON t FROM eve".formatted(missing));
+      assertThat(eve.error(sql)).startsWith("42501");
+    }
+    client.run("REVOKE ALL ON t FROM eve");
+    client.run("GRANT %s ON t TO eve".formatted(privileges));
+    assertThat(eve.run(sql)).startsWith(sql.substring(0, sql.indexOf(' ')));
+  }
+
+  @Test
+  void aPrivilegeThatIsRevokedBeforeTheCommitCounts() {
+    makeT(BY_HASH);
+    cluster.first().connect("bob").run("CREATE USER eve");
+    client.run("GRANT ALL ON t TO eve");
+    SessionTestClient owner = elsewhere();
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> owner.run("REVOKE INSERT ON t FROM eve"));
+
+    assertThat(cluster.first().connect("eve").error(UPSERT)).startsWith("42501");
+    assertThat(client.run(TOTALS)).isEqualTo("1000|4500");
+  }
+
+  private static ParameterValue text(String value) {
+    return new ParameterValue.Untyped(Optional.of(value));
+  }
+}

@@ -61,6 +61,7 @@ terms. The entries also use these:
 - [The file format](file-format.md). Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
+- [Deletion vectors](deletion-vectors.md). A change rewrites no file. Deleted rows are listed in a small file beside each run, and the changes of one table are serial.
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
@@ -148,8 +149,15 @@ terms. The entries also use these:
 - A coordinator that starts knows only the latest 20,000 jobs, so `system.layouts.reads` can differ between coordinators.
 - [Background jobs](background-jobs.md#what-is-left) have the same network priority as users' jobs.
 
+### Changing rows
+- A change [empties every second layout that holds one of its rows](deletion-vectors.md#second-layouts), so a table that changes daily has its layouts built again daily.
+- Any two changes of one table conflict, even of different rows, and the loser runs again. Beyond 64 at once, some may fail with 40001.
+- RETURNING, and TRUNCATE of several tables, are refused. A scattered change reads every page of the columns that it needs.
+- Only subpartitions prove that a DELETE takes a whole file. A range partition's file is read first, and then dropped.
+- The night after 30 days of MERGEs has been measured only on a busy machine, with short nights.
+
 ### Not started
-The whole hour on 600 workers, and MERGE, views and schemas.
+The whole hour on 600 workers, and views and schemas.
 
 ### The console and the job API
 - A coordinator's restart loses its recent plans and its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.

@@ -1,19 +1,19 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.stowage.catalog.request.CatalogQuery;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import com.google.common.base.Splitter;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import io.stowage.sql.bind.ParameterValue;
-import io.stowage.catalog.request.JobCatalogCommand;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.stowage.model.table.DataFile;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.model.table.DataFile;
+import io.stowage.sql.bind.ParameterValue;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** DELETE, UPDATE and MERGE among other jobs, faults and users. */
@@ -24,7 +24,10 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
       "MERGE INTO t USING (VALUES (1), (2000)) s(k) ON t.k = s.k WHEN MATCHED THEN UPDATE SET v = v + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 1)";
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       INSERT INTO t VALUES (2000, 10); 1001|4512
       UPDATE t SET v = v + 10 WHERE k = 1; 1001|4512
       DELETE FROM t WHERE k = 1; 1001|4501
@@ -39,29 +42,42 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
 
     assertThat(client.run(UPSERT)).isEqualTo("MERGE 2");
 
-    assertThat(client.run("SELECT retries FROM system.jobs WHERE sql_text LIKE 'MERGE%'")).isEqualTo("1");
+    assertThat(client.run("SELECT retries FROM system.jobs WHERE sql_text LIKE 'MERGE%'"))
+        .isEqualTo("1");
     assertThat(client.run(TOTALS)).isEqualTo(totals);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ALTER TABLE t COMPACT", "ALTER TABLE t SPLIT PARTITION 0", "ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v)"})
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t COMPACT",
+        "ALTER TABLE t SPLIT PARTITION 0",
+        "ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v)"
+      })
   void aRewriteThatHasReadRowsDoesNotBringThemBackAfterADelete(String rewrite) {
     makeT(BY_HASH);
     client.run("DELETE FROM t WHERE v = 9");
     SessionTestClient other = elsewhere();
-    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run("DELETE FROM t WHERE v = 8"));
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> other.run("DELETE FROM t WHERE v = 8"));
 
     client.run(rewrite);
 
-    assertThat(client.run("SELECT retries FROM system.jobs WHERE sql_text LIKE 'ALTER%'")).isEqualTo("1");
-    assertThat(client.run("SELECT max(v), count(*) FROM (SELECT v FROM t GROUP BY v) AS g")).isEqualTo("7|8");
+    assertThat(client.run("SELECT retries FROM system.jobs WHERE sql_text LIKE 'ALTER%'"))
+        .isEqualTo("1");
+    assertThat(client.run("SELECT max(v), count(*) FROM (SELECT v FROM t GROUP BY v) AS g"))
+        .isEqualTo("7|8");
   }
 
   @Test
   void manyUpsertsAtOnceLoseNothing() {
     makeT(BY_HASH);
 
-    IntStream.range(0, 12).mapToObj(_ -> cluster.connect().start(UPSERT)).toList().forEach(CompletableFuture::join);
+    IntStream.range(0, 12)
+        .mapToObj(_ -> cluster.connect().start(UPSERT))
+        .toList()
+        .forEach(CompletableFuture::join);
 
     assertThat(client.run(TOTALS)).isEqualTo("1001|4524");
   }
@@ -71,7 +87,8 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
     makeT(BY_HASH);
     for (int sent = 0; sent < 2; sent++) {
       client.run("SET job_key = 'raise'");
-      assertThat(client.run("UPDATE t SET v = v + $1 WHERE v = $2", text("1"), text("0"))).isEqualTo("UPDATE 100");
+      assertThat(client.run("UPDATE t SET v = v + $1 WHERE v = $2", text("1"), text("0")))
+          .isEqualTo("UPDATE 100");
     }
     assertThat(client.run(TOTALS)).isEqualTo("1000|4600");
   }
@@ -96,7 +113,9 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
     makeT("UNPARTITIONED PARTITIONS 1");
     client.run("DELETE FROM t WHERE v = 9");
     DataFile vector = cluster.manifest("t").files().getFirst().deletionVector().orElseThrow();
-    vector.holders().stream().skip(1).forEach(holder -> cluster.engine().link(holder).store().delete(vector.id()));
+    vector.holders().stream()
+        .skip(1)
+        .forEach(holder -> cluster.engine().link(holder).store().delete(vector.id()));
     assertThat(client.run(TOTALS)).isEqualTo("900|3600");
 
     cluster.engine().link(vector.holders().getFirst()).store().delete(vector.id());
@@ -112,7 +131,9 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
     client.run("DELETE FROM t WHERE k = 100");
     assertThat(cluster.catalog().call(new CatalogQuery.FindFragmentedTables(1))).hasSize(1);
     client.run("ALTER TABLE t COMPACT MINOR");
-    assertThat(cluster.manifest("t").files()).extracting(DataFile::storedRows).containsExactly(900L);
+    assertThat(cluster.manifest("t").files())
+        .extracting(DataFile::storedRows)
+        .containsExactly(900L);
   }
 
   @Test
@@ -129,7 +150,10 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       DELETE FROM t; DELETE
       DELETE FROM t WHERE k = 1; DELETE, SELECT
       UPDATE t SET v = 0; UPDATE
@@ -158,7 +182,9 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
     cluster.first().connect("bob").run("CREATE USER eve");
     client.run("GRANT ALL ON t TO eve");
     SessionTestClient owner = elsewhere();
-    cluster.first().before(JobCatalogCommand.Commit.class, () -> owner.run("REVOKE INSERT ON t FROM eve"));
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> owner.run("REVOKE INSERT ON t FROM eve"));
 
     assertThat(cluster.first().connect("eve").error(UPSERT)).startsWith("42501");
     assertThat(client.run(TOTALS)).isEqualTo("1000|4500");

@@ -102,7 +102,8 @@ record PgTypeCoercion(VirtualDatabase database) {
   }
 
   private InterpretedExpression toArray(InterpretedExpression value, PgType to) {
-    PgType from = value.type().isArray() ? value.type() : TEXT.array();
+    if (!isText(value.type())) { throw new StowageException(SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(value.type(), to)); }
+PgType from = value.type().isArray() ? value.type() : TEXT.array();
     RowVariable element = new RowVariable(0);
     InterpretedExpression cast =
         cast(new InterpretedExpression(from.element(), () -> element.get(0)), to.element());

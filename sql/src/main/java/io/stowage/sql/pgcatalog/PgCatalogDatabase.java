@@ -55,12 +55,12 @@ public final class PgCatalogDatabase implements VirtualDatabase {
       return query.tables().stream().allMatch(PgCatalogDatabase::hasRelation);
     }
     List<SqlToken> tokens = query.tokens();
-    boolean hasFrom = tokens.stream().anyMatch(token -> token.is("from"));
+    boolean needsJob = tokens.stream().anyMatch(token -> token.is("from") || token.is("interval"));
     return IntStream.range(0, tokens.size() - 1)
         .anyMatch(
             i ->
                 tokens.get(i).isOneOf(SESSION_WORDS)
-                    ? !hasFrom
+                    ? !needsJob
                     : tokens.get(i).isOneOf(OID_ALIASES)
                         || (tokens.get(i + 1).is("(") && hasFunction(tokens.get(i).value())));
   }

@@ -113,9 +113,15 @@ final class PgObjectDirectory {
 
   /** The OID of the object that a text names, or 0 if there is none. */
   long find(PgBaseType alias, String text) {
-    TokenCursor tokens = TokenCursor.of(text);
+try { return find(alias, TokenCursor.of(text)); } catch (SqlTextException _) { return 0; }
+}
+
+private long find(PgBaseType alias, TokenCursor tokens) {
+    
     if (alias == PgBaseType.REGTYPE) {
-      return findType(tokens);
+      PgType type = PgType.parse(tokens);
+tokens.expectEnd();
+return type.oid();
     }
     List<String> name = new ArrayList<>();
     do {
@@ -155,15 +161,6 @@ final class PgObjectDirectory {
     return candidates
         .flatMap(schema -> relations().named(schema + "." + name.getLast()).stream())
         .findFirst();
-  }
-
-  private static long findType(TokenCursor name) {
-    try {
-      PgType type = PgType.parse(name);
-      return name.atEnd() ? type.oid() : 0;
-    } catch (SqlTextException _) {
-      return 0;
-    }
   }
 
   private static OidIndex<ListedRelation> relationsOf(DatabaseListing listing) {

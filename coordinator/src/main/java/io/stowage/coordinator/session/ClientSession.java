@@ -298,6 +298,7 @@ public final class ClientSession implements AutoCloseable {
   }
 
   private StatementReply run(StatementRequest request, StatementCancellation cancellation) {
+    PgCatalogQueries.rejectWriteToCatalogs(request.statement());
     return PgCatalogQueries.queryOf(request.statement())
         .<StatementReply>map(
             query ->

@@ -6,6 +6,8 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataType;
@@ -53,6 +55,19 @@ final class PgCatalogQueries implements CatalogSession {
             && PgCatalogDatabase.answers(select.query())
         ? Optional.of(select.query())
         : Optional.empty();
+  }
+
+  /**
+   * A table that was named like a relation of pg_catalog could never be read. It can be dropped.
+   */
+  static void rejectWriteToCatalogs(SqlStatement statement) {
+    Optional<String> target = statement.writes().filter(PgCatalogDatabase::hasRelation);
+    if (target.isPresent() && !(statement instanceof SqlStatement.DropTable)) {
+      throw new StowageException(
+          SqlState.RESERVED_NAME,
+          "\"%s\" is the name of a table of pg_catalog, which can only be read"
+              .formatted(target.get()));
+    }
   }
 
   void join(SessionDirectory sessions) {

@@ -139,23 +139,24 @@ class PgCatalogTest extends InMemoryClusterTestBase {
   }
 
   @Test
-void aViewOfTheCatalogsShowsWhatItsReaderMaySee() {
- client.run("CREATE VIEW names AS SELECT tablename FROM pg_tables");
- client.run("GRANT SELECT ON names TO eve");
- assertThat(client.run("SELECT count(*) FROM names")).isEqualTo("1");
- assertThat(eve.run("SELECT count(*) FROM names")).isEqualTo("0");
-}
+  void aViewOfTheCatalogsShowsWhatItsReaderMaySee() {
+    client.run("CREATE VIEW names AS SELECT tablename FROM pg_catalog.pg_tables");
+    client.run("GRANT SELECT ON names TO eve");
+    assertThat(client.run("SELECT count(*) FROM names")).isEqualTo("1");
+    assertThat(eve.run("SELECT count(*) FROM names")).isEqualTo("0");
+  }
 
-@Test
-void wrongTypesAndNamesAreOrdinaryErrors() {
- assertThat(client.error("SELECT oid::oid[] FROM pg_am")).startsWith("42846");
- assertThat(client.error("SELECT bool_or(oid) FROM pg_am")).startsWith("42804");
- assertThat(client.error("SELECT 'a b'::regclass")).startsWith("42P01");
- assertThat(client.run("SELECT version(), INTERVAL '1 day'")).endsWith("1 day");
- assertThat(client.error("SELECT * FROM pg_stat_activity, t")).startsWith("0A000");
-}
+  @Test
+  void wrongTypesAndNamesAreOrdinaryErrors() {
+    assertThat(client.error("SELECT oid::oid[] FROM pg_am")).startsWith("42846");
+    assertThat(client.error("SELECT bool_or(oid) FROM pg_am")).startsWith("42804");
+    assertThat(client.error("CREATE TABLE pg_tables (n INTEGER)")).startsWith("42939");
+    assertThat(client.error("SELECT 'a b'::regclass")).startsWith("42P01");
+    assertThat(client.run("SELECT version(), INTERVAL '1 day'")).endsWith("1 day");
+    assertThat(client.error("SELECT * FROM pg_stat_activity, t")).startsWith("0A000");
+  }
 
-@Test
+  @Test
   void everyRelationCanBeRead() {
     client.run("CREATE TABLE defaults (n INTEGER DEFAULT 1)");
     String names =

@@ -62,11 +62,14 @@ record InterpretedAggregate(
     return switch (name.value() + "/" + arguments.size()) {
       case "count/1" ->
           of(PgBaseType.INT8.type(), arguments, group -> PgValues.of(known(group).count()));
-      case "bool_and/1", "every/1", "bool_or/1" -> of(name.synthetic(name.kind(), name.is("bool_or") ? "max" : "min"), List.of(types.condition(arguments.getFirst())), types);
-case "min/1", "any_value/1" ->
+      case "bool_and/1", "every/1", "bool_or/1" ->
+          of(
+              name.synthetic(name.kind(), name.is("bool_or") ? "max" : "min"),
+              List.of(types.condition(arguments.getFirst())),
+              types);
+      case "min/1", "any_value/1" ->
           of(type, arguments, group -> known(group).min(order).orElse(Value.NULL));
-      case "max/1" ->
-          of(type, arguments, group -> known(group).max(order).orElse(Value.NULL));
+      case "max/1" -> of(type, arguments, group -> known(group).max(order).orElse(Value.NULL));
       case "sum/1" -> sum(arguments.getFirst(), types);
       case "array_agg/1" -> {
         PgType array = ArrayFunctionInterpreter.arrayOf(type);

@@ -102,8 +102,11 @@ record PgTypeCoercion(VirtualDatabase database) {
   }
 
   private InterpretedExpression toArray(InterpretedExpression value, PgType to) {
-    if (!isText(value.type())) { throw new StowageException(SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(value.type(), to)); }
-PgType from = value.type().isArray() ? value.type() : TEXT.array();
+    if (!isText(value.type())) {
+      throw new StowageException(
+          SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(value.type(), to));
+    }
+    PgType from = value.type().isArray() ? value.type() : TEXT.array();
     RowVariable element = new RowVariable(0);
     InterpretedExpression cast =
         cast(new InterpretedExpression(from.element(), () -> element.get(0)), to.element());

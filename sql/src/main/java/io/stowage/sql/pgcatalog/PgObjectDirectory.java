@@ -113,15 +113,19 @@ final class PgObjectDirectory {
 
   /** The OID of the object that a text names, or 0 if there is none. */
   long find(PgBaseType alias, String text) {
-try { return find(alias, TokenCursor.of(text)); } catch (SqlTextException _) { return 0; }
-}
+    try {
+      return find(alias, TokenCursor.of(text));
+    } catch (SqlTextException _) {
+      return 0;
+    }
+  }
 
-private long find(PgBaseType alias, TokenCursor tokens) {
-    
+  private long find(PgBaseType alias, TokenCursor tokens) {
+
     if (alias == PgBaseType.REGTYPE) {
       PgType type = PgType.parse(tokens);
-tokens.expectEnd();
-return type.oid();
+      tokens.expectEnd();
+      return type.oid();
     }
     List<String> name = new ArrayList<>();
     do {

@@ -46,9 +46,10 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- The tests' client. Its scope must not hide it from Iceberg's JDBC catalogs. -->
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
-      <scope>test</scope>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.checkerframework</groupId>

@@ -50,6 +50,11 @@ final class ExpectedPlansTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> reusesIcebergsBuckets() throws IOException {
+    return cases("iceberg.txt");
+  }
+
+  @TestFactory
   Stream<DynamicTest> appliesTransformationRules() throws IOException {
     return cases("transformations.txt");
   }

@@ -93,14 +93,10 @@ final class PlannerTestTables {
             .filter(i -> notes.get(i).group(2) != null)
             .mapToObj(List::of)
             .toList();
-    return new Table(
-        line.group(1),
-        fields,
-        layout,
-        1,
-        2,
-        keys,
-        new TableStatistics(rows, rows / files, files, statistics));
+    TableStatistics sizes = new TableStatistics(rows, rows / files, files, statistics);
+    return line.group(1).startsWith("lake_")
+        ? Table.external(line.group(1), fields, layout, sizes)
+        : new Table(line.group(1), fields, layout, 1, 2, keys, sizes);
   }
 
   private static Table withSecondLayouts(Table table) {

@@ -75,7 +75,7 @@ record ExternalScanRule(PlannerTableView tables, CostModel costs) {
             + (goal.order().isEmpty() ? 0 : OperatorCosts.merge(rows, runs));
     return OperatorAlternative.leaf(
         new TableScan(scan, List.of(RoutingInterval.ALL)),
-        cost,
+        costs.of(cost, rows, claim),
         rows,
         new RequiredProperties(claim, goal.order()));
   }

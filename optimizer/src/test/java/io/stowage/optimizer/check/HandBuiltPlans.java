@@ -14,6 +14,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
@@ -78,7 +79,8 @@ final class HandBuiltPlans {
   static final List<Field> FIELDS =
       Stream.of("k", "j", "v").map(name -> new Field(name, DataType.BIGINT)).toList();
 
-  private static final Pattern ROUTED = Pattern.compile("(hash|range|open)\\(([^)]*)\\)/(\\d+)");
+  private static final Pattern ROUTED =
+      Pattern.compile("(hash|bucket|range|open)\\(([^)]*)\\)/(\\d+)");
   private static final Pattern SORTED = Pattern.compile("sorted\\(([^)]*)\\)");
 
   private final Map<String, Column> columns = new HashMap<>();
@@ -103,6 +105,12 @@ final class HandBuiltPlans {
             2,
             keyed ? List.of(List.of(0)) : List.of(),
             statistics));
+  }
+
+  /** Its statistics say that it has no NULLs, which must not be believed. */
+  void externalTable(String name, String layout) {
+    tables.put(
+        name, Table.external(name, FIELDS, layout(layout), TableStatistics.empty(FIELDS.size())));
   }
 
   Layout layout(String text) {
@@ -173,6 +181,7 @@ final class HandBuiltPlans {
     Scheme scheme =
         switch (routed.group(1)) {
           case "hash" -> Scheme.hash(types, partitions);
+          case "bucket" -> IcebergBucketHash.scheme(types.getFirst(), partitions);
           case "open" -> Scheme.open(range, partitions);
           default ->
               Scheme.of(

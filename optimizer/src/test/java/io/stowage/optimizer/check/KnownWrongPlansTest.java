@@ -12,6 +12,10 @@ import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.layout.IcebergBucketHash;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.JoinKind;
@@ -19,6 +23,7 @@ import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -63,6 +68,44 @@ class KnownWrongPlansTest {
     p.rejects("HashJoin", APART, inner("ak = bk", byK("a"), b));
     p.rejects("Scan", CLAIM, p.scan("byK", "a", "hash(ak)/6"));
     p.rejects("Scan", CLAIM, p.scan("byK8", "a", "hash(ak)/4"));
+  }
+
+  @Test // Trino 6848
+  void bucketsOfAnotherHashFunctionDoNotMatch() {
+    p.externalTable("lake", "bucket(k)/4");
+    p.rejects("HashJoin", APART, inner("ak = bk", byK("a"), p.scan("lake", "b", "bucket(bk)/4")));
+    p.rejects("Scan", CLAIM, p.scan("lake", "b", "hash(bk)/4"));
+  }
+
+  @Test
+  void onlyExternalBucketsServeEverySchemeOfADividingModulus() {
+    p.externalTable("lake", "bucket(k)/12");
+    p.table("adopted", "bucket(k)/12", false);
+    for (int partitions : List.of(3, 4, 8, 24)) {
+      p.accepts(p.scan("lake", "a", "bucket(ak)/" + partitions));
+    }
+    p.rejects("Scan", CLAIM, p.scan("lake", "a", "bucket(ak)/36"));
+    p.rejects("Scan", CLAIM, p.scan("lake", "a", "bucket(aj)/12"));
+    p.rejects("Scan", CLAIM, p.scan("adopted", "a", "bucket(ak)/4"));
+    p.rejects(
+        "HashJoin",
+        APART,
+        inner(
+            "ak = bk", p.scan("lake", "a", "bucket(ak)/12"), p.scan("lake", "b", "bucket(bk)/4")));
+  }
+
+  @Test
+  void noExternalFileIsSkippedForItsBucket() {
+    p.externalTable("lake", "bucket(k)/4");
+    p.table("adopted", "bucket(k)/4", false);
+    Scheme scheme = IcebergBucketHash.scheme(DataType.BIGINT, 4);
+    List<RoutingInterval> wanted =
+        List.of(
+            scheme.interval(
+                scheme.partitionOf(scheme.routing().pointOf(List.of(new Value.Whole(7))))));
+    Expr seven = p.test("ak", ScalarFunction.EQUAL, "7");
+    p.accepts(p.scan("adopted", "a", "scattered", seven, wanted));
+    p.rejects("Scan", "nobody then checks", p.scan("lake", "a", "scattered", seven, wanted));
   }
 
   @Test // Spark 58339, 58311

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.StaticTableOperations;
@@ -39,6 +41,13 @@ final class CatalogConnection implements AutoCloseable {
           Location.CATALOG_CREDENTIAL, "credential",
           Location.CATALOG_SCOPE, "scope",
           Location.CATALOG_OAUTH2_URI, "oauth2-server-uri");
+
+  /** The library logs several lines for each call, and exceptions that may quote credentials. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("org.apache.iceberg");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.OFF);
+  }
 
   private final LocationFileIo files;
   private final Catalog catalog;

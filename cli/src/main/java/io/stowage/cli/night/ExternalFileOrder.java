@@ -2,9 +2,10 @@ package io.stowage.cli.night;
 
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
-import io.stowage.sql.statement.SqlStatement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,9 +14,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Keeps the jobs that touch the same external files in the order given, if one of them is a COPY
- * that writes them. A job is taken to touch whatever starts with any URL that it spells out, up to
- * the first wildcard.
+ * Keeps the jobs that touch the same external files in the order given, if one of them writes them.
+ * A job is taken to touch whatever starts with any URL that it spells out, up to the first
+ * wildcard, and any Iceberg table that it names.
  */
 final class ExternalFileOrder {
   private final List<ScriptJob> jobs;
@@ -25,7 +26,9 @@ final class ExternalFileOrder {
     this.jobs = jobs;
     if (IntStream.range(0, jobs.size()).anyMatch(this::writesFiles)) {
       for (int job = 0; job < jobs.size(); job++) {
-        List<String> own = urlsIn(jobs.get(job).statement().text());
+        String text = jobs.get(job).statement().text();
+        List<String> own = new ArrayList<>(urlsIn(text));
+        IcebergTableReference.allIn(text).forEach(table -> own.add("iceberg:" + table + "/"));
         if (!own.isEmpty()) {
           urls.put(job, own);
         }
@@ -57,7 +60,7 @@ final class ExternalFileOrder {
   }
 
   private boolean writesFiles(int job) {
-    return jobs.get(job).statement() instanceof SqlStatement.CopyToLocation;
+    return jobs.get(job).statement().writesOutside();
   }
 
   private static List<String> urlsIn(String statement) {

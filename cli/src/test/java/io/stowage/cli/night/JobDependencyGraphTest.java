@@ -25,6 +25,15 @@ final class JobDependencyGraphTest {
   }
 
   @Test
+  void jobsThatTouchTheSameIcebergTableKeepTheirOrder() {
+    String script =
+        "CREATE TABLE a AS SELECT * FROM lake.db.t; INSERT INTO lake.db.t TABLE b; INSERT INTO lake.db.tt TABLE b; CREATE TABLE c AS SELECT * FROM read_iceberg('lake', 'db.t')";
+    assertThat(JobDependencyGraph.of(ScriptJob.allIn("night.sql", script)))
+        .extracting(step -> step.needs() + " " + step.follows())
+        .containsExactly("[] []", "[] [0]", "[] []", "[1] []");
+  }
+
+  @Test
   void aWriterWaitsForEarlierReadersAndWriters() {
     assertThat(
             order(

@@ -110,6 +110,10 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
 
   private String stored(TableScan scan) {
     Table table = tables.get(scan.scan().table());
+    if (table.isExternal()) {
+      return "the files of %s are listed as %s"
+          .formatted(table.name(), PlanPrinter.layout(table.layout(), table.fields()));
+    }
     String name =
         scan.scan().part() instanceof TablePart.InLayout(String layout)
             ? "layout %s@%d of %s"

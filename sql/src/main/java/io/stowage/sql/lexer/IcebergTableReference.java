@@ -1,6 +1,8 @@
 package io.stowage.sql.lexer;
 
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.schema.ObjectNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -21,6 +23,26 @@ public record IcebergTableReference(String location, String path) {
         new IcebergTableReference(
             parts.getFirst().value(),
             parts.stream().skip(1).map(SqlToken::value).collect(Collectors.joining("."))));
+  }
+
+  /**
+   * The tables that a statement may name, also in calls of {@code read_iceberg}. It is not parsed,
+   * so a column's name of three parts is among them too.
+   */
+  public static List<IcebergTableReference> allIn(String statement) {
+    List<IcebergTableReference> tables = new ArrayList<>();
+    for (TokenCursor tokens = TokenCursor.of(statement); !tokens.atEnd(); ) {
+      if (tokens.accept(ExternalTableName.READ_ICEBERG, "(")) {
+        tables.add(new IcebergTableReference(tokens.peek().value(), tokens.peek(2).value()));
+      } else {
+        List<SqlToken> parts = new ArrayList<>();
+        do {
+          parts.add(tokens.take());
+        } while (tokens.peek(1).isName() && tokens.accept("."));
+        of(parts).ifPresent(tables::add);
+      }
+    }
+    return tables;
   }
 
   @Override

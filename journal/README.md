@@ -34,6 +34,7 @@ terms. The entries also use these:
 - [Partial aggregates](partial-aggregate.md). A partial aggregate sends states only while they are provably smaller than the rows that they replace.
 - [Run-time filters](run-time-filters.md). A join filters one input by a bitmap of the other's keys within a task, and only exact key ranges cross an exchange.
 - [Reading real plans](plans.md). Estimates and costs were corrected by comparing them with the measured rows and times of 62 queries.
+- [Iceberg's buckets and order](iceberg-buckets.md). Each bucket is an interval of a hash function, and every claim that a plan relies on is checked to the file's last row.
 
 ### Execution
 - [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
@@ -65,6 +66,7 @@ terms. The entries also use these:
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
+- [Iceberg's catalogs and commits](iceberg-catalogs.md). A catalog belongs to a location, and a commit names its job so that it happens once.
 
 ### Catalog
 - [Publishing](publish.md). One log entry switches a table and ends its job, and every command can safely be sent twice.
@@ -179,6 +181,12 @@ The whole hour on 600 workers, and views and schemas.
 - Each query of `pg_catalog` about relations lists all tables, [which takes over a second for 10,000](pg-catalog.md#speed) on a busy machine. psql's `\d t` makes several.
 - Binary COPY, scrollable cursors and parameters of the types INTERVAL and TIME are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
 - One version of each client is tested. Cursors have not been through the fault tests.
+
+### Iceberg
+- [Verified files are not remembered](iceberg-buckets.md#what-is-left), so no file is skipped for its bucket, and a table that lies costs every job an attempt.
+- Tables can only be read, created and appended to. A cancelled job's snapshot may exist. [The other limits](../docs/iceberg.md#limits).
+- Not tested: OAuth2 logins, any REST catalog but Iceberg's own test server, version 3's default values, tables of very many files, and writes under `bench faults`.
+  A JDBC catalog in PostgreSQL was tried only by hand.
 
 ### Limits and failures
 - [Compaction](compaction.md#left-alone) merges only files that one worker holds, so it does little for small INSERTs into an unpartitioned table on a large cluster.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.stowage.model.expr.Column;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.optimizer.cost.CostModel;
@@ -198,5 +200,19 @@ final class SearchTest {
         }
       };
     }
+  }
+
+  @Test
+  void aLargeClusterLeavesBucketsThatAreTooFew() {
+    Optimizer optimizer =
+        new Optimizer(
+            PlannerTestTables.TABLES,
+            ClusterShape.even(600, 4800, 1L << 30),
+            OptimizerSettings.DEFAULT);
+    CheckedPlan checked =
+        optimizer.plan(PlannerTestTables.bind("SELECT id, sum(v) FROM lake_halves GROUP BY id"));
+    assertThat(PlanPrinter.tree(checked.plan()))
+        .contains("Repartition hash(id)")
+        .doesNotContain("bucket");
   }
 }

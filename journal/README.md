@@ -185,7 +185,7 @@ The whole hour on 600 workers, and views and schemas.
 ### Iceberg
 - [Verified files are not remembered](iceberg-buckets.md#what-is-left), so no file is skipped for its bucket, and a table that lies costs every job an attempt.
 - Tables can only be read, created and appended to. A cancelled job's snapshot may exist. [The other limits](../docs/iceberg.md#limits).
-- Not tested: OAuth2 logins, any REST catalog but Iceberg's own test server, version 3's default values, tables of very many files, and writes under `bench faults`.
+- Not tested: OAuth2 logins, any REST catalog but Iceberg's own test server,  tables of very many files, and writes under `bench faults`.
   A JDBC catalog in PostgreSQL was tried only by hand.
 
 ### Limits and failures

@@ -39,7 +39,7 @@ The few bytes are the partial sums. Without an aggregate, `IcebergWithSparkTest`
 ## Checking the claims
 | Option | Result |
 |---|---|
-| Check each row as it is read | **Wrong.** A merge join stops when one input ends, an empty input means the other is never opened, and a run-time filter drops a stray row unseen. The task that should have had that row never learns of it. With only this, two tests of `IcebergFalseClaimsTest` fail. |
+| Check each row as it is read | **Wrong.** A merge join stops when one input ends, an empty input means the other is never opened, and a run-time filter drops a stray row unseen. The task that should have had that row never learns of it. With only this, two tests of `IcebergFalseClaimsTest` get wrong rows. |
 | A stage that verifies all files first | Reasoned. It reads the keys twice, and every job waits for it. |
 | Remember verified files, which never change | Not built. It would let later jobs skip the checks and prune by bucket. It needs a store that is shared and bounded. |
 | **Check as rows are read, before run-time filters, and read the rest of each file before the task reports** | No second read. A LIMIT or an empty input no longer saves the scan. |

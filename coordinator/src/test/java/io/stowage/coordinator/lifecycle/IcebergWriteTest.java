@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +150,22 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertThat(client.run("SELECT count(*), sum(v) FROM own")).isEqualTo("100|140");
     assertThat(client.error("DELETE FROM lake.db.t")).startsWith("0A000");
     assertThat(client.error("DROP TABLE lake.db.t")).startsWith("0A000");
+  }
+
+  @Test
+  void aColumnsDefaultsApplyToOlderFilesAndToNewRows() {
+    client.run(CREATE);
+    lake.table("db.t").updateProperties().set("format-version", "3").commit();
+    lake.table("db.t")
+        .updateSchema()
+        .addColumn("v", Types.IntegerType.get(), Expressions.lit(7))
+        .commit();
+    lake.table("db.t").updateSchema().updateColumnDefault("v", Expressions.lit(8)).commit();
+    client.run(APPEND);
+    client.run("INSERT INTO lake.db.t VALUES (1, NULL)");
+    assertThat(client.run("SELECT v, count(*) FROM lake.db.t GROUP BY v ORDER BY v"))
+        .isEqualTo("7|100\n8|50\nNULL|1");
+    assertThat(client.run(COUNT + " WHERE v = 7")).isEqualTo("100");
   }
 
   @Test

@@ -56,7 +56,8 @@ a table with one bad file tends to have many, and each would cost an attempt. Wh
 nothing from a manifest: its row counts are estimates, and with delete files they are too high.
 
 `IcebergRandomLayoutsTest` runs 13 kinds of query over tables with random counts, changed specs, NULL keys and stray rows, against the naive plan on
-stored copies. Forty seeds, 520 queries, found no wrong answer and no breach of the bound.
+stored copies. Forty seeds, 520 queries, found no wrong answer and no breach of the bound. The layout fuzzer does not generate stored tables that are
+`PARTITIONED BY BUCKET`. Changed to do so for one run, it passed 1,200 jobs.
 
 ## Wrong guesses
 - We expected `CREATE TABLE AS` to keep the buckets by itself, as it keeps a stored table's layout. It dropped them: the penalty for an output without a layout

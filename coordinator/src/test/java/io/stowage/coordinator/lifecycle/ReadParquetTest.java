@@ -86,6 +86,18 @@ class ReadParquetTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void readsLongValuesOfADictionary() throws IOException {
+    writeWithDuckDb(
+        "long.parquet",
+        "SELECT repeat('x', nullif(i % 3, 0) * 10000) AS t FROM range(3000) g(i)",
+        "");
+    assertThat(
+            run(
+                "SELECT length(t), count(*) FROM read_parquet('@/long.parquet') GROUP BY 1 ORDER BY 1"))
+        .isEqualTo("10000|1000\n20000|1000\nNULL|1000");
+  }
+
+  @Test
   void unitesTheColumnsOfFilesThatChanged() throws IOException {
     writeWithDuckDb("s/1.parquet", "SELECT 1 AS id, 'a' AS old, 1.5::decimal(4, 1) AS price", "");
     writeWithDuckDb(

@@ -22,12 +22,14 @@ final class ParquetFileColumns implements AutoCloseable {
 
   static {
     System.setProperty("hardwood.internal.sequentialChunkSize", Integer.toString(REQUEST_BYTES));
+    System.setProperty(
+        "hardwood.internal.maxOutstanding", Integer.toString(ParquetDecodingMemory.PAGES_AHEAD));
     System.setProperty("hardwood.internal.maxCoalescedBytes", Integer.toString(REQUEST_BYTES));
   }
 
   /** The threads that decode pages, for all files that this process reads. */
   private static final dev.hardwood.HardwoodContext DECODERS =
-      dev.hardwood.HardwoodContext.create();
+      dev.hardwood.HardwoodContext.create(ParquetDecodingMemory.DECODER_THREADS);
 
   /**
    * A top-level column.

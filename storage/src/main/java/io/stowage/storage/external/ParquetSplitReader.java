@@ -44,7 +44,7 @@ final class ParquetSplitReader implements FileColumnReader {
 
   private record PositionedRowGroup(RowGroup group, long firstRow) {}
 
-  private final String url;
+  private final ObjectReader object;
   private final ParquetFileColumns file;
   private final List<ExternalColumn> wanted;
   private final List<Optional<StoredColumn>> stored;
@@ -54,14 +54,14 @@ final class ParquetSplitReader implements FileColumnReader {
   private long position;
   private long nextPosition;
   private long groupEnd;
-  private long retainedBytes;
+  private ParquetDecodingMemory.Claim memory = ParquetDecodingMemory.Claim.NONE;
 
   ParquetSplitReader(
       ObjectReader object,
       ExternalSplit split,
       List<ExternalColumn> wanted,
       Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
-    this.url = object.object().url();
+    this.object = object;
     this.file = new ParquetFileColumns(object, !wanted.isEmpty());
     this.wanted = wanted;
     try {
@@ -190,12 +190,11 @@ final class ParquetSplitReader implements FileColumnReader {
     int batchRows =
         Math.clamp(Batch.TARGET_BYTES / Math.max(1, bytes / group.numRows()), 1, Batch.TARGET_ROWS);
     long middle = middleOf(group);
-    retainedBytes = 0;
+    memory =
+        ParquetDecodingMemory.SHARED.claim(
+            object, present.stream().map(it -> it.chunkIn(group)).toList());
     for (StoredColumn column : present) {
-      // The library holds a request, the next one and a few decoded pages.
-      retainedBytes +=
-          Math.min(
-              column.chunkIn(group).totalUncompressedSize(), 3L * ParquetFileColumns.REQUEST_BYTES);
+
       readers.add(
           file.reader()
               .buildColumnReader(column.column().leaf().columnIndex())
@@ -218,7 +217,7 @@ final class ParquetSplitReader implements FileColumnReader {
       try {
         vectors.add(column.mapping().conversion().apply(reader));
       } catch (StowageException e) {
-        throw ParquetFileColumns.inColumn(url, column.column().name(), e);
+        throw ParquetFileColumns.inColumn(object.object().url(), column.column().name(), e);
       }
     }
     return Batch.of(rows, vectors);
@@ -231,12 +230,17 @@ final class ParquetSplitReader implements FileColumnReader {
 
   @Override
   public long retainedBytes() {
-    return retainedBytes;
+    return memory.bytes();
   }
 
   private void closeReaders() throws IOException {
-    while (!readers.isEmpty()) {
-      readers.removeLast().close();
+    try {
+      while (!readers.isEmpty()) {
+        readers.removeLast().close();
+      }
+    } finally {
+      memory.release().run();
+      memory = ParquetDecodingMemory.Claim.NONE;
     }
   }
 

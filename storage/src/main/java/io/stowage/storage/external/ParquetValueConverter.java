@@ -3,6 +3,7 @@ package io.stowage.storage.external;
 import dev.hardwood.Validity;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.Int128VectorBuilder;
@@ -18,6 +19,9 @@ import io.stowage.storage.encoding.LittleEndianBytes;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -79,6 +83,9 @@ final class ParquetValueConverter {
     for (int row = 0; row < reader.getRecordCount(); row++) {
       length += validity.isNull(row) ? 0 : ends[row] - starts[row];
     }
+    if (length > Math.max(bytes.length, Batch.TARGET_BYTES)) {
+      return repeatedTexts(reader);
+    }
     TextVectorBuilder builder = new TextVectorBuilder(reader.getRecordCount(), length);
     for (int row = 0; row < reader.getRecordCount(); row++) {
       if (validity.isNull(row)) {
@@ -89,6 +96,29 @@ final class ParquetValueConverter {
       }
     }
     return Utf8Validator.checked(builder.build());
+  }
+
+  /** Copies each long value of a dictionary once, and not once for each row that has it. */
+  private static Vector repeatedTexts(ColumnReader reader) {
+    Validity validity = reader.getLeafValidity();
+    int[] starts = reader.getBinaryStarts();
+    int[] ends = reader.getBinaryEnds();
+    int[] codes = new int[reader.getRecordCount()];
+    Map<Long, Integer> codeOfRange = new HashMap<>();
+    TextVectorBuilder distinct = new TextVectorBuilder(codes.length, 0);
+    for (int row = 0; row < codes.length; row++) {
+      boolean isNull = validity.isNull(row);
+      long range = isNull ? -1 : (long) starts[row] << Integer.SIZE | ends[row];
+      if (codeOfRange.putIfAbsent(range, codeOfRange.size()) == null) {
+        if (isNull) {
+          distinct.appendNull();
+        } else {
+          distinct.append(reader.getBinaryValues(), starts[row], ends[row]);
+        }
+      }
+      codes[row] = Objects.requireNonNull(codeOfRange.get(range));
+    }
+    return Utf8Validator.checked(distinct.build()).gather(codes, codes.length);
   }
 
   /** Big-endian two's complement, of any length. Those with few digits need no objects. */

@@ -66,6 +66,8 @@ terms. The entries also use these:
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
+- [Reading external files](external-files.md). Files are a table that exists for one attempt, pinned by version, and a cut in CSV is proven by the range before it.
+- [Locations and external output](external-output.md). Tasks leave their files unpublished, and the coordinator publishes one run of each between two markers.
 - [Iceberg's catalogs and commits](iceberg-catalogs.md). A catalog belongs to a location, and a commit names its job so that it happens once.
 
 ### Catalog
@@ -181,6 +183,13 @@ The whole hour on 600 workers, and views and schemas.
 - Each query of `pg_catalog` about relations lists all tables, [which takes over a second for 10,000](pg-catalog.md#speed) on a busy machine. psql's `\d t` makes several.
 - Binary COPY, scrollable cursors and parameters of the types INTERVAL and TIME are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
 - One version of each client is tested. Cursors have not been through the fault tests.
+
+### External files
+- Planning lists all files under a URL, and reads every footer unless all columns are declared. For very many files that [takes longer than three seconds](external-files.md#which-files-decide-the-columns).
+- Nothing has been run against Amazon's S3, or measured against any remote store. A task does not fetch its next file or row group ahead.
+- Each core gets a fixed share of the files, so a slow worker delays a load until its tasks are run again elsewhere.
+- A COPY to a URL without a job key can [end as failed although its files are complete](external-output.md#publishing). It writes no `name=value` folders, and EXPLAIN ANALYZE refuses it.
+- The fuzzers, the simulation and `bench faults` use no external files. A view cannot read them.
 
 ### Iceberg
 - [Verified files are not remembered](iceberg-buckets.md#what-is-left), so no file is skipped for its bucket, and a table that lies costs every job an attempt.

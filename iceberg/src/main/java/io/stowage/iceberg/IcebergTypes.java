@@ -3,10 +3,13 @@ package io.stowage.iceberg;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Converts types and values between Iceberg and Stowage. */
@@ -15,22 +18,29 @@ final class IcebergTypes {
 
   private IcebergTypes() {}
 
-  /** The type as which a column is read, if there is one. Instants are read as times in UTC. */
+  /** The type as which a column is read, if there is one. */
   static Optional<DataType> toSql(Type type) {
     return Optional.ofNullable(
         switch (type.typeId()) {
           case BOOLEAN -> DataType.BOOLEAN;
           case INTEGER -> DataType.INTEGER;
           case LONG -> DataType.BIGINT;
-          case FLOAT, DOUBLE -> DataType.DOUBLE;
+          case FLOAT -> DataType.REAL;
+          case DOUBLE -> DataType.DOUBLE;
           case DECIMAL -> {
             Types.DecimalType decimal = (Types.DecimalType) type;
             yield DataType.decimal(decimal.precision(), decimal.scale());
           }
           case DATE -> DataType.DATE;
-          case TIMESTAMP, TIMESTAMP_NANO -> DataType.TIMESTAMP;
-          case STRING, UUID, UNKNOWN -> DataType.TEXT;
-          case TIME, FIXED, BINARY, GEOMETRY, GEOGRAPHY, STRUCT, LIST, MAP, VARIANT -> null;
+          case TIMESTAMP, TIMESTAMP_NANO ->
+              type.equals(Types.TimestampType.withZone())
+                      || type.equals(Types.TimestampNanoType.withZone())
+                  ? DataType.TIMESTAMPTZ
+                  : DataType.TIMESTAMP;
+          case STRING, UNKNOWN -> DataType.TEXT;
+          case UUID -> DataType.UUID;
+          case FIXED, BINARY -> DataType.BYTEA;
+          case TIME, GEOMETRY, GEOGRAPHY, STRUCT, LIST, MAP, VARIANT -> null;
         });
   }
 
@@ -44,17 +54,20 @@ final class IcebergTypes {
       case TEXT -> Types.StringType.get();
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
-      case BYTES -> Types.BinaryType.get();
+      case TIMESTAMPTZ -> Types.TimestampType.withZone();
+      case REAL -> Types.FloatType.get();
+      case UUID -> Types.UUIDType.get();
+      case BYTEA, BYTES -> Types.BinaryType.get();
     };
   }
 
   /**
    * Whether a column's values are read unchanged, and are written the same way. The others are
-   * widened, rounded or turned into text.
+   * widened or rounded, or are UUIDs, which Iceberg's library does not order as their bytes.
    */
   static boolean isExact(Type type) {
     return switch (type.typeId()) {
-      case BOOLEAN, INTEGER, LONG, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING -> true;
+      case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING, BINARY -> true;
       default -> false;
     };
   }
@@ -70,6 +83,8 @@ final class IcebergTypes {
       case Long nanos when type.typeId() == Type.TypeID.TIMESTAMP_NANO ->
           new Value.Whole(Math.floorDiv(nanos, NANOS_PER_MICRO));
       case Number whole -> new Value.Whole(whole.longValue());
+      case ByteBuffer bytes -> Value.Binary.of(ByteBuffers.toByteArray(bytes));
+      case UUID uuid -> Value.Binary.of(UUIDUtil.convert(uuid));
       default -> new Value.Text(value.toString());
     };
   }
@@ -82,9 +97,11 @@ final class IcebergTypes {
       case Value.Whole(long whole) when type.typeId().javaClass() == Integer.class ->
           Math.toIntExact(whole);
       case Value.Whole(long whole) -> whole;
+      case Value.Real(double real) when type.typeId() == Type.TypeID.FLOAT -> (float) real;
       case Value.Real(double real) -> real;
       case Value.Exact(BigDecimal exact) -> exact;
       case Value.Text(String text) -> text;
+      case Value.Binary binary -> ByteBuffer.wrap(binary.bytes());
     };
   }
 }

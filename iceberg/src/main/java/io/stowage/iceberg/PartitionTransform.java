@@ -63,14 +63,14 @@ public sealed interface PartitionTransform {
     List<String> words = List.of(transform.split("[\\[\\]]", -1));
     return Optional.ofNullable(
         switch (words.getFirst()) {
-          case "identity" -> type.equals(DataType.DOUBLE) ? null : new Identity(field);
+          case "identity" -> type.isFloatingPoint() ? null : new Identity(field);
           case "year", "month", "day", "hour" -> new TimeUnitOf(field, transform);
           case "bucket" -> {
             int buckets = Integer.parseInt(words.get(1));
             yield IcebergBucketHash.supports(buckets) ? new Bucket(field, buckets) : null;
           }
           case "truncate" ->
-              type.kind() == DataType.Kind.DECIMAL
+              type.kind() == DataType.Kind.DECIMAL || type.equals(DataType.BYTEA)
                   ? null
                   : new Truncate(field, Integer.parseInt(words.get(1)));
           default -> null;

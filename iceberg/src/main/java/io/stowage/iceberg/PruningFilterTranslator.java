@@ -117,7 +117,7 @@ record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<In
   /** A file's bounds leave NaN out, which is greater than all other DOUBLEs here. */
   private Optional<Types.NestedField> fieldOf(Expr operand) {
     int column = scan.columns().indexOf(operand);
-    return column < 0 || operand.type().equals(DataType.DOUBLE)
+    return column < 0 || operand.type().isFloatingPoint()
         ? Optional.empty()
         : Optional.of(fields.get(scan.fields().get(column)))
             .filter(field -> IcebergTypes.isExact(field.type()));

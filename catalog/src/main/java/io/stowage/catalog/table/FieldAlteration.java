@@ -117,7 +117,9 @@ final class FieldAlteration {
     if (!initial.equals(Value.NULL)) {
       int bytes =
           field.type().width()
-              + (initial instanceof Value.Text(String text) ? Utf8.encodedLength(text) : 0);
+              + (initial instanceof Value.Text(String text)
+                  ? Utf8.encodedLength(text)
+                  : Value.characters(initial) / 2);
       return new FieldStatistics(
           0,
           rows * bytes,

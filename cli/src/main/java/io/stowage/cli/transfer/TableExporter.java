@@ -73,7 +73,13 @@ public final class TableExporter {
       case Types.NUMERIC ->
           DataType.decimal(columns.getPrecision(column), columns.getScale(column));
       case Types.DATE -> DataType.DATE;
-      case Types.TIMESTAMP -> DataType.TIMESTAMP;
+      case Types.TIMESTAMP ->
+          columns.getColumnTypeName(column).equals("timestamptz")
+              ? DataType.TIMESTAMPTZ
+              : DataType.TIMESTAMP;
+      case Types.REAL -> DataType.REAL;
+      case Types.BINARY -> DataType.BYTEA;
+      case Types.OTHER -> DataType.UUID;
       default -> DataType.TEXT;
     };
   }

@@ -62,10 +62,11 @@ final class ColumnCodec {
       count -= BitmapCodec.countSet(in.bytes(), bitmap, rows);
     }
     return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, DECIMAL ->
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, DECIMAL ->
           readWhole(type, nulls, rows, count, in);
-      case DOUBLE -> new DoubleVector(doublesOf(readNumbers(nulls, rows, count, in)), nulls, rows);
-      case TEXT, BYTES -> {
+      case DOUBLE, REAL ->
+          new DoubleVector(doublesOf(readNumbers(nulls, rows, count, in)), nulls, rows);
+      case TEXT, UUID, BYTEA, BYTES -> {
         TextVector present = TextColumnCodec.read(count, in);
         yield nulls == null ? present : present.gatherOrNull(positionsOf(nulls), rows);
       }

@@ -64,9 +64,11 @@ public record SortKeyPrefixes(DataType type, SortDirection direction) {
   /** Whether all keys with this prefix are equal. */
   public boolean isConclusive(long prefix) {
     return switch (type.kind()) {
-      case TEXT, BYTES -> ((direction.descending() ? ~prefix : prefix) & 0xFF) != TRUNCATED;
-      case BOOLEAN, SMALLINT, INTEGER, DATE, DOUBLE -> true;
-      case BIGINT, TIMESTAMP, DECIMAL -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
+      case TEXT, UUID, BYTEA, BYTES ->
+          ((direction.descending() ? ~prefix : prefix) & 0xFF) != TRUNCATED;
+      case BOOLEAN, SMALLINT, INTEGER, DATE, DOUBLE, REAL -> true;
+      case BIGINT, TIMESTAMP, TIMESTAMPTZ, DECIMAL ->
+          prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
     };
   }
 

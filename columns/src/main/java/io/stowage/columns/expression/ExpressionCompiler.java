@@ -260,7 +260,7 @@ final class ExpressionCompiler {
   private static boolean needsCalendar(Expr expr) {
     return expr instanceof FunctionCall call
         && (CALENDAR.contains(call.function())
-            || call.type().equals(DataType.TEXT)
+            || call.type().isByteString()
             || call.arguments().stream().anyMatch(ExpressionCompiler::needsCalendar));
   }
 
@@ -268,7 +268,7 @@ final class ExpressionCompiler {
   private Optional<Column> dictionaryColumn(FunctionCall call) {
     return call.columns()
         .findFirst()
-        .filter(first -> usesLookupTables && first.type().equals(DataType.TEXT))
+        .filter(first -> usesLookupTables && first.type().isByteString())
         .filter(first -> !isNullTest(call) && call.columns().allMatch(first::equals));
   }
 
@@ -312,7 +312,7 @@ final class ExpressionCompiler {
 
   /** Whether the call is cheap for any argument values, which holds when no text is involved. */
   private static boolean isCheap(FunctionCall call) {
-    return !call.type().equals(DataType.TEXT)
-        && call.arguments().stream().noneMatch(a -> a.type().equals(DataType.TEXT));
+    return !call.type().isByteString()
+        && call.arguments().stream().noneMatch(a -> a.type().isByteString());
   }
 }

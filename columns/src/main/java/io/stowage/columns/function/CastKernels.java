@@ -2,6 +2,7 @@ package io.stowage.columns.function;
 
 import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.columns.number.DoubleArithmetic;
+import io.stowage.columns.number.SinglePrecisionMath;
 import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
@@ -12,6 +13,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.util.Optional;
@@ -29,7 +31,7 @@ final class CastKernels {
     }
     Optional<ScalarKernel> kernel =
         to.equals(DataType.TEXT)
-            ? Optional.of(in -> format(in.vector(0), from))
+            ? Optional.of(inUtc(in -> format(in.vector(0), from)))
             : convert(from, to);
     return kernel.orElse(
         _ -> {
@@ -41,7 +43,7 @@ final class CastKernels {
   private static Optional<ScalarKernel> convert(DataType from, DataType to) {
     boolean toExact = to.isInteger() || to.kind() == DataType.Kind.DECIMAL;
     return switch (from.kind()) {
-      case TEXT -> Optional.of(in -> parse(in.texts(0), to));
+      case TEXT -> Optional.of(inUtc(in -> parse(in.texts(0), to)));
       case BOOLEAN -> when(to.isInteger(), in -> in.vector(0));
       case SMALLINT, INTEGER, BIGINT, DECIMAL ->
           when(toExact, in -> new DecimalArithmetic(in.vector(0), from.scale()).to(to))
@@ -53,23 +55,50 @@ final class CastKernels {
               .or(
                   () ->
                       when(
+                          to.equals(DataType.REAL),
+                          in -> SinglePrecisionMath.ofExact(in.vector(0), from)))
+              .or(
+                  () ->
+                      when(
                           from.isInteger() && to.equals(DataType.BOOLEAN),
                           NumericKernels.whole(x -> x == 0 ? 0 : 1)));
-      case DOUBLE -> when(toExact, in -> DoubleArithmetic.toExact(in.doubles(0), in.rows(), to));
-      case DATE ->
-          when(
-              to.equals(DataType.TIMESTAMP), NumericKernels.whole(DateTimeArithmetic::toTimestamp));
-      case TIMESTAMP ->
-          when(to.equals(DataType.DATE), NumericKernels.whole(DateTimeArithmetic::toDate));
-      case BYTES -> Optional.empty();
+      case DOUBLE ->
+          when(toExact, in -> DoubleArithmetic.toExact(in.doubles(0), in.rows(), to))
+              .or(
+                  () ->
+                      when(
+                          to.equals(DataType.REAL),
+                          NumericKernels.real(SinglePrecisionMath::round)));
+      case REAL ->
+          when(to.isInteger(), in -> DoubleArithmetic.toExact(in.doubles(0), in.rows(), to))
+              .or(
+                  () ->
+                      when(
+                          toExact,
+                          in ->
+                              DoubleArithmetic.toExact(
+                                  SinglePrecisionMath.withSixDigits(in.doubles(0), in.rows()),
+                                  in.rows(),
+                                  to)))
+              .or(() -> when(to.equals(DataType.DOUBLE), in -> in.vector(0)));
+      case DATE -> when(to.isDateOrTime(), NumericKernels.whole(DateTimeArithmetic::toTimestamp));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          when(to.equals(DataType.DATE), NumericKernels.whole(DateTimeArithmetic::toDate))
+              .or(() -> when(to.isDateOrTime(), in -> in.vector(0)));
+      case UUID, BYTEA, BYTES -> Optional.empty();
     };
+  }
+
+  /** A cast means the same on every thread. One that depends on a zone is another function. */
+  private static ScalarKernel inUtc(ScalarKernel kernel) {
+    return in -> SqlTimeZone.UTC.apply(() -> kernel.apply(in));
   }
 
   private static Optional<ScalarKernel> when(boolean applies, ScalarKernel kernel) {
     return applies ? Optional.of(kernel) : Optional.empty();
   }
 
-  private static Vector format(Vector values, DataType type) {
+  static Vector format(Vector values, DataType type) {
     TextVectorBuilder out = new TextVectorBuilder(values.size(), 8L * values.size());
     byte[] scratch = new byte[SAFE_DIGITS + 2];
     for (int row = 0; row < values.size(); row++) {
@@ -98,7 +127,7 @@ final class CastKernels {
     return at;
   }
 
-  private static Vector parse(TextVector text, DataType type) {
+  static Vector parse(TextVector text, DataType type) {
     if (type.isInteger()) {
       return LongVector.generate(text.size(), row -> parseInteger(text, row, type));
     }

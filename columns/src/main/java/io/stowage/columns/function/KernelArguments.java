@@ -48,6 +48,10 @@ public final class KernelArguments {
     return (TextVector) vectors[argument];
   }
 
+  String string(int argument, int row) {
+    return texts(argument).string(row);
+  }
+
   Utf8Slice text(int argument, int row) {
     return Utf8Slice.at(texts(argument), row);
   }

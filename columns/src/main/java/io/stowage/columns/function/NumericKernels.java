@@ -97,7 +97,7 @@ final class NumericKernels {
   }
 
   private static boolean isReal(FunctionCall call) {
-    return call.type().equals(DataType.DOUBLE);
+    return call.type().isFloatingPoint();
   }
 
   private static DecimalArithmetic exacts(FunctionCall call, KernelArguments in, int argument) {

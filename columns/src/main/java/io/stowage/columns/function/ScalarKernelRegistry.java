@@ -4,6 +4,7 @@ import static io.stowage.columns.function.NumericKernels.arithmetic;
 import static io.stowage.columns.function.NumericKernels.real;
 import static io.stowage.columns.function.NumericKernels.unary;
 import static io.stowage.columns.function.NumericKernels.whole;
+import static io.stowage.columns.function.TextKernels.findingText;
 import static io.stowage.columns.function.TextKernels.returningLong;
 import static io.stowage.columns.function.TextKernels.returningText;
 import static io.stowage.columns.function.TextKernels.writingText;
@@ -12,8 +13,10 @@ import io.stowage.columns.number.CheckedDoubleMath;
 import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
+import io.stowage.columns.text.JsonText;
 import io.stowage.columns.text.SubstringFunctions;
 import io.stowage.columns.text.TextTransformFunctions;
+import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.time.DateTimeFields;
 import io.stowage.columns.vector.LongVector;
@@ -126,6 +129,25 @@ public final class ScalarKernelRegistry {
               (in, i) ->
                   DateTimeArithmetic.makeDate(in.longs(0)[i], in.longs(1)[i], in.longs(2)[i]));
       case TO_CHAR -> PatternMatchKernels.toChar();
+      case TO_LOCAL_TIME -> new TimeZoneKernels().toLocalTime();
+      case FROM_LOCAL_TIME -> new TimeZoneKernels().fromLocalTime();
+      case CAST_IN_ZONE -> new TimeZoneKernels().cast(call.type());
+      case ADD_IN_ZONE -> new TimeZoneKernels().addMonthsAndDays();
+      case ENCODE -> writingText(BinaryEncodingKernels::encode);
+      case DECODE -> writingText(BinaryEncodingKernels::decode);
+      case JSON_CHECK -> returningText((in, i) -> Utf8Slice.of(JsonText.checked(in.string(0, i))));
+      case JSON_NORMALIZE ->
+          returningText((in, i) -> Utf8Slice.of(JsonText.normalized(in.string(0, i))));
+      case JSON_FIELD -> findingText((in, i) -> JsonText.field(in.string(0, i), in.string(1, i)));
+      case JSON_ELEMENT ->
+          findingText((in, i) -> JsonText.element(in.string(0, i), in.longs(1)[i]));
+      case JSON_PATH_STEP ->
+          findingText((in, i) -> JsonText.step(in.string(0, i), in.string(1, i)));
+      case JSON_TEXT -> findingText((in, i) -> JsonText.unquoted(in.string(0, i)));
+      case JSON_ARRAY_LENGTH -> returningLong((in, i) -> JsonText.arrayLength(in.string(0, i)));
+      case SORT_KEY -> PackedArguments.sortKey(call.argument(0).type());
+      case STRING_AGG_ENTRY -> writingText(PackedArguments::stringEntry);
+      case DOUBLE_PAIR -> writingText(PackedArguments::pair);
 
       case AND,
           OR,

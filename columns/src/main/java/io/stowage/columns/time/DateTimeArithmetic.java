@@ -44,6 +44,10 @@ public final class DateTimeArithmetic {
     return sum;
   }
 
+  public static long addDaysToTimestamp(long timestamp, long days) {
+    return addMicros(toTimestamp(addDays(toDate(timestamp), days)), Math.floorMod(timestamp, DAY));
+  }
+
   /** The day is clamped to the end of the month. */
   public static long addMonths(long timestamp, long months) {
     if (months != (int) months) {

@@ -171,7 +171,9 @@ public final class TextVector extends Vector {
 
   @Override
   Value presentValue(int row, DataType type) {
-    return new Value.Text(string(row));
+    return type.equals(DataType.BYTEA) || type.equals(DataType.UUID)
+        ? Value.Binary.of(bytes(), start(row), end(row))
+        : new Value.Text(string(row));
   }
 
   @Override

@@ -115,7 +115,12 @@ public final class TextVectorBuilder extends VectorBuilder {
 
   @Override
   void appendPresent(Value value) {
-    append(((Value.Text) value).value());
+    if (value instanceof Value.Binary binary) {
+      byte[] decoded = binary.bytes();
+      append(decoded, 0, decoded.length);
+    } else {
+      append(((Value.Text) value).value());
+    }
   }
 
   @Override

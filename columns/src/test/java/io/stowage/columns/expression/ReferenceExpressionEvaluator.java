@@ -124,7 +124,8 @@ record ReferenceExpressionEvaluator(List<Value> row) {
       case Value.Real(double real) when Double.isFinite(real) ->
           new BigDecimal(real).round(new MathContext(15, RoundingMode.HALF_EVEN));
       case Value.Real _ -> throw new StowageException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "range");
-      case Value.Text _, Value.Null _ -> throw new IllegalArgumentException(value.toString());
+      case Value.Text _, Value.Binary _, Value.Null _ ->
+          throw new IllegalArgumentException(value.toString());
     };
   }
 

@@ -73,7 +73,8 @@ public final class RandomVectors {
       case BOOLEAN -> Value.of(random.nextBoolean());
       case SMALLINT, INTEGER, BIGINT -> whole(Math.min(bits, Byte.SIZE * type.width() - 1));
       case DATE -> whole(Math.min(bits, 19));
-      case TIMESTAMP -> whole(Math.min(bits + 30, 55));
+      case REAL, UUID, BYTEA -> throw new IllegalArgumentException("no random values of " + type);
+      case TIMESTAMP, TIMESTAMPTZ -> whole(Math.min(bits + 30, 55));
       case DOUBLE ->
           new Value.Real(
               bits > 32 && below(3) == 0

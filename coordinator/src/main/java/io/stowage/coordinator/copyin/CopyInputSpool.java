@@ -9,6 +9,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.sql.statement.CopyOptions;
 import java.io.BufferedOutputStream;
 import java.io.File;
@@ -35,7 +36,7 @@ public final class CopyInputSpool implements AutoCloseable {
   /** The disk space that a spool leaves free for other users of the disk. */
   private static final long SPARE_DISK_BYTES = 256 << 20;
 
-  private final CopyOptions options;
+  private final ResultRowFormat.Copy format;
   private final TempSpaceTracker.UserAllowance allowance;
   private final AtomicLong charged = new AtomicLong();
   private final CopyInputSplitter splitter;
@@ -53,7 +54,8 @@ public final class CopyInputSpool implements AutoCloseable {
           SqlState.FEATURE_NOT_SUPPORTED,
           "COPY takes neither FORCE_NULL nor FORCE_NOT_NULL; choose a NULL text instead");
     }
-    this.options = options;
+
+    this.format = ResultFormat.formOf(options, List.of());
     this.allowance = allowance;
     this.splitter = CopyInputSplitter.of(options, CHUNK_BYTES);
     try {
@@ -134,8 +136,7 @@ public final class CopyInputSpool implements AutoCloseable {
     } catch (IOException e) {
       throw failure(e);
     }
-    return new CopyInputChunk(
-        ImmutableBytes.adopt(bytes), range.firstLine(), ResultFormat.formOf(options, List.of()));
+    return new CopyInputChunk(ImmutableBytes.adopt(bytes), range.firstLine(), format);
   }
 
   @Override

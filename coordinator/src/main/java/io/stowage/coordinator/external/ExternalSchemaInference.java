@@ -170,7 +170,10 @@ final class ExternalSchemaInference {
             || (from.isInteger()
                 && (to.isInteger() || to.equals(DataType.DOUBLE))
                 && from.width() < to.width())
-            || (from.equals(DataType.DATE) && to.equals(DataType.TIMESTAMP));
+            || (from.equals(DataType.REAL) && to.equals(DataType.DOUBLE))
+            || (from.equals(DataType.BYTEA) && to.equals(DataType.TEXT))
+            || (from.equals(DataType.DATE) && to.equals(DataType.TIMESTAMP))
+            || (from.isDateOrTime() && to.equals(DataType.TIMESTAMPTZ));
     return fits ? Optional.of(to) : Optional.empty();
   }
 

@@ -84,7 +84,10 @@ record CoordinatorContext(
             snapshot,
             settings,
             reader);
-    return metrics.planning(() -> planner.plan(request, input, job)).through(snapshot.views());
+    return metrics
+        .planning(
+            () -> request.jobSettings().timeZone().apply(() -> planner.plan(request, input, job)))
+        .through(snapshot.views());
   }
 
   /**

@@ -217,7 +217,7 @@ final class JobLifecycle {
       monitor.waitForClient();
       return new AttemptOutcome.Delivering(
           new QueryResultStreamer(
-              request.statement(), result.answer(), attemptContext, cancellation, this::delivered));
+              request, result.answer(), attemptContext, cancellation, this::delivered));
     } catch (WorkersUnavailableException e) {
       if (poisonDetector.crashedInIsolation()) {
         jobClient.reportCrash(begun.attempt());

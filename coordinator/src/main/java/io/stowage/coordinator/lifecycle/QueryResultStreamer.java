@@ -4,6 +4,7 @@ import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.model.error.SqlState;
@@ -14,7 +15,6 @@ import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
-import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -65,13 +65,14 @@ final class QueryResultStreamer implements ResultRowStream {
 
   /** The delivery closes the attempt's context when it ends. */
   QueryResultStreamer(
-      SqlStatement statement,
+      StatementRequest request,
       StatementRows answer,
       AttemptContext attemptContext,
       StatementCancellation cancellation,
       Consumer<DeliveryOutcome> onEnd) {
     this.fields = answer.fields();
-    ResultFormat format = ResultFormat.of(statement, fields);
+    ResultFormat format =
+        request.jobSettings().timeZone().apply(() -> ResultFormat.of(request.statement(), fields));
     this.pages = format.header().stream().iterator();
     this.parts = parts(answer, attemptContext, format.form()).iterator();
     List<DataSize> sizes =

@@ -84,7 +84,7 @@ record SystemTableQuery(
     try {
       return new AttemptOutcome.Delivering(
           new QueryResultStreamer(
-              request.statement(),
+              request,
               cancellation.during(() -> planned.body().run(attemptContext)).answer(),
               attemptContext,
               cancellation,

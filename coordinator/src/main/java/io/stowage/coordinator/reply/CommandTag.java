@@ -36,6 +36,7 @@ public record CommandTag(String command, OptionalLong rows) {
               });
       case SqlStatement.SetLayout _,
           SqlStatement.SplitPartition _,
+          SqlStatement.ReplaceSubpartition _,
           SqlStatement.SplitLargePartitions _,
           SqlStatement.AlterColumns _,
           SqlStatement.CompactTable _,

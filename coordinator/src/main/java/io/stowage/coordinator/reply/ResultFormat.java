@@ -3,6 +3,7 @@ package io.stowage.coordinator.reply;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.protocol.engine.CopyToLineFormatter;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
@@ -20,10 +21,11 @@ import java.util.stream.IntStream;
  *     as a row
  */
 public record ResultFormat(ResultRowFormat form, Optional<EncodedResultRows> header) {
-  /** Refuses options that do not suit the fields. */
+  /** Refuses options that do not suit the fields. Times are in the current zone. */
   public static ResultFormat of(SqlStatement statement, List<Field> fields) {
     if (!(statement instanceof SqlStatement.CopyOut(_, _, CopyOptions options))) {
-      return new ResultFormat(ResultRowFormat.VALUES, Optional.empty());
+      return new ResultFormat(
+          new ResultRowFormat.Values(SqlTimeZone.current().name()), Optional.empty());
     }
     List<String> names = fields.stream().map(Field::name).toList();
     return new ResultFormat(
@@ -42,7 +44,8 @@ public record ResultFormat(ResultRowFormat form, Optional<EncodedResultRows> hea
             options.quote(),
             options.escape(),
             options.nullText(),
-            alwaysQuoted);
+            alwaysQuoted,
+            SqlTimeZone.current().name());
   }
 
   private static List<Integer> alwaysQuoted(CopyOptions options, List<String> names) {

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.reply;
 
 import io.stowage.model.table.Field;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
@@ -39,7 +40,8 @@ public interface ResultRowStream extends AutoCloseable {
   /** A stream over rows that are in the coordinator's memory. */
   static ResultRowStream of(List<Field> fields, List<List<Value>> rows) {
     Iterator<EncodedResultRows> pages =
-        RowPageCodec.encode(fields, rows, ResultRowFormat.VALUES).iterator();
+        RowPageCodec.encode(fields, rows, new ResultRowFormat.Values(SqlTimeZone.current().name()))
+            .iterator();
     return new ResultRowStream() {
       @Override
       public List<Field> fields() {

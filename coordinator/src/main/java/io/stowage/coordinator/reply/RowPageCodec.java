@@ -5,6 +5,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.protocol.engine.CopyToLineFormatter;
@@ -28,14 +29,16 @@ public final class RowPageCodec {
 
   public static Stream<EncodedResultRows> encode(
       List<Field> fields, List<List<Value>> rows, ResultRowFormat form) {
+    SqlTimeZone zone = SqlTimeZone.ofSetting(form.timeZone());
     return IntStream.iterate(0, from -> from < rows.size(), from -> endOfPage(rows, from))
         .mapToObj(from -> rows.subList(from, endOfPage(rows, from)))
         .map(
             page ->
                 switch (form) {
-                  case ResultRowFormat.Values _ -> page(fields, page);
+                  case ResultRowFormat.Values _ -> zone.apply(() -> page(fields, page));
                   case ResultRowFormat.Lines lines ->
-                      CopyToLineFormatter.of(page(fields, page), fields.size(), lines);
+                      CopyToLineFormatter.of(
+                          zone.apply(() -> page(fields, page)), fields.size(), lines);
                   case ResultRowFormat.Blocks _ ->
                       block(fields.stream().map(Field::type).toList(), page);
                 });
@@ -43,9 +46,7 @@ public final class RowPageCodec {
 
   /** The length of a row's texts. */
   public static long charactersOf(List<Value> row) {
-    return row.stream()
-        .mapToLong(value -> value instanceof Value.Text(String text) ? text.length() : 0)
-        .sum();
+    return row.stream().mapToLong(Value::characters).sum();
   }
 
   private static int endOfPage(List<List<Value>> rows, int from) {

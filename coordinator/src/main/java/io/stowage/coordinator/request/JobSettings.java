@@ -3,6 +3,7 @@ package io.stowage.coordinator.request;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
@@ -22,7 +23,8 @@ public record JobSettings(
     TransformationMode transformations,
     String engine,
     SessionScope scope,
-    NameResolution resolution) {
+    NameResolution resolution,
+    SqlTimeZone timeZone) {
   public static final String NATIVE = "native";
 
   public static JobSettings defaultsFor(UserIdentity user) {
@@ -35,12 +37,22 @@ public record JobSettings(
         TransformationMode.ON,
         NATIVE,
         SessionScope.NONE,
-        NameResolution.PUBLIC);
+        NameResolution.PUBLIC,
+        SqlTimeZone.UTC);
   }
 
   public JobSettings withKey(Optional<String> other) {
     return new JobSettings(
-        user, other, planner, broadcast, secondLayouts, transformations, engine, scope, resolution);
+        user,
+        other,
+        planner,
+        broadcast,
+        secondLayouts,
+        transformations,
+        engine,
+        scope,
+        resolution,
+        timeZone);
   }
 
   public JobSettings within(SessionScope otherScope, NameResolution otherResolution) {
@@ -53,7 +65,8 @@ public record JobSettings(
         transformations,
         engine,
         otherScope,
-        otherResolution);
+        otherResolution,
+        timeZone);
   }
 
   /** Whether the system runs the job for itself, at low priority. */

@@ -12,6 +12,7 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.optimizer.PlannerMode;
@@ -39,6 +40,7 @@ public final class JobSubmissionCodec {
   public static final String PLANNER = "planner";
   public static final String ENGINE = "engine";
   private static final String BROADCAST = "broadcast";
+  private static final String TIME_ZONE = "time_zone";
   private static final String TRANSFORMATIONS = "transformations";
   private static final String SECOND_LAYOUTS = "second_layouts";
 
@@ -97,14 +99,20 @@ public final class JobSubmissionCodec {
                 settings.getOrDefault(TRANSFORMATIONS, "on").toUpperCase(Locale.ROOT)),
             settings.getOrDefault(ENGINE, JobSettings.NATIVE),
             submission.scope().orElse(SessionScope.NONE),
-            resolutionIn(settings));
+            resolutionIn(settings),
+            SqlTimeZone.ofSetting(settings.getOrDefault(TIME_ZONE, "")));
     List<ParameterValue> parameters =
         submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
     // An unsound query must fail in an attempt, where failures are recorded.
     return new StatementRequest(
         jobSettings,
-        StatementParser.resolve(
-            StatementParser.parseLazily(submission.text()).getFirst(), jobSettings.resolution()),
+        jobSettings
+            .timeZone()
+            .apply(
+                () ->
+                    StatementParser.resolve(
+                        StatementParser.parseLazily(submission.text()).getFirst(),
+                        jobSettings.resolution())),
         parameters,
         Duration.ZERO);
   }
@@ -198,6 +206,9 @@ public final class JobSubmissionCodec {
                 jobSettings.transformations().name().toLowerCase(Locale.ROOT),
                 ENGINE,
                 jobSettings.engine()));
+    if (!jobSettings.timeZone().equals(SqlTimeZone.UTC)) {
+      settings.put(TIME_ZONE, jobSettings.timeZone().name());
+    }
     NameResolution resolution = jobSettings.resolution();
     if (!resolution.equals(NameResolution.PUBLIC)) {
       settings.put(CURRENT_SCHEMA, resolution.currentSchema().orElse(""));

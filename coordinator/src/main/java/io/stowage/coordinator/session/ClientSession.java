@@ -14,6 +14,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.PasswordHashing;
@@ -58,6 +59,10 @@ public final class ClientSession implements AutoCloseable {
 
   public String user() {
     return user.name();
+  }
+
+  public SqlTimeZone timeZone() {
+    return settings.timeZone();
   }
 
   /** As SET does, for the settings that a client sends when it connects. */
@@ -124,7 +129,7 @@ public final class ClientSession implements AutoCloseable {
   public List<SqlStatement> parse(String text) {
     try {
       long start = System.nanoTime();
-      List<SqlStatement> statements = StatementParser.parseLazily(text);
+      List<SqlStatement> statements = timeZone().apply(() -> StatementParser.parseLazily(text));
       if (!(isOneWrite(statements) && executor.isCrowded() && !PasswordHashing.mayBeIn(text))) {
         statements.forEach(StatementParser::check);
       }
@@ -160,11 +165,13 @@ public final class ClientSession implements AutoCloseable {
     }
     Optional<LazilyParsedQuery> ofCatalogs = PgCatalogQueries.queryOf(statement);
     if (ofCatalogs.isPresent()) {
-      return catalogQueries.describe(settingsInScope(), ofCatalogs.get(), declared);
+      return timeZone()
+          .apply(() -> catalogQueries.describe(settingsInScope(), ofCatalogs.get(), declared));
     }
     try {
       var resolved = resolve(statement, settings.take(user, false));
-      return executor.describe(resolved.settings(), resolved.statement(), declared);
+      return timeZone()
+          .apply(() -> executor.describe(resolved.settings(), resolved.statement(), declared));
     } catch (StowageException e) {
       if (StatementRequest.isJob(statement) && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
         executor.recordFailure(settings.take(user, true), statement.text(), e);
@@ -177,7 +184,7 @@ public final class ClientSession implements AutoCloseable {
   public StatementReply execute(SqlStatement statement, List<ParameterValue> parameters) {
     transaction.requireAccepted(statement);
     try {
-      return dispatch(statement, parameters);
+      return timeZone().apply(() -> dispatch(statement, parameters));
     } catch (RuntimeException e) {
       transaction.fail();
       throw e;
@@ -217,6 +224,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeSchema _,
           SqlStatement.Administer _,
           SqlStatement.CompactTable _,
+          SqlStatement.ReplaceSubpartition _,
           SqlStatement.SplitLargePartitions _,
           SqlStatement.AlterColumns _,
           SqlStatement.ChangeSecondLayout _,
@@ -229,7 +237,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** The texts of the values in a select list without FROM, such as the arguments of EXECUTE. */
   public List<Optional<String>> evaluate(LazilyParsedQuery selectList) {
-    return catalogQueries.evaluate(settingsInScope(), selectList);
+    return timeZone().apply(() -> catalogQueries.evaluate(settingsInScope(), selectList));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
@@ -140,6 +141,10 @@ final class SessionSettings {
         .collect(Collectors.toMap(SettingDefinition::name, this::get));
   }
 
+  SqlTimeZone timeZone() {
+    return SqlTimeZone.ofSetting(get(SettingDefinition.TIME_ZONE));
+  }
+
   Optional<Duration> timeout() {
     return Optional.of(Duration.ofMillis(Long.parseLong(get(SettingDefinition.TIMEOUT))))
         .filter(Duration::isPositive);
@@ -157,7 +162,8 @@ final class SessionSettings {
         TransformationMode.valueOf(get(SettingDefinition.TRANSFORMATIONS).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.ENGINE),
         SessionScope.NONE,
-        NameResolution.PUBLIC);
+        NameResolution.PUBLIC,
+        timeZone());
   }
 
   String get(SettingDefinition setting) {

@@ -3,6 +3,7 @@ package io.stowage.coordinator.session;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.SqlTimeZone;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -32,6 +33,13 @@ record SettingDefinition(
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition SEARCH_PATH = free("search_path", "public");
   static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE, "spark");
+  static final SettingDefinition TIME_ZONE =
+      new SettingDefinition(
+          "TimeZone",
+          SqlTimeZone.UTC.name(),
+          true,
+          SettingDefinition::timeZone,
+          "the name of a zone");
   static final SettingDefinition TIMEOUT =
       new SettingDefinition(
           "statement_timeout", "0", false, SettingDefinition::milliseconds, "a time such as 30s");
@@ -59,13 +67,13 @@ record SettingDefinition(
           fixed("lc_collate", "C", "c"),
           fixed("lc_ctype", "C", "c"),
           fixed("password_encryption", "scram-sha-256", "scram-sha-256"),
-          free("TimeZone", "UTC").reportedToClient(),
+          TIME_ZONE,
           free("IntervalStyle", "postgres").reportedToClient(),
           free("application_name", "").reportedToClient(),
           free("extra_float_digits", "1"),
           SEARCH_PATH,
           free("client_min_messages", "notice"),
-          free("bytea_output", "hex"),
+          fixed("bytea_output", "hex", "hex"),
           free("lock_timeout", "0"),
           flag("jit", "off"),
           free("idle_in_transaction_session_timeout", "0"),
@@ -135,6 +143,15 @@ record SettingDefinition(
               default -> Optional.empty();
             },
         "on or off");
+  }
+
+  /** A number is hours east of Greenwich. */
+  private static Optional<String> timeZone(String text) {
+    SqlTimeZone zone =
+        text.matches("[+-]?\\d\\d?(\\.\\d{1,9})?")
+            ? SqlTimeZone.ofOffset(Math.round(Double.parseDouble(text) * 3600))
+            : SqlTimeZone.ofSetting(text);
+    return Optional.of(zone.name());
   }
 
   private static Optional<String> milliseconds(String text) {

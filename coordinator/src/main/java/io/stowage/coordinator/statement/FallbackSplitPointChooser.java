@@ -35,20 +35,24 @@ final class FallbackSplitPointChooser {
       case Value.Exact(BigDecimal exact) ->
           Stream.of(exact.add(exact.ulp()), exact.subtract(exact.ulp())).map(Value.Exact::new);
       case Value.Text(String text) -> Stream.of(new Value.Text(text + " "));
-      case Value.Null _ -> Stream.empty();
+      case Value.Binary _, Value.Null _ -> Stream.empty();
     };
   }
 
   private static Value origin(DataType type) {
     return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> new Value.Whole(0);
-      case DOUBLE -> new Value.Real(0);
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> new Value.Whole(0);
+      case UUID, BYTEA -> new Value.Binary("80" + "00".repeat(DataType.UUID_BYTES - 1));
+      case DOUBLE, REAL -> new Value.Real(0);
       case DECIMAL -> new Value.Exact(BigDecimal.valueOf(0, type.scale()));
       case TEXT, BYTES -> new Value.Text(" ");
     };
   }
 
   private static boolean fits(Value value, DataType type) {
+    if (value instanceof Value.Real(double real) && type.equals(DataType.REAL)) {
+      return (float) real == real;
+    }
     return value instanceof Value.Exact(BigDecimal exact)
         ? exact.precision() <= type.precision()
         : type.kind() != DataType.Kind.BOOLEAN || value.equals(Value.TRUE);

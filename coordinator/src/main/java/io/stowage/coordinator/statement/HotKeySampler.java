@@ -79,7 +79,7 @@ record HotKeySampler(Table table, List<Integer> keys, int slices) {
   /** The keys to omit: those that the query found, and those that the statistics show. */
   List<Value> keysToOmit(List<List<Value>> queryResult) {
     return Stream.concat(hotByStatistics().stream(), queryResult.stream().map(List::getFirst))
-        .filter(key -> !(key instanceof Value.Text(String text) && text.length() > LONGEST_TEXT))
+        .filter(key -> Value.characters(key) <= LONGEST_TEXT)
         .distinct()
         .toList();
   }

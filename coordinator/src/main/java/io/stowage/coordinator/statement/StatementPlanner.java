@@ -93,6 +93,10 @@ public final class StatementPlanner {
           new AlterColumnsPlanner(snapshot, alter).planStatement();
       case SqlStatement.SplitLargePartitions split ->
           new SplitLargePartitionsPlanner(catalog, snapshot, settings, split).planStatement();
+      case SqlStatement.ReplaceSubpartition replace ->
+          new ReplaceSubpartitionPlanner(snapshot, replace)
+              .plan(
+                  replace.newRows().map(insert -> snapshot.plan(bind(insert, request), settings)));
       case SqlStatement.SplitPartition split ->
           new SplitPartitionPlanner(
                   snapshot, settings, snapshot.tables().get(split.table()), split.partition())

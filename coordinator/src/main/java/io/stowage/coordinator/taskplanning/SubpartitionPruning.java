@@ -145,7 +145,7 @@ public final class SubpartitionPruning {
         || (call.function() != ScalarFunction.EQUAL && call.function() != ScalarFunction.IN)
         || !(call.argument(0) instanceof Column column)
         || !isOnlyInput(column)
-        || column.type().keyType().equals(DataType.DOUBLE)
+        || column.type().isFloatingPoint()
         || call.arguments().size() > MOST_LISTED_VALUES) {
       return Optional.empty();
     }
@@ -216,8 +216,8 @@ public final class SubpartitionPruning {
   }
 
   private static boolean isOrderedAlike(DataType from, DataType to) {
-    Set<DataType> times = Set.of(DataType.DATE, DataType.TIMESTAMP);
-    return (from.isInteger() && to.isInteger()) || (times.contains(from) && times.contains(to));
+
+    return (from.isInteger() && to.isInteger()) || (from.isDateOrTime() && to.isDateOrTime());
   }
 
   private static OptionalLong wholeNumber(Expr expr) {

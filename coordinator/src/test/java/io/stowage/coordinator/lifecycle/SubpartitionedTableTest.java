@@ -2,11 +2,13 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.taskplanning.SubpartitionPruning;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.DataType;
@@ -130,6 +132,36 @@ class SubpartitionedTableTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT count(*), min(k) FROM t WHERE \"When\" >= '2024-03-03'"))
         .isEqualTo("72|48");
     assertThat(days(cluster.manifest("t"), _ -> true)).isEqualTo(3);
+  }
+
+  @Test
+  void oneDayIsReplacedOrDroppedWithoutTouchingTheOthers() {
+    makeDays(3);
+    List<FileId> before = cluster.manifest("t").files().stream().map(DataFile::id).toList();
+    client.run(
+        "ALTER TABLE t REPLACE SUBPARTITION ('2024-03-02') AS SELECT -k, at FROM t WHERE at::date = '2024-03-02' AND k < 30");
+    client.run("ALTER TABLE t DROP SUBPARTITION (DATE '2024-03-01')");
+    assertThat(client.lastJob("scanned_rows")).isEqualTo("0");
+    client.run("ALTER TABLE t DROP SUBPARTITION (NULL)");
+    assertThat(
+            client.error("ALTER TABLE t REPLACE SUBPARTITION ('2024-03-03') AS " + hours(48, 73)))
+        .startsWith("23514");
+    assertThat(client.run("SELECT at::date, count(*), min(k) FROM t GROUP BY 1 ORDER BY 1"))
+        .isEqualTo("2024-03-02|6|-29\n2024-03-03|24|48");
+    assertThat(cluster.manifest("t").files().stream().map(DataFile::id).filter(before::contains))
+        .hasSize(4);
+  }
+
+  @Test
+  void aReplacementThatLosesToAnInsertAlsoReplacesItsRows() {
+    makeDays(2);
+    SessionTestClient other = elsewhere();
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> other.run("INSERT INTO t " + hours(23, 25)));
+    client.run("ALTER TABLE t REPLACE SUBPARTITION ('2024-03-01') AS " + hours(0, 1));
+    assertThat(client.run("SELECT count(*) FROM t GROUP BY at::date ORDER BY 1"))
+        .isEqualTo("1\n25");
   }
 
   @Test

@@ -11,7 +11,10 @@ import io.stowage.model.type.DataType;
  * states combined.
  */
 public abstract sealed class AggregateAccumulator
-    permits FixedWidthAccumulator, TextMinMaxAccumulator, ExactDoubleAccumulator {
+    permits FixedWidthAccumulator,
+        TextMinMaxAccumulator,
+        ExactDoubleAccumulator,
+        StringAggAccumulator {
   public static AggregateAccumulator of(AggregateCall call) {
     DataType type = call.output().type();
     return switch (call.function()) {
@@ -26,13 +29,24 @@ public abstract sealed class AggregateAccumulator
       case BIT_OR -> BitwiseAccumulator.or(type);
       case VAR_POP -> new VarianceAccumulator(0);
       case VAR_SAMP -> new VarianceAccumulator(1);
+      case COVAR_POP, COVAR_SAMP, CORR -> new CovarianceAccumulator(call.function());
+      case STRING_AGG -> new StringAggAccumulator();
     };
   }
 
   private static AggregateAccumulator extremum(DataType type, boolean greatest) {
     return switch (type.kind()) {
-      case TEXT, BYTES -> new TextMinMaxAccumulator(greatest);
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, DOUBLE, DECIMAL ->
+      case TEXT, UUID, BYTEA, BYTES -> new TextMinMaxAccumulator(greatest);
+      case BOOLEAN,
+          SMALLINT,
+          INTEGER,
+          BIGINT,
+          DATE,
+          TIMESTAMP,
+          TIMESTAMPTZ,
+          DOUBLE,
+          REAL,
+          DECIMAL ->
           type.width() > Long.BYTES
               ? new WideDecimalMinMaxAccumulator(greatest)
               : new MinMaxAccumulator(type, greatest);

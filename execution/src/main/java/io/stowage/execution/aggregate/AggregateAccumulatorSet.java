@@ -8,7 +8,6 @@ import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Aggregate;
-import io.stowage.model.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,7 +45,7 @@ final class AggregateAccumulatorSet {
   static BatchOperator bounded(Aggregate aggregate, BatchOperator input) {
     Stream<Column> texts =
         aggregate.calls().stream()
-            .filter(call -> call.output().type().equals(DataType.TEXT))
+            .filter(call -> call.output().type().isByteString())
             .flatMap(call -> call.argument().stream());
     List<Column> copied = Stream.concat(aggregate.keys().stream(), texts).toList();
     return new BatchSizeLimiter(

@@ -15,7 +15,11 @@ import java.nio.ByteBuffer;
  * as bytes.
  */
 abstract sealed class ExactDoubleAccumulator extends AggregateAccumulator
-    permits DoubleSumAccumulator, VarianceAccumulator {
+    permits DoubleSumAccumulator, VarianceAccumulator, CovarianceAccumulator {
+  // Between these, the product of two doubles is exactly the sum of two others.
+  private static final double TINY = 0x1p-400;
+  private static final double HUGE = 0x1p400;
+
   final ExactDoubleSums sums = new ExactDoubleSums();
   private final int sumsPerGroup;
 
@@ -27,6 +31,30 @@ abstract sealed class ExactDoubleAccumulator extends AggregateAccumulator
   abstract boolean isNull(int group);
 
   abstract double result(int group);
+
+  /**
+   * Adds a product exactly: rounded to the sum at {@code at}, and what rounding lost to the next.
+   */
+  final void addProduct(int at, double x, double y) {
+    if (isModerate(x) && isModerate(y)) {
+      double product = x * y;
+      sums.add(at, product);
+      sums.add(at + 1, Math.fma(x, y, -product));
+    } else if (Double.isFinite(x) && Double.isFinite(y)) {
+      sums.add(at, ExactBinaryFraction.of(x).times(ExactBinaryFraction.of(y)), 0);
+    }
+  }
+
+  /** The exact {@code count * sum(x * y) - sum(x) * sum(y)}, given the positions of those sums. */
+  final ExactBinaryFraction comoment(double count, int products, int xs, int ys) {
+    return ExactBinaryFraction.of(count)
+        .times(sums.finitePart(products).plus(sums.finitePart(products + 1)))
+        .minus(sums.finitePart(xs).times(sums.finitePart(ys)));
+  }
+
+  private static boolean isModerate(double value) {
+    return Math.abs(value) < HUGE && (Math.abs(value) > TINY || value == 0);
+  }
 
   static double checkRange(double result) {
     if (Double.isInfinite(result)) {

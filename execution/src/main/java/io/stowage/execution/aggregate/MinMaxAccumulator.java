@@ -19,7 +19,7 @@ final class MinMaxAccumulator extends FixedWidthAccumulator {
 
   MinMaxAccumulator(DataType type, boolean greatest) {
     super(2, type.width());
-    real = type.equals(DataType.DOUBLE);
+    real = type.isFloatingPoint();
     flip = greatest ? 0 : -1;
   }
 

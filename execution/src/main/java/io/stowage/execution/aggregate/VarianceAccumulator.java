@@ -16,10 +16,6 @@ final class VarianceAccumulator extends ExactDoubleAccumulator {
   private static final int SQUARE_ERRORS = 3;
   private static final int SUMS = 4;
 
-  // Between these, both doubles of a square are exact.
-  private static final double TINY = 0x1p-400;
-  private static final double HUGE = 0x1p400;
-
   /**
    * Generous for the few roundings of {@link #quickNumerator}, which each err by 2^-104 at most.
    */
@@ -53,13 +49,7 @@ final class VarianceAccumulator extends ExactDoubleAccumulator {
     double value = values.values()[row];
     sums.add(at + COUNT, 1);
     sums.add(at + SUM, value);
-    if (Math.abs(value) < HUGE && (Math.abs(value) > TINY || value == 0)) {
-      double square = value * value;
-      sums.add(at + SQUARES, square);
-      sums.add(at + SQUARE_ERRORS, Math.fma(value, value, -square));
-    } else if (Double.isFinite(value)) {
-      sums.add(at + SQUARES, ExactBinaryFraction.of(value).times(ExactBinaryFraction.of(value)), 0);
-    }
+    addProduct(at + SQUARES, value, value);
   }
 
   @Override
@@ -82,11 +72,7 @@ final class VarianceAccumulator extends ExactDoubleAccumulator {
     if (!Double.isNaN(numerator)) {
       return numerator / divisor;
     }
-    ExactBinaryFraction sum = sums.finitePart(at + SUM);
-    ExactBinaryFraction squares =
-        sums.finitePart(at + SQUARES).plus(sums.finitePart(at + SQUARE_ERRORS));
-    return checkRange(
-        ExactBinaryFraction.of(count).times(squares).minus(sum.times(sum)).roundedOver(divisor));
+    return checkRange(comoment(count, at + SQUARES, at + SUM, at + SUM).roundedOver(divisor));
   }
 
   /** The rounded numerator by arithmetic on pairs of doubles, or NaN if that leaves any doubt. */

@@ -135,7 +135,7 @@ public final class RuntimeFilterBuilder extends SingleInputOperator {
   }
 
   private static boolean isWhole(DataType type) {
-    return type.isInteger() || type.equals(DataType.DATE) || type.equals(DataType.TIMESTAMP);
+    return type.isInteger() || type.isDateOrTime();
   }
 
   /**

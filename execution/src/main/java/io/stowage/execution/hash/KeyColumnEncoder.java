@@ -9,10 +9,10 @@ import java.util.List;
 sealed interface KeyColumnEncoder permits NumericKeyEncoder, TextKeyEncoder {
   static KeyColumnEncoder of(DataType type) {
     return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, DECIMAL ->
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, DECIMAL ->
           new NumericKeyEncoder(false);
-      case DOUBLE -> new NumericKeyEncoder(true);
-      case TEXT, BYTES -> new TextKeyEncoder(new StringInternTable(), true);
+      case DOUBLE, REAL -> new NumericKeyEncoder(true);
+      case TEXT, UUID, BYTEA, BYTES -> new TextKeyEncoder(new StringInternTable(), true);
     };
   }
 

@@ -72,23 +72,27 @@ final class PartitionKeySampler {
     keptBytes = kept.stream().mapToLong(PartitionKeySampler::bytesOf).sum();
   }
 
+  private static Value prefixOf(TextVector text, int row, DataType type) {
+    return type.equals(DataType.TEXT)
+        ? new Value.Text(Utf8Slice.at(text, row).take(LONGEST_TEXT).toString())
+        : Value.Binary.of(
+            text.bytes(),
+            text.start(row),
+            text.start(row) + Math.min(text.length(row), LONGEST_TEXT));
+  }
+
   private List<Value> valuesOf(Batch keys, int row) {
     return IntStream.range(0, keys.width())
         .mapToObj(
             c ->
                 keys.column(c) instanceof TextVector text && !text.isNull(row)
-                    ? new Value.Text(Utf8Slice.at(text, row).take(LONGEST_TEXT).toString())
+                    ? prefixOf(text, row, types.get(c))
                     : keys.column(c).value(row, types.get(c)))
         .toList();
   }
 
   private static long bytesOf(List<Value> row) {
-    return row.stream()
-        .mapToLong(
-            value ->
-                BYTES_PER_VALUE
-                    + (value instanceof Value.Text(String text) ? 2L * text.length() : 0))
-        .sum();
+    return row.stream().mapToLong(value -> BYTES_PER_VALUE + 2L * Value.characters(value)).sum();
   }
 
   List<List<Value>> keys() {

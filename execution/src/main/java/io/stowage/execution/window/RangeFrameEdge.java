@@ -41,7 +41,7 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
         switch (distance) {
           case Value.Whole(long value) -> BigInteger.valueOf(value);
           case Value.Exact(BigDecimal value) -> value.unscaledValue();
-          case Value.Real _, Value.Null _, Value.Text _ -> BigInteger.ZERO;
+          case Value.Real _, Value.Null _, Value.Text _, Value.Binary _ -> BigInteger.ZERO;
         };
     double real = distance instanceof Value.Real(double value) ? value : 0;
     this.precedes = units.signum() < 0 || real < 0;

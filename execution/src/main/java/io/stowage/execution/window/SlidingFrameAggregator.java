@@ -5,7 +5,6 @@ import io.stowage.execution.aggregate.AggregateAccumulator;
 import io.stowage.execution.aggregate.AggregateArgumentReader;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
-import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -76,7 +75,7 @@ final class SlidingFrameAggregator {
     this.onGrowth = onGrowth;
     AggregateArgumentReader argument = new AggregateArgumentReader(call.aggregate(), columns);
     this.states = AggregateAccumulator.of(call.aggregate());
-    this.isText = call.output().type().equals(DataType.TEXT);
+    this.isText = call.output().type().isByteString();
     this.rowsLeave = call.frame().start().isPresent();
     this.entering = new WindowColumnCursor(pages, argument::read);
     this.leaving = new WindowColumnCursor(pages, argument::read);

@@ -102,7 +102,7 @@ final class WindowFrameBounds {
       case Value.Whole(long value) -> value == 0;
       case Value.Real(double value) -> value == 0;
       case Value.Exact(BigDecimal value) -> value.signum() == 0;
-      case Value.Null _, Value.Text _ -> false;
+      case Value.Null _, Value.Text _, Value.Binary _ -> false;
     };
   }
 }

@@ -162,7 +162,7 @@ public final class WindowOperator extends SingleInputOperator {
 
   /** The operands whose text a call copies into its results. */
   private static Stream<? extends ColumnOrLiteral> textsOf(WindowCall call) {
-    if (!call.output().type().equals(DataType.TEXT)) {
+    if (!call.output().type().isByteString()) {
       return Stream.empty();
     }
     return switch (call) {

@@ -63,7 +63,7 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
       case Value.Real(double x) when x == 1e300 -> new Value.Real(1e140);
       case Value.Exact(BigDecimal x) ->
           new Value.Exact(x.remainder(BigDecimal.TEN.pow(29)).setScale(x.scale()));
-      case Value.Real _, Value.Whole _, Value.Text _, Value.Null _ -> value;
+      case Value.Real _, Value.Whole _, Value.Text _, Value.Binary _, Value.Null _ -> value;
     };
   }
 
@@ -85,7 +85,7 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
                   AggregateFunction.BIT_AND,
                   AggregateFunction.BIT_OR);
           case DECIMAL -> List.of(AggregateFunction.SUM, AggregateFunction.SUM);
-          case TEXT, DATE, TIMESTAMP, BYTES -> List.of();
+          case TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, REAL, UUID, BYTEA, BYTES -> List.of();
         });
     AggregateFunction function = samples.pick(functions);
     DataType result = type;

@@ -66,6 +66,8 @@ final class ReferenceAggregation {
       case BIT_OR -> bitwise(values, (a, b) -> a | b);
       case VAR_POP -> variance(values, values.size());
       case VAR_SAMP -> variance(values, values.size() - 1);
+      case COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
+          throw new IllegalArgumentException("these are compared with PostgreSQL instead");
     };
   }
 
@@ -119,7 +121,8 @@ final class ReferenceAggregation {
       case Value.Whole(long x) -> BigDecimal.valueOf(x);
       case Value.Real(double x) -> new BigDecimal(x);
       case Value.Exact(BigDecimal x) -> x;
-      case Value.Text _, Value.Null _ -> throw new IllegalArgumentException("no number: " + value);
+      case Value.Text _, Value.Binary _, Value.Null _ ->
+          throw new IllegalArgumentException("no number: " + value);
     };
   }
 }

@@ -118,7 +118,8 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
           values.stream().reduce((a, b) -> new Value.Whole(whole(a) & whole(b))).orElse(Value.NULL);
       case BIT_OR ->
           values.stream().reduce((a, b) -> new Value.Whole(whole(a) | whole(b))).orElse(Value.NULL);
-      case VAR_POP, VAR_SAMP -> throw new IllegalArgumentException("no reference for " + call);
+      case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
+          throw new IllegalArgumentException("no reference for " + call);
     };
   }
 
@@ -146,7 +147,8 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
       case Value.Whole(long value) -> BigDecimal.valueOf(value);
       case Value.Real(double value) -> new BigDecimal(value);
       case Value.Exact(BigDecimal value) -> value;
-      case Value.Null _, Value.Text _ -> throw new IllegalArgumentException("no number: " + number);
+      case Value.Null _, Value.Text _, Value.Binary _ ->
+          throw new IllegalArgumentException("no number: " + number);
     };
   }
 

@@ -117,20 +117,24 @@ final class PreparedSqlStatement {
                 i -> formats.isBinary(i) && declared.get(i).isEmpty() && values.get(i).isPresent());
     List<PgType> types =
         parameterTypes(inferred ? describe(session) : StatementDescription.NOTHING);
-    return IntStream.range(0, values.size())
-        .mapToObj(
-            i ->
-                parameter(
-                    declared.get(i),
-                    values
-                        .get(i)
-                        .map(
-                            bytes ->
-                                FrontendMessage.text(
-                                    formats.isBinary(i)
-                                        ? PgBinaryFormat.toText(types.get(i), bytes)
-                                        : bytes))))
-        .toList();
+    return session
+        .timeZone()
+        .apply(
+            () ->
+                IntStream.range(0, values.size())
+                    .mapToObj(
+                        i ->
+                            parameter(
+                                declared.get(i),
+                                values
+                                    .get(i)
+                                    .map(
+                                        bytes ->
+                                            FrontendMessage.text(
+                                                formats.isBinary(i)
+                                                    ? PgBinaryFormat.toText(types.get(i), bytes)
+                                                    : bytes))))
+                    .toList());
   }
 
   /** The parameters for the arguments of an EXECUTE. */

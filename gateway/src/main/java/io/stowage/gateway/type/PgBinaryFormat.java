@@ -42,6 +42,9 @@ public final class PgBinaryFormat {
     }
     return switch (ValueTextFormat.parse(type.dataType(), new String(text, UTF_8))) {
       case Value.Exact(BigDecimal exact) -> PgNumericCodec.encode(exact);
+      case Value.Real(double real) when type.is(PgBaseType.FLOAT4) ->
+          bigEndian(Float.floatToIntBits((float) real), type.size());
+      case Value.Binary binary -> binary.bytes();
       case Value.Real(double real) -> bigEndian(Double.doubleToRawLongBits(real), type.size());
       case Value.Whole(long whole) -> bigEndian(whole - epoch(type), type.size());
       case Value.Text _, Value.Null _ -> text;
@@ -63,7 +66,8 @@ public final class PgBinaryFormat {
       case BOOL -> text(type, Value.of(bytes.get() != 0));
       case INT2 -> text(type, new Value.Whole(bytes.getShort()));
       case INT4, DATE -> text(type, whole(type, bytes.getInt()));
-      case INT8, TIMESTAMP -> text(type, whole(type, bytes.getLong()));
+      case UUID, BYTEA -> text(type, remainderOf(bytes));
+      case INT8, TIMESTAMP, TIMESTAMPTZ -> text(type, whole(type, bytes.getLong()));
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
           text(type, new Value.Whole(Integer.toUnsignedLong(bytes.getInt())));
       case FLOAT4 -> text(type, new Value.Real(bytes.getFloat()));
@@ -81,6 +85,12 @@ public final class PgBinaryFormat {
         .toList();
   }
 
+  private static Value remainderOf(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    return Value.Binary.of(bytes);
+  }
+
   private static Value whole(PgType type, long sinceEpoch) {
     if (sinceEpoch > Long.MAX_VALUE - epoch(type)) {
       throw malformed(type);
@@ -92,7 +102,7 @@ public final class PgBinaryFormat {
     if (type.is(PgBaseType.DATE)) {
       return EPOCH_DAYS;
     }
-    return type.is(PgBaseType.TIMESTAMP) ? EPOCH_MICROS : 0;
+    return type.is(PgBaseType.TIMESTAMP) || type.is(PgBaseType.TIMESTAMPTZ) ? EPOCH_MICROS : 0;
   }
 
   private static ByteBuffer text(PgType type, Value value) {

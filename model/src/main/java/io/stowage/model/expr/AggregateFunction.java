@@ -20,13 +20,22 @@ public enum AggregateFunction {
   /** Of DOUBLEs. */
   VAR_POP,
   /** Of DOUBLEs. */
-  VAR_SAMP;
+  VAR_SAMP,
+  /** Of {@linkplain ScalarFunction#DOUBLE_PAIR pairs}, as are the next two. */
+  COVAR_POP,
+  COVAR_SAMP,
+  CORR,
+  /**
+   * Of {@linkplain ScalarFunction#STRING_AGG_ENTRY entries}, which it joins in the order of their
+   * keys.
+   */
+  STRING_AGG;
 
   /** Whether the result stays the same if some of the input rows are repeated. */
   public boolean ignoresDuplicates() {
     return switch (this) {
       case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
-      case COUNT, SUM, VAR_POP, VAR_SAMP -> false;
+      case COUNT, SUM, VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
     };
   }
 }

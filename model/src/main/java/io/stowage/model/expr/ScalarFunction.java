@@ -137,6 +137,52 @@ public enum ScalarFunction {
   MAKE_DATE,
   /** A TIMESTAMP and a literal pattern. */
   TO_CHAR,
+  /** A TIMESTAMPTZ and the name of a zone: the TIMESTAMP that the clocks show there. */
+  TO_LOCAL_TIME,
+  /** A TIMESTAMP and the name of a zone: the TIMESTAMPTZ at which the clocks show it there. */
+  FROM_LOCAL_TIME,
+  /** A TEXT or a TIMESTAMPTZ, and the name of a zone: the cast to the other, as in that zone. */
+  CAST_IN_ZONE,
+  /**
+   * A TIMESTAMPTZ, numbers of months and of days, and the name of the zone whose calendar counts.
+   */
+  ADD_IN_ZONE,
+
+  /**
+   * A BYTEA and a format, {@code hex}, {@code base64}, {@code escape} or {@code utf8}: its TEXT.
+   */
+  ENCODE,
+  /** The inverse of {@link #ENCODE}. */
+  DECODE,
+
+  /** A TEXT, unchanged if it is JSON. All of these JSON functions fail if it is not. */
+  JSON_CHECK,
+  /** A JSON text in the form that jsonb gives it. */
+  JSON_NORMALIZE,
+  /** A JSON text and a key: the text of the object's last field of that name, or NULL. */
+  JSON_FIELD,
+  /**
+   * A JSON text and an integer, from 0 or back from -1: the text of the array's element, or NULL.
+   */
+  JSON_ELEMENT,
+  /** A JSON text and a TEXT, which is a key for an object and an index for an array. */
+  JSON_PATH_STEP,
+  /**
+   * A JSON text as {@code ->>} gives it: a string without its quotes and escapes, and NULL for
+   * null.
+   */
+  JSON_TEXT,
+  JSON_ARRAY_LENGTH,
+
+  /**
+   * A value and a BOOLEAN for descending: a BYTEA that sorts as the value does, starts with the
+   * byte 1, and is no prefix of another value's.
+   */
+  SORT_KEY,
+  /** A value, a delimiter and any sort keys, packed into one argument for {@code string_agg}. */
+  STRING_AGG_ENTRY,
+  /** Two DOUBLEs, packed into one argument for a covariance or a correlation. */
+  DOUBLE_PAIR,
 
   /**
    * A count of rows, and a value: that value, or an error if a scalar subquery gave more than one.
@@ -148,6 +194,11 @@ public enum ScalarFunction {
   /** Whether a NULL in any argument makes the result NULL. */
   public boolean isStrict() {
     return !TOLERATE_NULL.contains(this);
+  }
+
+  /** Whether a strict function may give NULL although no argument is NULL. */
+  public boolean mayFindNothing() {
+    return this == REGEXP_SUBSTR || EnumSet.range(JSON_FIELD, JSON_TEXT).contains(this);
   }
 
   private static final Set<ScalarFunction> TOLERATE_NULL =

@@ -41,8 +41,9 @@ public record IcebergBucketHash(int modulus) implements HashFunction {
   /** Whether Iceberg defines buckets for keys of this type. */
   public static boolean accepts(DataType type) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT, DECIMAL, TEXT, DATE, TIMESTAMP -> true;
-      case BOOLEAN, DOUBLE, BYTES -> false;
+      case SMALLINT, INTEGER, BIGINT, DECIMAL, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UUID, BYTEA ->
+          true;
+      case BOOLEAN, DOUBLE, REAL, BYTES -> false;
     };
   }
 
@@ -105,6 +106,7 @@ public record IcebergBucketHash(int modulus) implements HashFunction {
       case Value.Whole(long value) -> pointOf(Murmur3.of(value));
       case Value.Exact(BigDecimal value) ->
           pointOf(Murmur3.of(value.unscaledValue().toByteArray()));
+      case Value.Binary binary -> pointOf(Murmur3.of(binary.bytes()));
       case Value.Text(String value) -> pointOf(Murmur3.of(value.getBytes(StandardCharsets.UTF_8)));
       case Value.Real _ -> throw new IllegalArgumentException("Iceberg has no buckets of DOUBLEs");
     };

@@ -78,6 +78,10 @@ public final class KeyHash {
         BigInteger unscaled = value.unscaledValue();
         yield word(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue());
       }
+      case Value.Binary binary -> {
+        byte[] bytes = binary.bytes();
+        yield word(bytes, 0, bytes.length);
+      }
       case Value.Text(String value) -> {
         byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
         yield word(utf8, 0, utf8.length);

@@ -84,11 +84,12 @@ final class ExpressionPrinter {
     DataType type = literal.type();
     return switch (type.kind()) {
       case BOOLEAN -> literal.equals(Literal.TRUE) ? "TRUE" : "FALSE";
-      case SMALLINT, INTEGER, BIGINT, DOUBLE, DECIMAL ->
+      case SMALLINT, INTEGER, BIGINT, DOUBLE, REAL, DECIMAL ->
           ValueTextFormat.format(type, literal.value());
       case TEXT, BYTES ->
           "'" + ValueTextFormat.format(type, literal.value()).replace("'", "''") + "'";
-      case DATE, TIMESTAMP -> type + " '" + ValueTextFormat.format(type, literal.value()) + "'";
+      case DATE, TIMESTAMP, TIMESTAMPTZ, UUID, BYTEA ->
+          type + " '" + ValueTextFormat.format(type, literal.value()) + "'";
     };
   }
 

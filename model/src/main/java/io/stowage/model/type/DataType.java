@@ -12,7 +12,14 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType TEXT = of(Kind.TEXT);
   public static final DataType DATE = of(Kind.DATE);
   public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
+  public static final DataType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
+  public static final DataType REAL = of(Kind.REAL);
+  public static final DataType UUID = of(Kind.UUID);
+  public static final DataType BYTEA = of(Kind.BYTEA);
   public static final DataType BYTES = of(Kind.BYTES);
+
+  /** The length of every UUID. */
+  public static final int UUID_BYTES = 16;
 
   /** The families of types. */
   public enum Kind {
@@ -27,6 +34,14 @@ public record DataType(Kind kind, int precision, int scale) {
     DATE,
     /** Microseconds since 1970-01-01 00:00. */
     TIMESTAMP,
+    /** An instant, in microseconds since 1970-01-01 00:00 UTC. */
+    TIMESTAMPTZ,
+    /** A number of single precision, held as the DOUBLE that equals it. */
+    REAL,
+    /** Sixteen bytes, held and compared as a BYTEA is. */
+    UUID,
+    /** Any bytes, held and compared as those of a TEXT are. */
+    BYTEA,
     /** The opaque state of a partial aggregate. No table or query result has this type. */
     BYTES
   }
@@ -53,6 +68,20 @@ public record DataType(Kind kind, int precision, int scale) {
     return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
   }
 
+  /** Whether it has a negative zero, which equals zero and yet can be told from it. */
+  public boolean isFloatingPoint() {
+    return kind == Kind.DOUBLE || kind == Kind.REAL;
+  }
+
+  public boolean isDateOrTime() {
+    return kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+  }
+
+  /** Whether its values are strings of bytes, whose lengths are added to the {@link #width}. */
+  public boolean isByteString() {
+    return kind == Kind.TEXT || kind == Kind.BYTEA || kind == Kind.UUID || kind == Kind.BYTES;
+  }
+
   /**
    * The widest type whose values hash and sort exactly as this type's do. Columns of one key type
    * join, and share a scheme, without a cast.
@@ -61,20 +90,20 @@ public record DataType(Kind kind, int precision, int scale) {
     return switch (kind) {
       case SMALLINT, INTEGER, BIGINT -> BIGINT;
       case DECIMAL -> decimal(MAX_PRECISION, scale);
-      case BOOLEAN, DOUBLE, TEXT, DATE, TIMESTAMP, BYTES -> this;
+      case BOOLEAN, DOUBLE, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, REAL, UUID, BYTEA, BYTES -> this;
     };
   }
 
   /**
-   * The bytes that one value counts for in a {@link DataSize}. TEXT and BYTES add their length to
+   * The bytes that one value counts for in a {@link DataSize}. Strings of bytes add their length to
    * this, a NULL counts as zero, and each row adds {@link DataSize#ROW_BYTES}.
    */
   public int width() {
     return switch (kind) {
       case BOOLEAN -> 1;
       case SMALLINT -> 2;
-      case INTEGER, DATE, TEXT, BYTES -> 4;
-      case BIGINT, DOUBLE, TIMESTAMP -> 8;
+      case INTEGER, DATE, REAL, TEXT, UUID, BYTEA, BYTES -> 4;
+      case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
       case DECIMAL -> precision <= 18 ? 8 : 16;
     };
   }

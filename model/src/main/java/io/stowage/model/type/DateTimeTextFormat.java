@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,16 +21,17 @@ final class DateTimeTextFormat {
   private static final int DATE_END = USUAL.indexOf(' ');
   private static final int SECONDS_END = USUAL.indexOf('.');
 
-  /** A zone is read and ignored, as for PostgreSQL's TIMESTAMP WITHOUT TIME ZONE. */
+  /** Only a TIMESTAMPTZ takes notice of the zone. */
   private static final Pattern MOMENT =
       Pattern.compile(
           """
           (?<year>\\d{4,9}) (?<mark>[-/]?) (?<month>\\d\\d?) \\k<mark> (?<day>\\d\\d?)
           (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
-              (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) )? )?
+              (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) \\b )? )?
           (?: \\s* (?<early>BC|AD) )?
-          (?: \\s* (?: Z | UTC | GMT | [A-Z]{1,3}[SDE]T | [A-Z]+ / [A-Z_/]+
-                     | [+-] \\d\\d? (?: :? \\d\\d ){0,2} ) )?
+          (?: \\s* (?: (?<zone> Z | UTC | GMT | MSK | [A-Z]{2,3}T | [A-Z]+ / [A-Z_/-]+ )
+                     | (?<sign>[+-]) (?<hours>\\d\\d?) (?: :? (?<minutes>\\d\\d) (?: :? (?<seconds>\\d\\d) )? )?
+                     ) )?
           (?: \\s+ (?<late>BC|AD) )?
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
@@ -39,14 +41,52 @@ final class DateTimeTextFormat {
 
   private DateTimeTextFormat() {}
 
-  private record Moment(long day, long microOfDay) {}
+  /** A date and a time of day. The match is kept for the sake of any zone that followed them. */
+  private record Moment(long day, long microOfDay, Optional<Matcher> parts) {
+    Moment(long day, long microOfDay) {
+      this(day, microOfDay, Optional.empty());
+    }
+  }
 
   static long parseDate(String text) {
     return parse("date", text).day();
   }
 
   static long parseTimestamp(String text) {
-    Moment moment = parse("timestamp", text);
+    return microsOf(parse("timestamp", text), text);
+  }
+
+  /** A text without a zone or an offset is a time in the zone that is given. */
+  static long parseInstant(String text, SqlTimeZone zone) {
+    Moment moment = parse("timestamp with time zone", text);
+    long local = microsOf(moment, text);
+    Optional<Matcher> withOffset = moment.parts().filter(parts -> parts.group("sign") != null);
+    if (withOffset.isPresent()) {
+      return SqlTimeZone.shifted(local, -offsetOf(withOffset.get(), text));
+    }
+    return text.trim().equalsIgnoreCase("epoch")
+        ? 0
+        : moment
+            .parts()
+            .map(parts -> parts.group("zone"))
+            .map(SqlTimeZone::named)
+            .orElse(zone)
+            .fromLocal(local);
+  }
+
+  private static int offsetOf(Matcher parts, String text) {
+    int hours = number(parts, "hours");
+    int minutes = number(parts, "minutes");
+    int seconds = number(parts, "seconds");
+    if (hours > 15 || minutes > 59 || seconds > 59) {
+      throw new StowageException(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT,
+          "time zone displacement out of range: \"%s\"".formatted(text));
+    }
+    return (parts.group("sign").equals("-") ? -1 : 1) * ((hours * 60 + minutes) * 60 + seconds);
+  }
+
+  private static long microsOf(Moment moment, String text) {
     try {
       return Math.addExact(Math.multiplyExact(moment.day(), MICROS_PER_DAY), moment.microOfDay());
     } catch (ArithmeticException _) {
@@ -76,7 +116,7 @@ final class DateTimeTextFormat {
       year = 1 - year;
     }
     long day = epochDay(year, number(parts, "month"), number(parts, "day"), text);
-    return new Moment(day, microOfDay(parts, text));
+    return new Moment(day, microOfDay(parts, text), Optional.of(parts));
   }
 
   /** Whether the text is {@link #USUAL}, up to its date or its seconds or any later digit. */
@@ -144,6 +184,23 @@ final class DateTimeTextFormat {
   }
 
   static String formatTimestamp(long micros) {
+    return formatTimestamp(micros, "");
+  }
+
+  static String formatInstant(long micros, SqlTimeZone zone) {
+    return formatTimestamp(zone.toLocal(micros), formatOffset(zone.offsetAt(micros)));
+  }
+
+  /** Minutes and seconds are written only where there are any, as in +05:30. */
+  static String formatOffset(long offset) {
+    long seconds = Math.abs(offset);
+    return (offset < 0 ? "-" : "+")
+        + padded(seconds / 3600, 2)
+        + (seconds % 3600 == 0 ? "" : ":" + padded(seconds / 60 % 60, 2))
+        + (seconds % 60 == 0 ? "" : ":" + padded(seconds % 60, 2));
+  }
+
+  private static String formatTimestamp(long micros, String offset) {
     long seconds = Math.floorMod(micros, MICROS_PER_DAY) / MICROS_PER_SECOND;
     String time =
         " "
@@ -160,7 +217,7 @@ final class DateTimeTextFormat {
       }
       time += "." + padded(fraction, places);
     }
-    return format(Math.floorDiv(micros, MICROS_PER_DAY), time);
+    return format(Math.floorDiv(micros, MICROS_PER_DAY), time + offset);
   }
 
   private static String format(long day, String time) {

@@ -29,6 +29,9 @@ final class NumberTextFormat {
 
   private static final int GREATEST_PLAIN_EXPONENT = 14;
 
+  /** For a REAL, the exponent starts at 1e6. */
+  private static final int GREATEST_PLAIN_EXPONENT_OF_REAL = 5;
+
   private NumberTextFormat() {}
 
   static long parseInteger(DataType type, String text) {
@@ -67,24 +70,27 @@ final class NumberTextFormat {
     }
   }
 
-  static double parseDouble(String text) {
+  /** Reads a DOUBLE, or a REAL, which is rounded only once. */
+  static double parseFloatingPoint(DataType type, String text) {
+    boolean single = type.equals(DataType.REAL);
+    String name = single ? "real" : "double precision";
     String number = text.trim();
     if (!isPlain(number, ".eE+-")) {
       return switch (number.toLowerCase(Locale.ROOT)) {
         case "nan", "+nan", "-nan" -> Double.NaN;
         case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
         case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
-        default -> throw invalid("double precision", text);
+        default -> throw invalid(name, text);
       };
     }
     double value;
     try {
-      value = Double.parseDouble(number);
+      value = single ? Float.parseFloat(number) : Double.parseDouble(number);
     } catch (NumberFormatException _) {
-      throw invalid("double precision", text);
+      throw invalid(name, text);
     }
     if (Double.isInfinite(value) || (value == 0 && NON_ZERO.matcher(number).find())) {
-      throw outOfRange("\"%s\" is out of range for type double precision".formatted(text));
+      throw outOfRange("\"%s\" is out of range for type %s".formatted(text, name));
     }
     return value;
   }
@@ -120,14 +126,16 @@ final class NumberTextFormat {
     throw invalid("numeric", text);
   }
 
-  static String formatDouble(double value) {
+  static String formatFloatingPoint(DataType type, double value) {
+    boolean single = type.equals(DataType.REAL);
     if (!Double.isFinite(value)) {
       return Double.toString(value);
     }
     String sign = Double.doubleToRawLongBits(value) < 0 ? "-" : "";
-    BigDecimal digits = shortest(Math.abs(value)).stripTrailingZeros();
+    BigDecimal digits = shortest(Math.abs(value), single).stripTrailingZeros();
     int exponent = digits.precision() - digits.scale() - 1;
-    if (LEAST_PLAIN_EXPONENT <= exponent && exponent <= GREATEST_PLAIN_EXPONENT) {
+    if (LEAST_PLAIN_EXPONENT <= exponent
+        && exponent <= (single ? GREATEST_PLAIN_EXPONENT_OF_REAL : GREATEST_PLAIN_EXPONENT)) {
       return sign + digits.toPlainString();
     }
     String mantissa = digits.scaleByPowerOfTen(-exponent).toPlainString();
@@ -138,13 +146,18 @@ final class NumberTextFormat {
    * The fewest digits that read back as {@code value}. Java's own differ at the extremes: it never
    * writes fewer than two (4.9e-324), and it accepts a tie between two doubles (1e23).
    */
-  private static BigDecimal shortest(double value) {
-    if (value == 0 || (Double.MIN_NORMAL <= value && value < 0x1p53)) {
+  private static BigDecimal shortest(double value, boolean single) {
+    if (single && Float.MIN_NORMAL <= value && value < 0x1p24) {
+      return new BigDecimal(Float.toString((float) value));
+    }
+    if (value == 0 || (!single && Double.MIN_NORMAL <= value && value < 0x1p53)) {
       return BigDecimal.valueOf(value);
     }
     BigDecimal exact = new BigDecimal(value);
-    BigDecimal below = new BigDecimal(value - Math.nextDown(value)).divide(BigDecimal.TWO);
-    BigDecimal above = new BigDecimal(Math.ulp(value)).divide(BigDecimal.TWO);
+    double previous = single ? Math.nextDown((float) value) : Math.nextDown(value);
+    BigDecimal below = new BigDecimal(value - previous).divide(BigDecimal.TWO);
+    BigDecimal above =
+        new BigDecimal(single ? Math.ulp((float) value) : Math.ulp(value)).divide(BigDecimal.TWO);
     for (int precision = 1; ; precision++) {
       BigDecimal rounded = exact.round(new MathContext(precision, RoundingMode.HALF_EVEN));
       BigDecimal error = rounded.subtract(exact);

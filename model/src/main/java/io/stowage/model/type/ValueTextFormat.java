@@ -6,7 +6,8 @@ import java.math.BigDecimal;
 import java.util.Locale;
 
 /**
- * Parses and formats values as PostgreSQL does. NULL has no text form, so callers must handle it.
+ * Parses and formats values as PostgreSQL does. NULL has no text form, so callers must handle it. A
+ * TIMESTAMPTZ is read and written in the {@linkplain SqlTimeZone#current current zone}.
  */
 public final class ValueTextFormat {
   /** Reading a number takes time that grows with the square of its length. */
@@ -16,7 +17,7 @@ public final class ValueTextFormat {
 
   /** Reads {@code text} as PostgreSQL's input function for {@code type} does, with its errors. */
   public static Value parse(DataType type, String text) {
-    if (text.length() > LONGEST_SPELLING && type.kind() != DataType.Kind.TEXT) {
+    if (text.length() > LONGEST_SPELLING && !type.isByteString()) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a text of %d characters is too long to read as %s; the limit is %d"
@@ -25,11 +26,15 @@ public final class ValueTextFormat {
     return switch (type.kind()) {
       case BOOLEAN -> Value.of(parseBoolean(text));
       case SMALLINT, INTEGER, BIGINT -> new Value.Whole(NumberTextFormat.parseInteger(type, text));
-      case DOUBLE -> new Value.Real(NumberTextFormat.parseDouble(text));
+      case DOUBLE, REAL -> new Value.Real(NumberTextFormat.parseFloatingPoint(type, text));
       case DECIMAL -> new Value.Exact(NumberTextFormat.parseDecimal(type, text));
       case DATE -> new Value.Whole(DateTimeTextFormat.parseDate(text));
       case TIMESTAMP -> new Value.Whole(DateTimeTextFormat.parseTimestamp(text));
+      case TIMESTAMPTZ ->
+          new Value.Whole(DateTimeTextFormat.parseInstant(text, SqlTimeZone.current()));
       case TEXT -> new Value.Text(withoutNul(text));
+      case UUID -> BinaryTextFormat.parseUuid(text);
+      case BYTEA -> BinaryTextFormat.parseBytea(text);
       case BYTES -> throw new IllegalArgumentException("BYTES has no text form");
     };
   }
@@ -39,9 +44,13 @@ public final class ValueTextFormat {
     return switch (value) {
       case Value.Null _ -> throw new IllegalArgumentException("NULL has no text form");
       case Value.Whole(long whole) -> formatWhole(type, whole);
-      case Value.Real(double real) -> NumberTextFormat.formatDouble(real);
+      case Value.Real(double real) -> NumberTextFormat.formatFloatingPoint(type, real);
       case Value.Exact(BigDecimal exact) -> exact.toPlainString();
       case Value.Text(String text) -> text;
+      case Value.Binary(String hex) ->
+          type.equals(DataType.UUID)
+              ? BinaryTextFormat.formatUuid(hex)
+              : BinaryTextFormat.formatBytea(hex);
     };
   }
 
@@ -51,7 +60,8 @@ public final class ValueTextFormat {
       case SMALLINT, INTEGER, BIGINT -> Long.toString(value);
       case DATE -> DateTimeTextFormat.formatDate(value);
       case TIMESTAMP -> DateTimeTextFormat.formatTimestamp(value);
-      case DOUBLE, DECIMAL, TEXT, BYTES ->
+      case TIMESTAMPTZ -> DateTimeTextFormat.formatInstant(value, SqlTimeZone.current());
+      case DOUBLE, REAL, DECIMAL, TEXT, UUID, BYTEA, BYTES ->
           throw new IllegalArgumentException("a whole number is no " + type);
     };
   }

@@ -11,6 +11,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.DeliveredProperties;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,7 +97,13 @@ final class AggregateAndWindowVerifier {
           !keys.isEmpty()
               && call.filter().isEmpty()
               && call.argument().filter(input.facts()::isNotNull).isPresent();
-      if (counts(call) || (seesValue && call.function() != AggregateFunction.VAR_SAMP)) {
+      if (counts(call)
+          || (seesValue
+              && !EnumSet.of(
+                      AggregateFunction.VAR_SAMP,
+                      AggregateFunction.COVAR_SAMP,
+                      AggregateFunction.CORR)
+                  .contains(call.function()))) {
         facts.addNotNull(call.output());
       }
     }

@@ -8,7 +8,6 @@ import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.type.DataType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -82,7 +81,7 @@ final class ExpressionFactRules {
       return;
     }
     List<Column> arguments = value.columns().toList();
-    if (arguments.stream().noneMatch(argument -> argument.type().equals(DataType.DOUBLE))) {
+    if (arguments.stream().noneMatch(argument -> argument.type().isFloatingPoint())) {
       facts.addFunction(arguments, column, !nullWith(value).isEmpty());
     }
   }
@@ -118,10 +117,10 @@ final class ExpressionFactRules {
     IntStream all = IntStream.range(0, arguments.size());
     return switch (call.function()) {
       case IS_NULL, IS_NOT_NULL, NOT_DISTINCT, KEY_HASH -> true;
-      case REGEXP_SUBSTR -> false;
+
       case COALESCE, GREATEST, LEAST -> all.anyMatch(never);
       case CASE -> all.filter(i -> i % 2 == 1 || i == arguments.size() - 1).allMatch(never);
-      default -> all.allMatch(never);
+      default -> !call.function().mayFindNothing() && all.allMatch(never);
     };
   }
 }

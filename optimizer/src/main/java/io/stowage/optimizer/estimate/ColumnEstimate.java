@@ -68,7 +68,7 @@ public record ColumnEstimate(
 
   /** A column of which only the type and the number of values can be guessed. */
   public static ColumnEstimate guess(DataType type, double distinct) {
-    boolean variable = type.equals(DataType.TEXT) || type.equals(DataType.BYTES);
+    boolean variable = type.isByteString();
     double values = type.equals(DataType.BOOLEAN) ? Math.min(2, distinct) : distinct;
     return new ColumnEstimate(
         Math.max(1, values),
@@ -83,7 +83,7 @@ public record ColumnEstimate(
       case Value.Whole(long whole) -> Optional.of((double) whole);
       case Value.Real(double real) -> Optional.of(real).filter(Double::isFinite);
       case Value.Exact(BigDecimal exact) -> Optional.of(exact.doubleValue());
-      case Value.Null _, Value.Text _ -> Optional.empty();
+      case Value.Null _, Value.Text _, Value.Binary _ -> Optional.empty();
     };
   }
 

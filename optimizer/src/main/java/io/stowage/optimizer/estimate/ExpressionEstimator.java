@@ -75,7 +75,7 @@ final class ExpressionEstimator {
 
   /** How many periods of one unit the values of a date or timestamp fall into. */
   private static double periods(String unit, Expr moment, OutputEstimate input) {
-    double perDay = moment.type().equals(DataType.TIMESTAMP) ? MICROS_PER_DAY : 1;
+    double perDay = moment.type().equals(DataType.DATE) ? 1 : MICROS_PER_DAY;
     double days =
         moment instanceof Column column
             ? input

@@ -15,7 +15,6 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.type.DataType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -114,7 +113,7 @@ public final class LogicalFactDerivation {
     // -0.0 equals 0.0 but casts to different text, so equal DOUBLEs do not determine the values
     // computed from them.
     List<Column> arguments = value.columns().toList();
-    return arguments.stream().anyMatch(argument -> argument.type().equals(DataType.DOUBLE))
+    return arguments.stream().anyMatch(argument -> argument.type().isFloatingPoint())
         ? facts
         : facts.withDependency(ColumnSet.of(arguments), ColumnSet.of(column));
   }

@@ -10,7 +10,6 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TablePart;
-import io.stowage.model.type.DataType;
 import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.estimate.SelectivityEstimator;
 import io.stowage.optimizer.fact.ColumnLiteralComparison;
@@ -57,8 +56,7 @@ public final class ScanPruningEstimator {
     boolean isFirstSortKey =
         !layout.order().isEmpty()
             && scan.columnOf(layout.order().getFirst().field()).equals(Optional.of(column));
-    boolean isTime =
-        column.type().equals(DataType.DATE) || column.type().equals(DataType.TIMESTAMP);
+    boolean isTime = column.type().isDateOrTime();
     boolean isOwnFiles =
         !(scan.part() instanceof TablePart.InLayout) && !SecondLayout.isStoredName(scan.table());
     return isFirstSortKey || (isTime && isOwnFiles);

@@ -37,13 +37,15 @@ public final class ResultRowMessageCodec {
     var message =
         WorkerProto.ReadPageRequest.newBuilder().setAttempt(attempt).setTask(task).setPage(page);
     return switch (form) {
-      case ResultRowFormat.Values _ -> message.build();
+      case ResultRowFormat.Values(String timeZone) -> message.setTimeZone(timeZone).build();
       case ResultRowFormat.Copy copy -> message.setForm(encode(copy)).build();
     };
   }
 
   public static ResultRowFormat decode(WorkerProto.ReadPageRequest message) {
-    return message.hasForm() ? decode(message.getForm()) : ResultRowFormat.VALUES;
+    return message.hasForm()
+        ? decode(message.getForm())
+        : new ResultRowFormat.Values(message.getTimeZone());
   }
 
   private static WorkerProto.CopyForm encode(ResultRowFormat.Copy form) {
@@ -58,6 +60,7 @@ public final class ResultRowMessageCodec {
                       .setQuote(lines.quote())
                       .setEscape(lines.escape())
                       .setNullText(lines.nullText())
+                      .setTimeZone(lines.timeZone())
                       .addAllAlwaysQuoted(lines.alwaysQuoted()))
               .build();
     };
@@ -72,7 +75,8 @@ public final class ResultRowMessageCodec {
             (char) lines.getQuote(),
             (char) lines.getEscape(),
             lines.getNullText(),
-            lines.getAlwaysQuotedList())
+            lines.getAlwaysQuotedList(),
+            lines.getTimeZone())
         : new ResultRowFormat.Blocks();
   }
 

@@ -45,6 +45,7 @@ public final class ValueMessageCodec {
                       .setUnscaled(ByteString.copyFrom(exact.unscaledValue().toByteArray()))
                       .setScale(exact.scale()));
           case Value.Text(String text) -> message.setText(text);
+          case Value.Binary binary -> message.setBinary(ByteString.copyFrom(binary.bytes()));
         })
         .build();
   }
@@ -59,6 +60,7 @@ public final class ValueMessageCodec {
               new BigDecimal(
                   new BigInteger(message.getExact().getUnscaled().toByteArray()),
                   message.getExact().getScale()));
+      case BINARY -> Value.Binary.of(message.getBinary().toByteArray());
       case TEXT -> new Value.Text(message.getText());
     };
   }

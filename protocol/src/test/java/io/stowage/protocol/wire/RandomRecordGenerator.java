@@ -87,6 +87,7 @@ final class RandomRecordGenerator {
           // The coordinator resolves parts before it sends a scan.
           case "TablePart" -> TablePart.WHOLE;
           case "Scheme" -> scheme();
+          case "Binary" -> Value.Binary.of((byte) random.nextInt());
           case "Subpartitioning" -> subpartitioning();
           case "Partitioned" -> type == TablePartitioning.Partitioned.class ? spread() : null;
           default -> null;

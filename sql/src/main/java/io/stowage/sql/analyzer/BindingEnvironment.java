@@ -34,8 +34,10 @@ public record BindingEnvironment(
    */
   public Optional<BoundExpression> sessionValue(String function) {
     return switch (function) {
-      case "now", "current_timestamp", "localtimestamp" ->
+      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" ->
           Optional.of(BoundExpression.of(timestamp()));
+      case "localtimestamp" ->
+          Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.TIMESTAMP)));
       case "current_date" ->
           Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.DATE)));
       case "current_user", "session_user", "current_role" ->
@@ -46,6 +48,6 @@ public record BindingEnvironment(
 
   private Literal timestamp() {
     long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
-    return new Literal(new Value.Whole(micros), DataType.TIMESTAMP);
+    return new Literal(new Value.Whole(micros), DataType.TIMESTAMPTZ);
   }
 }

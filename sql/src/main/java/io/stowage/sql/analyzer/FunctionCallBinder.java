@@ -4,9 +4,11 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.type.SortDirection;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.planbuilder.OrderedSetAggregatePlanner;
 import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.OrderByItem;
 import io.stowage.sql.syntax.WindowSpecification;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
@@ -25,8 +27,11 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
 
   BoundExpression bind() {
     String name = call.name();
-    if (!call.orderBy().isEmpty() && !name.endsWith("_agg")) {
-      throw call.token().unsupported("ORDER BY in an aggregate");
+    if (!call.orderBy().isEmpty() && (!name.endsWith("_agg") || call.over().isPresent())) {
+      throw call.token().unsupported("ORDER BY in this aggregate");
+    }
+    if (name.equals(AggregateFunctionResolver.STRING_AGG) && call.arguments().size() != 2) {
+      throw error(SqlState.UNDEFINED_FUNCTION, name + " takes a value and a delimiter");
     }
     if (WindowFunctionAnalyzer.needsWindow(name)
         && (call.over().isEmpty() || call.filter().isPresent())) {
@@ -100,12 +105,36 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
                 arguments.addAll(
                     OrderedSetAggregatePlanner.sortedBy(
                         ofOneRow().bind(item.key()), item.direction())));
+    if (call.name().equals(AggregateFunctionResolver.STRING_AGG)) {
+      arguments.addAll(sortKeys(List.copyOf(arguments)));
+    }
     Optional<Expr> filter = call.filter().map(ofOneRow()::condition);
     Stream<Column> read =
         Stream.concat(
             arguments.stream().flatMap(BoundExpression::columns),
             filter.stream().flatMap(Expr::columns));
     return aggregation(read).aggregate(call.name(), arguments, call.distinct(), filter);
+  }
+
+  /**
+   * As in PostgreSQL, DISTINCT also sorts by the value, and allows no key that could split
+   * duplicates.
+   */
+  private List<BoundExpression> sortKeys(List<BoundExpression> arguments) {
+    List<BoundExpression> keys = new ArrayList<>();
+    for (OrderByItem item : call.orderBy()) {
+      BoundExpression key = ofOneRow().bind(item.key());
+      if (call.distinct() && !arguments.contains(key)) {
+        throw error(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "in an aggregate with DISTINCT, ORDER BY expressions must appear in the argument list");
+      }
+      keys.add(AggregateFunctionResolver.sortKey(key, item.direction()));
+    }
+    if (call.distinct()) {
+      keys.add(AggregateFunctionResolver.sortKey(arguments.getFirst(), SortDirection.ASC));
+    }
+    return keys;
   }
 
   /**

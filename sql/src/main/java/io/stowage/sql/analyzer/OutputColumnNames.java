@@ -29,6 +29,9 @@ public final class OutputColumnNames {
       case ExpressionSyntax.FunctionCall call -> Optional.of(call.name());
       case ExpressionSyntax.Exists _ -> Optional.of("exists");
       case ExpressionSyntax.Cast cast -> given(cast.operand());
+      case ExpressionSyntax.Operation cast when cast.function().startsWith("::") ->
+          given(cast.operands().getFirst())
+              .or(() -> Optional.of(cast.function().substring("::".length())));
       case ExpressionSyntax.PgCast cast -> given(cast.operand());
       case ExpressionSyntax.Subscript subscript -> given(subscript.array());
       case ExpressionSyntax.FieldSelection field -> Optional.of(field.token().value());

@@ -17,6 +17,7 @@ import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.WindowSpecification;
 import io.stowage.sql.syntax.WindowSpecification.FrameBound;
 import io.stowage.sql.syntax.WindowSpecification.FrameClause;
+import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.IntervalArithmetic;
 import java.util.ArrayList;
@@ -83,7 +84,7 @@ final class WindowFunctionAnalyzer {
    */
   BoundExpression call(
       String function,
-      List<BoundExpression> arguments,
+      List<BoundExpression> given,
       WindowSpecification written,
       ExpressionBinder binder) {
     WindowSpecification window = resolveNamedWindow(written, definitions);
@@ -92,6 +93,15 @@ final class WindowFunctionAnalyzer {
             binder.bind(window.partitionBy()),
             binder.bind(window.orderBy().stream().map(OrderByItem::key).toList()),
             window.orderBy().stream().map(OrderByItem::direction).toList());
+    List<BoundExpression> arguments = new ArrayList<>(given);
+    if (function.equals(AggregateFunctionResolver.STRING_AGG)) {
+      // It joins its values in the order of the window.
+      for (int i = 0; i < partitioning.order().size(); i++) {
+        arguments.add(
+            AggregateFunctionResolver.sortKey(
+                partitioning.order().get(i), partitioning.directions().get(i)));
+      }
+    }
     WindowPlanner trial =
         partitioning.over(new LogicalPlanBuilder(ids, LogicalPlanBuilder.oneRow()), term -> term);
     WindowFrame frame = frame(window, trial, binder);

@@ -69,7 +69,7 @@ public final class PlanSizeLimit {
   }
 
   private void add(Value value) {
-    addBytes(BYTES_PER_TERM + (value instanceof Value.Text(String text) ? text.length() : 0));
+    addBytes(BYTES_PER_TERM + Value.characters(value));
   }
 
   private void addBytes(int count) {

@@ -17,7 +17,6 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableStatistics;
-import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
@@ -34,7 +33,8 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
   private static final String TABLE = "subpartitioned";
   private static final int MOST_TOKENS = 200;
   private static final Set<String> SESSION_VALUES =
-      SqlToken.words("now current_date current_timestamp localtimestamp current_user session_user");
+      SqlToken.words(
+          "now transaction_timestamp statement_timestamp current_date current_timestamp localtimestamp current_user session_user");
   private static final Set<String> BEFORE_TYPE_NAME = SqlToken.words(":: as");
 
   /** The last token only marks the end of the expression. */
@@ -64,7 +64,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
           first,
           "must compute one value from the row's columns, without aggregates, windows or subqueries");
     }
-    if (expression.type().keyType().equals(DataType.DOUBLE)) {
+    if (expression.type().isFloatingPoint()) {
       throw invalid(first, "cannot be a floating-point number; cast it to an integer");
     }
     List<Column> read = expression.columns().distinct().toList();

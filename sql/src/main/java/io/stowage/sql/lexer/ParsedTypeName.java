@@ -16,7 +16,7 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
   public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 10);
 
   private static final String KNOWN =
-      "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DECIMAL, TEXT, DATE and TIMESTAMP";
+      "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, TEXT, BYTEA, UUID, DATE, TIMESTAMP and TIMESTAMPTZ";
 
   public static ParsedTypeName of(DataType type) {
     return new ParsedTypeName(type, false, OptionalInt.empty());
@@ -36,19 +36,16 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
       case "char", "character" ->
           text(tokens, tokens.accept("varying") ? OptionalInt.empty() : OptionalInt.of(1));
       case "date" -> of(DataType.DATE);
-      case "timestamp" -> timestamp(tokens);
-      case "real",
-          "float4",
-          "time",
-          "timestamptz",
-          "interval",
-          "bytea",
-          "bit",
-          "json",
-          "jsonb",
-          "uuid",
-          "serial",
-          "bigserial" ->
+      case "timestamp" -> timestamp(tokens, DataType.TIMESTAMP);
+      case "timestamptz" -> timestamp(tokens, DataType.TIMESTAMPTZ);
+      case "real", "float4" -> of(DataType.REAL);
+      case "uuid" -> of(DataType.UUID);
+      case "bytea" -> of(DataType.BYTEA);
+      case "json", "jsonb" ->
+          throw name.unsupported(
+              "a column of the type " + name.value(),
+              "store it as TEXT, and cast that where it is read");
+      case "time", "interval", "bit", "serial", "bigserial" ->
           throw name.unsupported("the type " + name.value(), KNOWN);
       default ->
           throw name.error(
@@ -67,8 +64,9 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
 
   private static ParsedTypeName real(TokenCursor tokens) {
     if (!tokens.accept("precision") && tokens.accept("(")) {
-      tokens.integer("a FLOAT's precision", 25, 53);
+      int bits = tokens.integer("a FLOAT's precision", 1, Double.PRECISION);
       tokens.expect(")");
+      return of(bits <= Float.PRECISION ? DataType.REAL : DataType.DOUBLE);
     }
     return of(DataType.DOUBLE);
   }
@@ -92,7 +90,7 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
     return new ParsedTypeName(DataType.TEXT, false, OptionalInt.of(length));
   }
 
-  private static ParsedTypeName timestamp(TokenCursor tokens) {
+  private static ParsedTypeName timestamp(TokenCursor tokens, DataType usual) {
     if (tokens.accept("(")) {
       if (tokens.integer("a TIMESTAMP's precision", 0, 6) < 6) {
         throw tokens
@@ -102,9 +100,9 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
       tokens.expect(")");
     }
     if (tokens.accept("with", "time", "zone")) {
-      throw tokens.peek(-1).unsupported("TIMESTAMP WITH TIME ZONE");
+      return of(DataType.TIMESTAMPTZ);
     }
     tokens.accept("without", "time", "zone");
-    return of(DataType.TIMESTAMP);
+    return of(usual);
   }
 }

@@ -6,6 +6,7 @@ import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ArrayContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.AtTimeZoneContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.BetweenContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.CallContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.CaseContext;
@@ -232,6 +233,10 @@ record ExpressionAstBuilder(
             switch (operand) {
               case PlainPrimaryContext plain -> primary(plain.primary());
               case InfixContext infix -> infix(infix);
+              case AtTimeZoneContext at ->
+                  FunctionCall.scalar(
+                      tokens.at(at.operator).synthetic(SqlToken.Kind.WORD, "timezone"),
+                      List.of(of(at.operand(1)), of(at.operand(0))));
               case QualifiedInfixContext infix -> qualifiedInfix(infix);
               case PrefixContext prefix -> prefix(tokens.at(prefix.operator), of(prefix.operand()));
               case PostfixCastContext cast ->
@@ -411,6 +416,9 @@ record ExpressionAstBuilder(
   }
 
   private ExpressionSyntax cast(SqlToken at, ExpressionSyntax operand, TypeContext type) {
+    if (tokens.last(type).is("json") || tokens.last(type).is("jsonb")) {
+      return new Operation(at, "::" + tokens.last(type).value(), List.of(operand));
+    }
     return type.array != null || PgType.acceptCatalogType(tokens.cursor(type)).isPresent()
         ? new ExpressionSyntax.PgCast(at, operand, PgType.parse(tokens.cursor(type)))
         : new ExpressionSyntax.Cast(at, operand, type(type));

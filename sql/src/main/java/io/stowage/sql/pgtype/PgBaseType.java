@@ -13,7 +13,7 @@ public enum PgBaseType {
   INT2(21, 1005, "smallint", 2, 'N', DataType.SMALLINT),
   INT4(23, 1007, "integer", 4, 'N', DataType.INTEGER),
   INT8(20, 1016, "bigint", 8, 'N', DataType.BIGINT),
-  FLOAT4(700, 1021, "real", 4, 'N', DataType.DOUBLE),
+  FLOAT4(700, 1021, "real", 4, 'N', DataType.REAL),
   FLOAT8(701, 1022, "double precision", 8, 'N', DataType.DOUBLE),
   /** A parameter gets its precision and scale from its value. These stand in until then. */
   NUMERIC(1700, 1231, "numeric", -1, 'N', DataType.decimal(18, 6)),
@@ -22,6 +22,9 @@ public enum PgBaseType {
   VARCHAR(1043, 1015, "character varying", -1, 'S', DataType.TEXT),
   DATE(1082, 1182, "date", 4, 'D', DataType.DATE),
   TIMESTAMP(1114, 1115, "timestamp without time zone", 8, 'D', DataType.TIMESTAMP),
+  TIMESTAMPTZ(1184, 1185, "timestamp with time zone", 8, 'D', DataType.TIMESTAMPTZ),
+  UUID(2950, 2951, "uuid", 16, 'U', DataType.UUID),
+  BYTEA(17, 1001, "bytea", -1, 'U', DataType.BYTEA),
   OID(26, 1028, "oid", 4, 'N', DataType.BIGINT),
   CHAR(18, 1002, "\"char\"", 1, 'Z', DataType.TEXT),
   NAME(19, 1003, "name", 64, 'S', DataType.TEXT),
@@ -63,6 +66,10 @@ public enum PgBaseType {
       case TEXT -> TEXT;
       case DATE -> DATE;
       case TIMESTAMP -> TIMESTAMP;
+      case TIMESTAMPTZ -> TIMESTAMPTZ;
+      case REAL -> FLOAT4;
+      case UUID -> UUID;
+      case BYTEA -> BYTEA;
       case BYTES -> throw new IllegalArgumentException("no result has the type " + type);
     };
   }

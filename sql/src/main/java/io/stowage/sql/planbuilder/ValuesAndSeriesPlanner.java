@@ -76,7 +76,8 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
   }
 
   private RelationPlan times(String name, List<BoundExpression> arguments) {
-    Field bound = new Field(BOUND, DataType.TIMESTAMP);
+    boolean ofInstants = arguments.stream().anyMatch(term -> term.is(DataType.Kind.TIMESTAMPTZ));
+    Field bound = new Field(BOUND, ofInstants ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP);
     BoundExpression first = BoundExpression.of(TypeCoercion.assign(arguments.getFirst(), bound));
     BoundExpression last = BoundExpression.of(TypeCoercion.assign(arguments.get(1), bound));
     BoundExpression.Interval step = IntervalArithmetic.require(arguments.getLast());
@@ -87,7 +88,7 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
         BoundExpression.of(
             IntervalArithmetic.length(ScalarFunctionResolver.call("-", last, first)));
     long count = count(OptionalLong.of(0), LiteralTyping.whole(distance, bound.name()), stride);
-    if (step.hasMonths() && count > 0) {
+    if ((step.hasMonths() || (ofInstants && step.hasDays())) && count > 0) {
       return calendar(name, first, last, step, stride.orElse(0) > 0 ? "<=" : ">=");
     }
     return steps(name, first, step, count);
@@ -117,8 +118,9 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
   }
 
   /**
-   * Lists a series whose step has months. Months differ in length and each value is computed from
-   * the one before it, so the Series operator cannot produce these.
+   * Lists a series whose step has months, or days in a zone whose clocks change. Those differ in
+   * length and each value is computed from the one before it, so the Series operator cannot produce
+   * these.
    */
   private RelationPlan calendar(
       String name,
@@ -137,7 +139,7 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
       rows.add(List.of(LiteralTyping.require(time.value(), name).value()));
     }
     return RelationPlan.of(
-        LogicalPlan.of(new Values(List.of(ids.fresh(name, DataType.TIMESTAMP)), rows)));
+        LogicalPlan.of(new Values(List.of(ids.fresh(name, first.value().type())), rows)));
   }
 
   private static boolean isExact(BoundExpression term) {
@@ -149,7 +151,8 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
   private static boolean isTime(BoundExpression term) {
     return term instanceof BoundExpression.Interval
         || term.is(DataType.Kind.DATE)
-        || term.is(DataType.Kind.TIMESTAMP);
+        || term.is(DataType.Kind.TIMESTAMP)
+        || term.is(DataType.Kind.TIMESTAMPTZ);
   }
 
   private static long count(OptionalLong first, OptionalLong last, OptionalLong step) {

@@ -78,11 +78,11 @@ public final class WindowPlanner {
   public Literal offset(WindowFrame.Unit unit, BoundExpression distance, int sign) {
     DataType key =
         unit == WindowFrame.Unit.ROWS ? DataType.BIGINT : order.getFirst().column().type();
-    if (key.equals(DataType.TEXT) || key.equals(DataType.BOOLEAN)) {
+    if (key.isByteString() || key.equals(DataType.BOOLEAN)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED, "RANGE with an offset cannot be ordered by " + key);
     }
-    boolean isTime = key.equals(DataType.DATE) || key.equals(DataType.TIMESTAMP);
+    boolean isTime = key.isDateOrTime();
     BoundExpression amount =
         isTime
             ? BoundExpression.of(IntervalArithmetic.micros(IntervalArithmetic.require(distance)))
@@ -90,7 +90,10 @@ public final class WindowPlanner {
     if (key.equals(DataType.DATE)) {
       amount = ScalarFunctionResolver.call("/", amount, BoundExpression.of(MICROS_PER_DAY));
     }
-    Field field = new Field("a frame's offset", isTime ? DataType.BIGINT : key.keyType());
+    Field field =
+        new Field(
+            "a frame's offset",
+            isTime ? DataType.BIGINT : key.isFloatingPoint() ? DataType.DOUBLE : key.keyType());
     BoundExpression offset = BoundExpression.of(TypeCoercion.assign(amount, field));
     if (!ScalarFunctionResolver.holds(">=", offset, BoundExpression.of(Literal.bigint(0)))
         || !ScalarFunctionResolver.holds("=", offset, amount)) {

@@ -49,7 +49,7 @@ final class SessionStatementParser {
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
-    if (tokens.accept("default")) {
+    if (tokens.accept("default") || (name.equals("timezone") && tokens.accept("local"))) {
       return new SqlStatement.ResetSetting(text, Optional.of(name));
     }
     StringJoiner values = new StringJoiner(", ");

@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import com.google.common.collect.Sets;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
@@ -152,6 +153,11 @@ public sealed interface SqlStatement {
   record SplitLargePartitions(String text, String table, OptionalInt targetRows)
       implements SqlStatement {}
 
+  /** ALTER TABLE ... REPLACE SUBPARTITION, or DROP SUBPARTITION if there are no new rows. */
+  record ReplaceSubpartition(
+      String text, String table, UntypedConstant value, Optional<Insert> newRows)
+      implements SqlStatement {}
+
   /** ALTER TABLE ... COMPACT [LAYOUT name] [MINOR]. */
   record CompactTable(String text, String table, Optional<String> secondLayout, boolean minor)
       implements SqlStatement {}
@@ -244,6 +250,7 @@ public sealed interface SqlStatement {
       case SetLayout alter -> Optional.of(alter.table());
       case AlterColumns alter -> Optional.of(alter.table());
       case SplitLargePartitions alter -> Optional.of(alter.table());
+      case ReplaceSubpartition alter -> Optional.of(alter.table());
       case SplitPartition alter -> Optional.of(alter.table());
       case CompactTable alter -> Optional.of(alter.table());
       case ChangeSecondLayout alter -> Optional.of(alter.table());
@@ -277,6 +284,8 @@ public sealed interface SqlStatement {
       case SetLayout alter -> Set.of(alter.table());
       case AlterColumns _ -> Set.of();
       case SplitLargePartitions alter -> Set.of(alter.table());
+      case ReplaceSubpartition alter ->
+          Sets.union(Set.of(alter.table()), alter.newRows().map(Insert::reads).orElse(Set.of()));
       case SplitPartition alter -> Set.of(alter.table());
       case CompactTable alter -> Set.of(alter.table());
       case AddLayout add when add.join().isPresent() ->

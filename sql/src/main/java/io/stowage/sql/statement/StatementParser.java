@@ -243,6 +243,19 @@ public final class StatementParser {
     if (tokens.accept("split", "large", "partitions")) {
       return new SqlStatement.SplitLargePartitions(text, table, targetRows());
     }
+    if (tokens.accept("drop", "subpartition", "(")) {
+      return new SqlStatement.ReplaceSubpartition(
+          text, table, subpartitionValue(), Optional.empty());
+    }
+    if (tokens.accept("replace", "subpartition", "(")) {
+      UntypedConstant value = subpartitionValue();
+      tokens.expect("as");
+      return new SqlStatement.ReplaceSubpartition(
+          text,
+          table,
+          value,
+          Optional.of(new SqlStatement.Insert(text, table, List.of(), query())));
+    }
     if (tokens.accept("compact")) {
       Optional<String> layout =
           tokens.accept("layout") ? Optional.of(tokens.name().value()) : Optional.empty();
@@ -268,6 +281,12 @@ public final class StatementParser {
           .syntaxError("ADD, DROP, RENAME, ALTER, SET, SPLIT, COMPACT, REFRESH LAYOUT or OWNER TO");
     }
     return new SqlStatement.SetLayout(text, table, requiredLayout());
+  }
+
+  private UntypedConstant subpartitionValue() {
+    UntypedConstant value = UntypedConstant.parse(tokens);
+    tokens.expect(")");
+    return value;
   }
 
   private OptionalInt targetRows() {

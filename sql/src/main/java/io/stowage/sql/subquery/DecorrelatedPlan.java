@@ -6,7 +6,6 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.model.type.DataType;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
@@ -199,7 +198,7 @@ final class DecorrelatedPlan {
       if (asKey(condition).orElse(null)
               instanceof CorrelatedComparison(ScalarFunction f, Column mine, Column theirs)
           && mine.type().equals(theirs.type())
-          && (f == ScalarFunction.NOT_DISTINCT || !mine.type().equals(DataType.DOUBLE))) {
+          && (f == ScalarFunction.NOT_DISTINCT || !mine.type().isFloatingPoint())) {
         equivalents.putIfAbsent(theirs, mine);
       }
     }

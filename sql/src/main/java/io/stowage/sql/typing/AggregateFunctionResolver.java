@@ -3,24 +3,41 @@ package io.stowage.sql.typing;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Resolves SQL's aggregate functions, and expresses them through the few that the engine computes.
  * For example, {@code avg} is a sum divided by a count.
  */
 public final class AggregateFunctionResolver {
+  public static final String STRING_AGG = "string_agg";
+
   private static final Set<String> NAMES =
       SqlToken.words(
           "count sum avg min max bool_and every bool_or any_value variance var_samp var_pop stddev"
-              + " stddev_samp stddev_pop bit_and bit_or");
+              + " stddev_samp stddev_pop bit_and bit_or corr covar_pop covar_samp string_agg");
 
+  private static final Map<String, AggregateFunction> OF_PAIRS =
+      Map.of(
+          "corr",
+          AggregateFunction.CORR,
+          "covar_pop",
+          AggregateFunction.COVAR_POP,
+          "covar_samp",
+          AggregateFunction.COVAR_SAMP);
   private static final Set<String> ORDERED =
       SqlToken.words("percentile_cont percentile_disc median mode");
 
@@ -35,6 +52,9 @@ public final class AggregateFunctionResolver {
 
     default Expr sum(Expr number) {
       DataType type = number.type();
+      if (type.equals(DataType.REAL)) {
+        return TypeCoercion.to(sum(TypeCoercion.to(number, DataType.DOUBLE)), type);
+      }
       DataType widened =
           switch (type.kind()) {
             case SMALLINT, INTEGER -> DataType.BIGINT;
@@ -74,6 +94,13 @@ public final class AggregateFunctionResolver {
 
   public static BoundExpression apply(
       String name, List<BoundExpression> arguments, Accumulator into) {
+    if (name.equals(STRING_AGG)) {
+      return BoundExpression.of(joined(new FunctionArguments(name, arguments), into));
+    }
+    if (OF_PAIRS.containsKey(name)) {
+      return BoundExpression.of(
+          ofPairs(new FunctionArguments(name, arguments).requireSize(2, 2), into));
+    }
     FunctionArguments a =
         new FunctionArguments(name, arguments).requireSize(name.equals("count") ? 0 : 1, 1);
     if (a.size() == 0) {
@@ -92,7 +119,7 @@ public final class AggregateFunctionResolver {
         switch (name) {
           case "count" -> into.count(Optional.of(a.get(0).value()));
           case "sum" -> into.sum(a.number(0));
-          case "avg" -> average(a.number(0), into);
+          case "avg" -> average(a.get(0).is(Kind.REAL) ? a.real(0) : a.number(0), into);
           case "min", "any_value" -> into.min(a.get(0).value());
           case "max" -> into.max(a.get(0).value());
           case "bool_and", "every" -> into.min(TypeCoercion.condition(a.get(0)));
@@ -101,6 +128,42 @@ public final class AggregateFunctionResolver {
           case "bit_or" -> bitwise(AggregateFunction.BIT_OR, a.integer(0), into);
           default -> varianceOrStddev(a, into);
         });
+  }
+
+  /** An argument for {@code string_agg}, after its value and delimiter, that orders the values. */
+  public static BoundExpression sortKey(BoundExpression value, SortDirection direction) {
+    Expr key =
+        FunctionCall.of(
+            ScalarFunction.SORT_KEY,
+            DataType.BYTEA,
+            IntervalArithmetic.sortable(value),
+            direction.descending() ? Literal.TRUE : Literal.FALSE);
+    Value ofNull = Value.Binary.of((byte) (direction.nullsFirst() ? 0 : 2));
+    return BoundExpression.of(
+        ConditionalFunctionResolver.coalesce(key, new Literal(ofNull, DataType.BYTEA)));
+  }
+
+  /** A NULL value is left out, and a NULL delimiter is empty. */
+  private static Expr joined(FunctionArguments a, Accumulator into) {
+    boolean isBinary = a.get(0).is(Kind.BYTEA);
+    List<Expr> parts = new ArrayList<>();
+    parts.add(isBinary ? a.bytea(0) : a.text(0));
+    parts.add(
+        isBinary
+            ? ConditionalFunctionResolver.coalesce(
+                a.bytea(1), new Literal(Value.Binary.of(), DataType.BYTEA))
+            : ConditionalFunctionResolver.coalesce(a.text(1), Literal.text("")));
+    IntStream.range(2, a.size()).mapToObj(a::bytea).forEach(parts::add);
+    return into.add(
+        AggregateFunction.STRING_AGG,
+        Optional.of(new FunctionCall(ScalarFunction.STRING_AGG_ENTRY, parts, DataType.BYTEA)),
+        parts.getFirst().type());
+  }
+
+  private static Expr ofPairs(FunctionArguments a, Accumulator into) {
+    Expr pair = FunctionCall.of(ScalarFunction.DOUBLE_PAIR, DataType.BYTEA, a.real(0), a.real(1));
+    return into.add(
+        Objects.requireNonNull(OF_PAIRS.get(a.function())), Optional.of(pair), DataType.DOUBLE);
   }
 
   /** Where the count is 0 the sum is NULL, so this never divides by zero. */

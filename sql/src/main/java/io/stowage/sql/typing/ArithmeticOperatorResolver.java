@@ -27,7 +27,12 @@ final class ArithmeticOperatorResolver {
 
   /** One of the five arithmetic functions of two numbers. */
   static Expr numbers(ScalarFunction function, Expr left, Expr right) {
-    DataType common = TypeCoercion.common(left, right).orElseThrow();
+    DataType common = TypeCoercion.ofOperands(left, right).orElseThrow();
+    if (common.kind() == Kind.REAL) {
+      // A double has so many more bits that rounding twice gives the same result as rounding once.
+      return TypeCoercion.to(
+          numbers(function, TypeCoercion.to(left, DataType.DOUBLE), right), common);
+    }
     if (common.isInteger()) {
       return FunctionCall.of(function, common, left, right);
     }
@@ -66,7 +71,7 @@ final class ArithmeticOperatorResolver {
       return IntervalArithmetic.plus(left, right);
     }
     if (a.get(time) instanceof BoundExpression.Interval interval) {
-      return BoundExpression.of(IntervalArithmetic.after(a.timestamp(1 - time), interval));
+      return BoundExpression.of(IntervalArithmetic.after(a.moment(1 - time), interval));
     }
     if (!isTime(a.get(time))) {
       return BoundExpression.of(numbers(ScalarFunction.ADD, a));
@@ -78,7 +83,7 @@ final class ArithmeticOperatorResolver {
     }
     return BoundExpression.of(
         IntervalArithmetic.after(
-            a.timestamp(time), IntervalArithmetic.of(other).orElseThrow(a::mismatch)));
+            a.moment(time), IntervalArithmetic.of(other).orElseThrow(a::mismatch)));
   }
 
   private static BoundExpression subtract(FunctionArguments a) {
@@ -99,9 +104,8 @@ final class ArithmeticOperatorResolver {
       return BoundExpression.of(
           FunctionCall.of(ScalarFunction.ADD_DAYS, DataType.DATE, a.time(0), negate(a.integer(1))));
     }
-    return BoundExpression.Interval.ofMicros(
-        FunctionCall.of(
-            ScalarFunction.DIFFERENCE, DataType.BIGINT, a.timestamp(0), a.timestamp(1)));
+    return IntervalArithmetic.ofDifference(
+        new FunctionCall(ScalarFunction.DIFFERENCE, a.moments(0, 1), DataType.BIGINT));
   }
 
   private static BoundExpression multiply(FunctionArguments a) {
@@ -143,6 +147,6 @@ final class ArithmeticOperatorResolver {
   }
 
   private static boolean isTime(BoundExpression term) {
-    return term.is(Kind.DATE) || term.is(Kind.TIMESTAMP);
+    return term.is(Kind.DATE) || term.is(Kind.TIMESTAMP) || term.is(Kind.TIMESTAMPTZ);
   }
 }

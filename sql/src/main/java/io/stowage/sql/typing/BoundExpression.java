@@ -7,12 +7,14 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.pgtype.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -46,9 +48,29 @@ public sealed interface BoundExpression {
     }
   }
 
-  /** An INTERVAL, as two BIGINTs. Without time zones, a day is always 24 hours. */
-  record Interval(Expr months, Expr micros) implements BoundExpression {
+  /**
+   * An INTERVAL, as BIGINTs.
+   *
+   * @param micros all but the months, with 24 hours for a day
+   * @param days how many days of the calendar are among those. It matters only for adding to a
+   *     TIMESTAMPTZ in a zone whose clocks change, and is zero in sessions with any other.
+   */
+  record Interval(Expr months, Expr micros, Expr days) implements BoundExpression {
     static final Literal ZERO = Literal.bigint(0);
+
+    public Interval(Expr months, Expr micros) {
+      this(months, micros, ZERO);
+    }
+
+    public boolean hasDays() {
+      return !days.equals(ZERO);
+    }
+
+    Interval withDays(Expr count) {
+      return SqlTimeZone.current().rules().isFixedOffset()
+          ? this
+          : new Interval(months, micros, count);
+    }
 
     static Interval ofMicros(Expr micros) {
       return new Interval(ZERO, micros);
@@ -103,7 +125,8 @@ public sealed interface BoundExpression {
       case Interval interval ->
           new Interval(
               interval.hasMonths() ? change.apply(interval.months()) : interval.months(),
-              change.apply(interval.micros()));
+              change.apply(interval.micros()),
+              interval.hasDays() ? change.apply(interval.days()) : interval.days());
     };
   }
 
@@ -115,9 +138,12 @@ public sealed interface BoundExpression {
       case ArrayElements array ->
           array.elements().stream().flatMap(element -> element.parts().stream()).toList();
       case Interval interval ->
-          interval.hasMonths()
-              ? List.of(interval.months(), interval.micros())
-              : List.of(interval.micros());
+          Stream.of(
+                  Stream.of(interval.months()).filter(_ -> interval.hasMonths()),
+                  Stream.of(interval.micros()),
+                  Stream.of(interval.days()).filter(_ -> interval.hasDays()))
+              .flatMap(Function.identity())
+              .toList();
     };
   }
 

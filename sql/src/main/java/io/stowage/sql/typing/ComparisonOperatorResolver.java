@@ -6,6 +6,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -53,7 +54,7 @@ public final class ComparisonOperatorResolver {
     List<Expr> pair = arguments.pair();
     Expr b = exactlyAs(pair.getLast(), pair.getFirst().type());
     Expr a = exactlyAs(pair.getFirst(), b.type());
-    DataType common = TypeCoercion.common(a, b).orElseThrow(arguments::mismatch);
+    DataType common = TypeCoercion.ofOperands(a, b).orElseThrow(arguments::mismatch);
     return FunctionCall.predicate(function, comparable(a, common), comparable(b, common));
   }
 
@@ -90,6 +91,21 @@ public final class ComparisonOperatorResolver {
 
   /** A literal as a value of another type's key type, if it loses nothing; else as it is. */
   private static Expr exactlyAs(Expr expr, DataType other) {
+    if (expr instanceof Literal
+        && expr.type().equals(DataType.TIMESTAMPTZ)
+        && other.isDateOrTime()
+        && !other.equals(expr.type())
+        && SqlTimeZone.current().rules().isFixedOffset()) {
+      return exactlyAs(TypeCoercion.to(expr, DataType.TIMESTAMP), other);
+    }
+    if (expr instanceof Literal
+        && other.equals(DataType.REAL)
+        && TypeCoercion.isNumber(expr.type())) {
+      return TypeCoercion.to(expr, DataType.DOUBLE) instanceof Literal(Value.Real real, DataType _)
+              && (float) real.value() == real.value()
+          ? new Literal(real, other)
+          : expr;
+    }
     if (expr instanceof Literal(Value.Whole(long micros), DataType type)
         && type.kind() == Kind.TIMESTAMP
         && other.kind() == Kind.DATE

@@ -30,7 +30,11 @@ final class DateTimeConstructorSignatures {
   static void define(FunctionRegistry table) {
     table.plain(ScalarFunction.MAKE_DATE, "III", DataType.DATE);
     table.expr("make_timestamp", 6, 6, DateTimeConstructorSignatures::fromFields);
-    table.expr("to_timestamp", 1, 2, a -> a.size() == 1 ? fromEpoch(a) : fromText(a));
+    table.expr(
+        "to_timestamp",
+        1,
+        2,
+        a -> a.size() == 1 ? fromEpoch(a) : TypeCoercion.to(fromText(a), DataType.TIMESTAMPTZ));
     table.expr("to_date", 2, 2, a -> TypeCoercion.to(fromText(a), DataType.DATE));
     table.term("date_bin", 3, 3, DateTimeConstructorSignatures::bin);
     table.term(
@@ -60,7 +64,7 @@ final class DateTimeConstructorSignatures {
         ArithmeticOperatorResolver.numbers(
             ScalarFunction.MULTIPLY, a.number(0), Literal.bigint(IntervalArithmetic.SECOND));
     return IntervalArithmetic.after(
-        IntervalArithmetic.EPOCH,
+        new Literal(IntervalArithmetic.EPOCH.value(), DataType.TIMESTAMPTZ),
         BoundExpression.Interval.ofMicros(TypeCoercion.to(micros, DataType.BIGINT)));
   }
 
@@ -107,8 +111,9 @@ final class DateTimeConstructorSignatures {
       throw new StowageException(
           SqlState.DATETIME_FIELD_OVERFLOW, "the stride of date_bin must be greater than zero");
     }
-    BoundExpression moment = BoundExpression.of(a.timestamp(1));
-    BoundExpression distance = between(BoundExpression.of(a.timestamp(2)), moment);
+    List<Expr> moments = a.moments(1, 2);
+    BoundExpression moment = BoundExpression.of(moments.getFirst());
+    BoundExpression distance = between(BoundExpression.of(moments.getLast()), moment);
     BoundExpression excess = call("%", call("+", call("%", distance, stride), stride), stride);
     return call("-", moment, BoundExpression.Interval.ofMicros(excess.value()));
   }

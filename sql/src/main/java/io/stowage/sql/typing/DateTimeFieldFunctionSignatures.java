@@ -41,7 +41,7 @@ final class DateTimeFieldFunctionSignatures {
         "date", 1, 1, a -> TypeCoercion.explicit(a.get(0), ParsedTypeName.of(DataType.DATE)));
     table.expr("extract", 2, 2, DateTimeFieldFunctionSignatures::extract);
     table.expr("date_part", 2, 2, a -> TypeCoercion.to(extract(a), DataType.DOUBLE));
-    table.expr("date_trunc", 2, 2, DateTimeFieldFunctionSignatures::truncate);
+    table.expr("date_trunc", 2, 3, DateTimeFieldFunctionSignatures::truncate);
 
     table.expr(
         "to_char",
@@ -71,6 +71,18 @@ final class DateTimeFieldFunctionSignatures {
     if (a.get(1) instanceof BoundExpression.Interval interval) {
       return fromInterval(field, interval.months(), interval.micros());
     }
+    boolean isInstant = a.get(1).is(DataType.Kind.TIMESTAMPTZ);
+    if (isInstant && field.startsWith("timezone")) {
+      Expr offset =
+          TimeZoneFunctionSignatures.offsetAt(
+              a.moment(1), TimeZoneFunctionSignatures.sessionZone());
+      return field.equals("timezone")
+          ? units(offset, IntervalArithmetic.SECOND)
+          : fromInterval(
+              field.substring("timezone".length()).replaceFirst("^_(hour|minute)$", "$1"),
+              BoundExpression.Interval.ZERO,
+              offset);
+    }
     if (!TRUNCATIONS.contains(field) && !OTHER_FIELDS.contains(field)) {
       throw unknown(field);
     }
@@ -80,7 +92,7 @@ final class DateTimeFieldFunctionSignatures {
             ScalarFunction.EXTRACT,
             fractional ? SECONDS : DataType.BIGINT,
             Literal.text(field),
-            a.time(1));
+            isInstant && field.equals("epoch") ? a.moment(1) : a.time(1));
     return fractional ? call : TypeCoercion.to(call, WHOLE_FIELD);
   }
 
@@ -136,8 +148,9 @@ final class DateTimeFieldFunctionSignatures {
       throw unknown(field);
     }
     String name = PER_SECOND.containsKey(field) ? field + "s" : field;
-    return FunctionCall.of(
-        ScalarFunction.DATE_TRUNC, TIMESTAMP, Literal.text(name), a.timestamp(1));
+    return a.size() == 3 || a.get(1).is(DataType.Kind.TIMESTAMPTZ)
+        ? TimeZoneFunctionSignatures.truncate(name, a)
+        : FunctionCall.of(ScalarFunction.DATE_TRUNC, TIMESTAMP, Literal.text(name), a.timestamp(1));
   }
 
   private static String field(FunctionArguments a) {

@@ -9,6 +9,7 @@ import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The arguments of one call, read as the types that its function takes. */
 record FunctionArguments(String function, List<BoundExpression> terms) {
@@ -60,9 +61,32 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
     return TypeCoercion.to(number(index), DataType.DOUBLE);
   }
 
-  /** A DATE or a TIMESTAMP. */
+  /** A DATE or a TIMESTAMP. A TIMESTAMPTZ becomes its time in the session's zone. */
   Expr time(int index) {
-    return fitting(index, DataType.TIMESTAMP, TypeCoercion::isTime);
+    Expr time = fitting(index, DataType.TIMESTAMP, TypeCoercion::isTime);
+    return time.type().equals(DataType.TIMESTAMPTZ)
+        ? TypeCoercion.to(time, DataType.TIMESTAMP)
+        : time;
+  }
+
+  /** A TIMESTAMP or a TIMESTAMPTZ. */
+  Expr moment(int index) {
+    return moments(index).getFirst();
+  }
+
+  /** Some arguments as TIMESTAMPTZs if any of them is one, and otherwise as TIMESTAMPs. */
+  List<Expr> moments(int... indexes) {
+    DataType type =
+        IntStream.of(indexes).anyMatch(index -> get(index).is(Kind.TIMESTAMPTZ))
+            ? DataType.TIMESTAMPTZ
+            : DataType.TIMESTAMP;
+    return IntStream.of(indexes)
+        .mapToObj(index -> TypeCoercion.to(fitting(index, type, TypeCoercion::isTime), type))
+        .toList();
+  }
+
+  Expr bytea(int index) {
+    return fitting(index, DataType.BYTEA, DataType.BYTEA::equals);
   }
 
   Expr timestamp(int index) {

@@ -7,11 +7,13 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.BoundExpression.Interval;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Operations on INTERVALs. There is no such column type, so an interval is represented by two
@@ -109,28 +111,63 @@ public final class IntervalArithmetic {
     return interval.micros();
   }
 
+  /**
+   * The time between two moments, whose whole days count as days of the calendar, as in PostgreSQL.
+   */
+  static Interval ofDifference(Expr micros) {
+    return Interval.ofMicros(micros)
+        .withDays(
+            ArithmeticOperatorResolver.numbers(ScalarFunction.DIVIDE, micros, Literal.bigint(DAY)));
+  }
+
+  /** A TIMESTAMP or a TIMESTAMPTZ, later by an interval. */
   static Expr after(Expr timestamp, Interval interval) {
+    if (timestamp.type().equals(DataType.TIMESTAMPTZ)
+        && !SqlTimeZone.current().isUtc()
+        && (interval.hasMonths() || interval.hasDays())) {
+      Expr ofDays =
+          ArithmeticOperatorResolver.numbers(
+              ScalarFunction.MULTIPLY, interval.days(), Literal.bigint(-DAY));
+      return after(
+          FunctionCall.of(
+              ScalarFunction.ADD_IN_ZONE,
+              DataType.TIMESTAMPTZ,
+              timestamp,
+              interval.months(),
+              interval.days(),
+              TimeZoneFunctionSignatures.sessionZone()),
+          Interval.ofMicros(sum(interval.micros(), ofDays)));
+    }
     Expr result = timestamp;
     if (interval.hasMonths()) {
-      result =
-          FunctionCall.of(ScalarFunction.ADD_MONTHS, DataType.TIMESTAMP, result, interval.months());
+      result = FunctionCall.of(ScalarFunction.ADD_MONTHS, result.type(), result, interval.months());
     }
     return interval.micros().equals(Interval.ZERO)
         ? result
-        : FunctionCall.of(ScalarFunction.ADD_MICROS, DataType.TIMESTAMP, result, interval.micros());
+        : FunctionCall.of(ScalarFunction.ADD_MICROS, result.type(), result, interval.micros());
   }
 
   static Interval plus(Interval a, Interval b) {
-    return new Interval(sum(a.months(), b.months()), sum(a.micros(), b.micros()));
+    return new Interval(
+        sum(a.months(), b.months()),
+        sum(a.micros(), b.micros()),
+        b.hasDays() ? sum(a.days(), b.days()) : a.days());
   }
 
   static BoundExpression scaled(Interval interval, ScalarFunction function, Expr factor) {
-    boolean whole = factor.type().scale() == 0 && !factor.type().equals(DataType.DOUBLE);
-    return (whole ? interval : Interval.ofMicros(micros(interval)))
-        .map(
-            part ->
-                TypeCoercion.to(
-                    ArithmeticOperatorResolver.numbers(function, part, factor), DataType.BIGINT));
+    boolean whole = factor.type().scale() == 0 && !factor.type().isFloatingPoint();
+    UnaryOperator<Expr> scale = part -> ArithmeticOperatorResolver.numbers(function, part, factor);
+    Interval scaled =
+        (Interval)
+            (whole ? interval : Interval.ofMicros(micros(interval)))
+                .map(part -> TypeCoercion.to(scale.apply(part), DataType.BIGINT));
+    return whole || !interval.hasDays()
+        ? scaled
+        : scaled.withDays(
+            TypeCoercion.to(
+                ScalarFunctionResolver.call(
+                    "trunc", BoundExpression.of(scale.apply(interval.days()))),
+                DataType.BIGINT));
   }
 
   private static Expr sum(Expr a, Expr b) {

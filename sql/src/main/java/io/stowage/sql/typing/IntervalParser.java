@@ -18,6 +18,7 @@ final class IntervalParser {
 
   private BigDecimal months = BigDecimal.ZERO;
   private BigDecimal micros = BigDecimal.ZERO;
+  private long days;
 
   private IntervalParser() {}
 
@@ -50,8 +51,8 @@ final class IntervalParser {
       case "decade", "decades" -> addYears(amount, sign * 10L);
       case "y", "yr", "yrs", "year", "years" -> addYears(amount, sign);
       case "mon", "mons", "month", "months" -> addMonths(amount, sign);
-      case "w", "week", "weeks" -> addMicros(amount, sign * 7L * IntervalArithmetic.DAY);
-      case "d", "day", "days" -> addMicros(amount, sign * IntervalArithmetic.DAY);
+      case "w", "week", "weeks" -> addDays(amount, sign * 7L);
+      case "d", "day", "days" -> addDays(amount, sign);
       case "h", "hr", "hrs", "hour", "hours" -> addMicros(amount, sign * IntervalArithmetic.HOUR);
       case "m", "min", "mins", "minute", "minutes" ->
           addMicros(amount, sign * IntervalArithmetic.MINUTE);
@@ -79,16 +80,22 @@ final class IntervalParser {
     months = months.add(new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)));
   }
 
+  private void addDays(String amount, long unit) {
+    days += new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)).longValue();
+    addMicros(amount, unit * IntervalArithmetic.DAY);
+  }
+
   private void addMicros(String amount, long unit) {
     micros = micros.add(new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)));
   }
 
   private BoundExpression.Interval toInterval(String text) {
-    addMicros(months.remainder(BigDecimal.ONE).toPlainString(), 30 * IntervalArithmetic.DAY);
+    addDays(months.remainder(BigDecimal.ONE).toPlainString(), 30);
     try {
       return new BoundExpression.Interval(
-          Literal.bigint(months.toBigInteger().intValueExact()),
-          Literal.bigint(micros.setScale(0, RoundingMode.HALF_EVEN).longValueExact()));
+              Literal.bigint(months.toBigInteger().intValueExact()),
+              Literal.bigint(micros.setScale(0, RoundingMode.HALF_EVEN).longValueExact()))
+          .withDays(Literal.bigint(days));
     } catch (ArithmeticException e) {
       throw new StowageException(
           SqlState.DATETIME_FIELD_OVERFLOW, "INTERVAL \"%s\" is out of range".formatted(text), e);

@@ -63,8 +63,8 @@ final class MathFunctionSignatures {
     }
     Expr number = a.number(0);
     Expr places = a.integer(1);
-    if (number.type().equals(DOUBLE)) {
-      return FunctionCall.of(function, DOUBLE, number, places);
+    if (number.type().isFloatingPoint()) {
+      return FunctionCall.of(function, DOUBLE, a.real(0), places);
     }
     DataType from = DecimalTypeRules.typeOf(number);
     long scale = LiteralTyping.exact(places).map(BigDecimal::longValue).orElse((long) from.scale());
@@ -92,7 +92,7 @@ final class MathFunctionSignatures {
             "*", ScalarFunctionResolver.call("-", a.get(0), a.get(1)), count);
     BoundExpression width = ScalarFunctionResolver.call("-", a.get(2), a.get(1));
     BoundExpression before =
-        offset.is(Kind.DOUBLE) || width.is(Kind.DOUBLE)
+        offset.value().type().isFloatingPoint() || width.value().type().isFloatingPoint()
             ? ScalarFunctionResolver.call("floor", ScalarFunctionResolver.call("/", offset, width))
             : ScalarFunctionResolver.call("div", offset, width);
     BoundExpression below =

@@ -26,7 +26,8 @@ public final class ScalarFunctionResolver {
       Map.of(
           "random",
               "a task must give the same rows when it is run again, so use md5 or a multiple of a key",
-          "string_agg", "no aggregate collects its values",
+          "gen_random_uuid",
+              "a task must give the same rows when it is run again, so use md5(key)::uuid",
           "array_agg", "no aggregate collects its values",
           "make_interval", "write n * INTERVAL '1 day'");
 
@@ -40,6 +41,9 @@ public final class ScalarFunctionResolver {
     TextFunctionSignatures.define(TABLE);
     DateTimeFieldFunctionSignatures.define(TABLE);
     DateTimeConstructorSignatures.define(TABLE);
+    TimeZoneFunctionSignatures.define(TABLE);
+    ByteaFunctionSignatures.define(TABLE);
+    JsonFunctionSignatures.define(TABLE);
   }
 
   private ScalarFunctionResolver() {}

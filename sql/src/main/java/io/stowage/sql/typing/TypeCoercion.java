@@ -73,7 +73,7 @@ public final class TypeCoercion {
     if (expr.type().equals(type)) {
       return expr;
     }
-    Expr cast = FunctionCall.of(ScalarFunction.CAST, type, expr);
+    Expr cast = TimeZoneFunctionSignatures.cast(expr, type);
     return expr instanceof Literal ? ExpressionSimplifier.value(cast) : cast;
   }
 
@@ -96,24 +96,39 @@ public final class TypeCoercion {
     if (x.equals(y)) {
       return Optional.of(x);
     } else if (isTime(x) && isTime(y)) {
-      return Optional.of(DataType.TIMESTAMP);
+      return Optional.of(
+          x.equals(DataType.TIMESTAMPTZ) || y.equals(DataType.TIMESTAMPTZ)
+              ? DataType.TIMESTAMPTZ
+              : DataType.TIMESTAMP);
     } else if (!isNumber(x) || !isNumber(y)) {
       return Optional.empty();
     } else if (x.isInteger() && y.isInteger()) {
       return Optional.of(x.width() > y.width() ? x : y);
     } else if (x.kind() == Kind.DOUBLE || y.kind() == Kind.DOUBLE) {
       return Optional.of(DataType.DOUBLE);
+    } else if (x.kind() == Kind.REAL || y.kind() == Kind.REAL) {
+      return Optional.of(DataType.REAL);
     }
     return Optional.of(
         DecimalTypeRules.common(DecimalTypeRules.typeOf(a), DecimalTypeRules.typeOf(b)));
   }
 
+  /**
+   * The type in which an operator takes two operands. A REAL and any other number meet as DOUBLEs.
+   */
+  static Optional<DataType> ofOperands(Expr a, Expr b) {
+    return common(a, b)
+        .map(
+            type ->
+                type.equals(DataType.REAL) && !a.type().equals(b.type()) ? DataType.DOUBLE : type);
+  }
+
   static boolean isNumber(DataType type) {
-    return type.isInteger() || type.kind() == Kind.DECIMAL || type.kind() == Kind.DOUBLE;
+    return type.isInteger() || type.kind() == Kind.DECIMAL || type.isFloatingPoint();
   }
 
   static boolean isTime(DataType type) {
-    return type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP;
+    return type.isDateOrTime();
   }
 
   private static DataType common(List<BoundExpression> terms) {

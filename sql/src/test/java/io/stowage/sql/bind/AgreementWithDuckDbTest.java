@@ -72,7 +72,7 @@ class AgreementWithDuckDbTest {
       case Value.Real(double real) -> "%.9g".formatted(real);
       case Value.Exact(BigDecimal exact) -> "%.9g".formatted(exact.doubleValue());
       case Value.Whole(long whole) -> Long.toString(whole);
-      case Value.Text _, Value.Null _ -> value.toString();
+      case Value.Text _, Value.Binary _, Value.Null _ -> value.toString();
     };
   }
 }

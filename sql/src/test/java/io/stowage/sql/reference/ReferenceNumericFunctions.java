@@ -41,7 +41,7 @@ final class ReferenceNumericFunctions {
       case Value.Whole(long whole) -> BigDecimal.valueOf(whole);
       case Value.Exact(BigDecimal exact) -> exact;
       case Value.Real(double real) when Double.isFinite(real) -> BigDecimal.valueOf(real);
-      case Value.Real _, Value.Text _, Value.Null _ -> throw outOfRange(value);
+      case Value.Real _, Value.Text _, Value.Binary _, Value.Null _ -> throw outOfRange(value);
     };
   }
 

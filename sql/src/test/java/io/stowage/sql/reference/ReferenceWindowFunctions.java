@@ -116,7 +116,7 @@ final class ReferenceWindowFunctions {
                   value.add(
                       ReferenceNumericFunctions.exact(edge.value())
                           .multiply(BigDecimal.valueOf(sign))));
-          case Value.Null _, Value.Text _ -> Value.NULL;
+          case Value.Null _, Value.Text _, Value.Binary _ -> Value.NULL;
         };
     return key.direction().compare(rows.get(row).get(key.column()), bound);
   }

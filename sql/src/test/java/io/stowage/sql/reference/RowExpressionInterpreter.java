@@ -105,6 +105,9 @@ final class RowExpressionInterpreter {
       return ValueTextFormat.parse(to, text);
     }
     return switch (to.kind()) {
+      case TIMESTAMPTZ, REAL, UUID, BYTEA ->
+          throw new IllegalArgumentException(
+              "casts to " + to + " are compared with PostgreSQL instead");
       case TEXT ->
           new Value.Text(
               from.equals(DataType.BOOLEAN)

@@ -19,6 +19,8 @@ import io.stowage.model.type.ValueTextFormat;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,13 +90,37 @@ public final class BinaryCopyInputReader implements ExternalRowReader {
   private static void check(Vector column, Field field) {
     try {
       switch (column) {
-        case TextVector text -> Utf8Validator.check(text.entries());
-        case DoubleVector doubles -> unifyNaNs(doubles.values());
+        case TextVector text when field.type().equals(DataType.TEXT) ->
+            Utf8Validator.check(text.entries());
+        case TextVector binary ->
+            checkEach(
+                binary,
+                field.type(),
+                row ->
+                    field.type().equals(DataType.BYTEA)
+                        || binary.length(row) == DataType.UUID_BYTES);
+        case DoubleVector doubles -> {
+          double[] values = doubles.values();
+          unifyNaNs(values);
+          checkEach(
+              doubles,
+              field.type(),
+              row ->
+                  field.type().equals(DataType.DOUBLE)
+                      || Double.compare((float) values[row], values[row]) == 0);
+        }
         case LongVector _, Int128Vector _ -> checkEnds(column, field.type());
       }
     } catch (StowageException e) {
       throw new StowageException(
           e.state(), "column \"%s\": %s".formatted(field.name(), e.getMessage()), e);
+    }
+  }
+
+  private static void checkEach(Vector column, DataType type, IntPredicate isLegal) {
+    if (!IntStream.range(0, column.size())
+        .allMatch(row -> column.isNull(row) || isLegal.test(row))) {
+      throw ParquetValueConverter.outOfRange(type);
     }
   }
 

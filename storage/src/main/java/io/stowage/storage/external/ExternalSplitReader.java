@@ -2,6 +2,7 @@ package io.stowage.storage.external;
 
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -143,6 +144,10 @@ public final class ExternalSplitReader implements AutoCloseable {
   }
 
   private Vector cast(int c, DataType from, Batch stored) {
+    if (from.equals(DataType.BYTEA) && columns.get(c).type().equals(DataType.TEXT)) {
+      // Some writers do not mark their strings as such.
+      return Utf8Validator.checked((TextVector) stored.column(0));
+    }
     Column input = new Column(0, columns.get(c).name(), from);
     CompiledProjection cast =
         casts.computeIfAbsent(

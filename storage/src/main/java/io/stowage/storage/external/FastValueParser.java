@@ -41,7 +41,8 @@ final class FastValueParser {
       case DOUBLE -> real(bytes, from, to);
       case DATE -> to - from == DATE_LENGTH ? date(bytes, from) : NOT_PARSED;
       case TIMESTAMP -> timestamp(bytes, from, to);
-      case TEXT, BYTES -> NOT_PARSED;
+      case TIMESTAMPTZ -> instant(bytes, from, to);
+      case REAL, TEXT, UUID, BYTEA, BYTES -> NOT_PARSED;
     };
   }
 
@@ -117,6 +118,20 @@ final class FastValueParser {
         (century | ofCentury | (year - 1) | (month - 1) | (day - 1)) >= 0
             && (day <= 28 || day <= GregorianDateMath.monthLength(year, month));
     return valid ? GregorianDateMath.day(year, month, day) : NOT_PARSED;
+  }
+
+  /** Parses a timestamp that ends in an offset of whole hours, such as +02. */
+  private static long instant(byte[] bytes, int from, int to) {
+    int sign = to - "+02".length();
+    if (sign - from < SECONDS_LENGTH) {
+      return NOT_PARSED;
+    }
+    boolean west = bytes[sign] == '-';
+    int hours = field(west ? '-' : '+', bytes, sign, 15);
+    long local = hours < 0 ? NOT_PARSED : timestamp(bytes, from, sign);
+    return local == NOT_PARSED
+        ? NOT_PARSED
+        : local + TimeUnit.HOURS.toMicros(west ? hours : -hours);
   }
 
   private static long timestamp(byte[] bytes, int from, int to) {

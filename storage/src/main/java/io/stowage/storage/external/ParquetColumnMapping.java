@@ -27,14 +27,17 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
               DataType.TEXT, reader -> Vector.allNull(DataType.TEXT, reader.getRecordCount()));
       case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
           new ParquetColumnMapping(DataType.TEXT, ParquetValueConverter::texts);
-      case LogicalType.UuidType _ -> boxed(DataType.TEXT, ParquetValueConverter::uuid);
+      case LogicalType.UuidType _ ->
+          new ParquetColumnMapping(DataType.UUID, ParquetValueConverter::uuids);
       case LogicalType.DateType _ ->
           new ParquetColumnMapping(DataType.DATE, ParquetValueConverter::integers);
       case LogicalType.IntType integer -> integer(integer);
       case LogicalType.DecimalType decimal when decimal.precision() <= DataType.MAX_PRECISION ->
           decimal(column, DataType.decimal(decimal.precision(), decimal.scale()));
       case LogicalType.TimestampType timestamp when column.type() == PhysicalType.INT64 ->
-          timestamp(timestamp.unit());
+          timestamp(
+              timestamp.isAdjustedToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP,
+              timestamp.unit());
       default -> throw unsupportedType(column.name(), String.valueOf(column.logicalType()));
     };
   }
@@ -52,9 +55,10 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
       case INT32 -> new ParquetColumnMapping(DataType.INTEGER, ParquetValueConverter::integers);
       case INT64 -> new ParquetColumnMapping(DataType.BIGINT, ParquetValueConverter::integers);
       case INT96 -> boxed(DataType.TIMESTAMP, ParquetValueConverter::legacyTimestamp);
-      case FLOAT, DOUBLE -> new ParquetColumnMapping(DataType.DOUBLE, ParquetValueConverter::reals);
-      case BYTE_ARRAY -> new ParquetColumnMapping(DataType.TEXT, ParquetValueConverter::texts);
-      case FIXED_LEN_BYTE_ARRAY -> throw unsupportedType(column.name(), "binary");
+      case FLOAT -> new ParquetColumnMapping(DataType.REAL, ParquetValueConverter::reals);
+      case DOUBLE -> new ParquetColumnMapping(DataType.DOUBLE, ParquetValueConverter::reals);
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+          new ParquetColumnMapping(DataType.BYTEA, ParquetValueConverter::byteStrings);
     };
   }
 
@@ -84,10 +88,10 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
     return new ParquetColumnMapping(type, reader -> ParquetValueConverter.decimals(reader, type));
   }
 
-  /** An instant becomes its time in UTC, and nanoseconds are cut off. */
-  private static ParquetColumnMapping timestamp(LogicalType.TimeUnit unit) {
+  /** Nanoseconds are cut off. */
+  private static ParquetColumnMapping timestamp(DataType type, LogicalType.TimeUnit unit) {
     return new ParquetColumnMapping(
-        DataType.TIMESTAMP,
+        type,
         switch (unit) {
           case MILLIS ->
               reader ->

@@ -8,6 +8,7 @@ import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.Int128VectorBuilder;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorBuilder;
@@ -17,15 +18,14 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the current batch of a Hardwood column reader into a vector. */
@@ -75,6 +75,19 @@ final class ParquetValueConverter {
   }
 
   static Vector texts(ColumnReader reader) {
+    return Utf8Validator.checked(byteStrings(reader));
+  }
+
+  static Vector uuids(ColumnReader reader) {
+    TextVector uuids = byteStrings(reader);
+    if (IntStream.range(0, uuids.size())
+        .anyMatch(row -> !uuids.isNull(row) && uuids.length(row) != DataType.UUID_BYTES)) {
+      throw outOfRange(DataType.UUID);
+    }
+    return uuids;
+  }
+
+  static TextVector byteStrings(ColumnReader reader) {
     Validity validity = reader.getLeafValidity();
     byte[] bytes = reader.getBinaryValues();
     int[] starts = reader.getBinaryStarts();
@@ -84,22 +97,21 @@ final class ParquetValueConverter {
       length += validity.isNull(row) ? 0 : ends[row] - starts[row];
     }
     if (length > Math.max(bytes.length, Batch.TARGET_BYTES)) {
-      return repeatedTexts(reader);
+      return repeatedByteStrings(reader);
     }
     TextVectorBuilder builder = new TextVectorBuilder(reader.getRecordCount(), length);
     for (int row = 0; row < reader.getRecordCount(); row++) {
       if (validity.isNull(row)) {
         builder.appendNull();
       } else {
-
         builder.append(bytes, starts[row], ends[row]);
       }
     }
-    return Utf8Validator.checked(builder.build());
+    return builder.build();
   }
 
   /** Copies each long value of a dictionary once, and not once for each row that has it. */
-  private static Vector repeatedTexts(ColumnReader reader) {
+  private static TextVector repeatedByteStrings(ColumnReader reader) {
     Validity validity = reader.getLeafValidity();
     int[] starts = reader.getBinaryStarts();
     int[] ends = reader.getBinaryEnds();
@@ -118,7 +130,7 @@ final class ParquetValueConverter {
       }
       codes[row] = Objects.requireNonNull(codeOfRange.get(range));
     }
-    return Utf8Validator.checked(distinct.build()).gather(codes, codes.length);
+    return distinct.build().gather(codes, codes.length);
   }
 
   /** Big-endian two's complement, of any length. Those with few digits need no objects. */
@@ -165,11 +177,6 @@ final class ParquetValueConverter {
       builder.append(validity.isNull(row) ? Value.NULL : meaning.apply(values[row]));
     }
     return builder.build();
-  }
-
-  static Value uuid(byte[] bytes) {
-    ByteBuffer halves = ByteBuffer.wrap(bytes);
-    return new Value.Text(new UUID(halves.getLong(), halves.getLong()).toString());
   }
 
   /** INT96, as Spark and Hive write it: the nanosecond of a Julian day. */

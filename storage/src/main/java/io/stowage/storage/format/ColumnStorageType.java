@@ -35,7 +35,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow) {
   public static ColumnStorageType narrowest(DataType type) {
     boolean wideDecimal =
         ParquetPhysicalType.of(type) == ParquetPhysicalType.INT128 && type.scale() <= NARROW_DIGITS;
-    return new ColumnStorageType(type, wideDecimal || type.equals(DataType.TIMESTAMP));
+    return new ColumnStorageType(type, wideDecimal || isTimestamp(type));
   }
 
   public ParquetPhysicalType physicalType() {
@@ -48,7 +48,11 @@ public record ColumnStorageType(DataType sqlType, boolean narrow) {
   }
 
   boolean inMilliseconds() {
-    return narrow && sqlType.equals(DataType.TIMESTAMP);
+    return narrow && isTimestamp(sqlType);
+  }
+
+  private static boolean isTimestamp(DataType type) {
+    return type.equals(DataType.TIMESTAMP) || type.equals(DataType.TIMESTAMPTZ);
   }
 
   /** Whether all of a vector's values can be stored in this form. */

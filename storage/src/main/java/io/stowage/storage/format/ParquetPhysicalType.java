@@ -7,9 +7,12 @@ public enum ParquetPhysicalType {
   BOOLEAN,
   INT32,
   INT64,
+  FLOAT,
   DOUBLE,
   /** Sixteen bytes of two's complement, the highest first. */
   INT128,
+  /** Sixteen bytes without a length. */
+  UUID,
   TEXT;
 
   public static final int INT128_BYTES = 16;
@@ -18,10 +21,12 @@ public enum ParquetPhysicalType {
     return switch (type.kind()) {
       case BOOLEAN -> BOOLEAN;
       case SMALLINT, INTEGER, DATE -> INT32;
-      case BIGINT, TIMESTAMP -> INT64;
+      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> INT64;
+      case REAL -> FLOAT;
+      case UUID -> UUID;
       case DOUBLE -> DOUBLE;
       case DECIMAL -> type.width() == Long.BYTES ? INT64 : INT128;
-      case TEXT -> TEXT;
+      case TEXT, BYTEA -> TEXT;
       case BYTES -> throw new IllegalArgumentException("no table holds BYTES");
     };
   }

@@ -19,6 +19,7 @@ import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
+import org.apache.parquet.format.UUIDType;
 
 /** Converts our fields and types to a Parquet schema. */
 final class ParquetSchemaConverter {
@@ -47,7 +48,8 @@ final class ParquetSchemaConverter {
       case INT32 -> Type.INT32;
       case INT64 -> Type.INT64;
       case DOUBLE -> Type.DOUBLE;
-      case INT128 -> Type.FIXED_LEN_BYTE_ARRAY;
+      case FLOAT -> Type.FLOAT;
+      case INT128, UUID -> Type.FIXED_LEN_BYTE_ARRAY;
       case TEXT -> Type.BYTE_ARRAY;
     };
   }
@@ -62,7 +64,11 @@ final class ParquetSchemaConverter {
       element.setType_length(ParquetPhysicalType.INT128_BYTES);
     }
     return switch (type.kind()) {
-      case BOOLEAN, INTEGER, BIGINT, DOUBLE, BYTES -> element;
+      case BOOLEAN, INTEGER, BIGINT, DOUBLE, REAL, BYTEA, BYTES -> element;
+      case UUID ->
+          element
+              .setType_length(DataType.UUID_BYTES)
+              .setLogicalType(LogicalType.UUID(new UUIDType()));
       case SMALLINT ->
           element
               .setConverted_type(ConvertedType.INT_16)
@@ -81,7 +87,7 @@ final class ParquetSchemaConverter {
           element
               .setConverted_type(ConvertedType.DATE)
               .setLogicalType(LogicalType.DATE(new DateType()));
-      case TIMESTAMP ->
+      case TIMESTAMP, TIMESTAMPTZ ->
           element
               .setConverted_type(
                   column.inMilliseconds()
@@ -90,7 +96,7 @@ final class ParquetSchemaConverter {
               .setLogicalType(
                   LogicalType.TIMESTAMP(
                       new TimestampType(
-                          false,
+                          type.equals(DataType.TIMESTAMPTZ),
                           column.inMilliseconds()
                               ? TimeUnit.MILLIS(new MilliSeconds())
                               : TimeUnit.MICROS(new MicroSeconds()))));

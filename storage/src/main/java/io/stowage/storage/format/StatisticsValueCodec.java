@@ -18,8 +18,11 @@ final class StatisticsValueCodec {
       case Value.Null _ ->
           throw new IllegalArgumentException("NULL cannot be a minimum or maximum");
       case Value.Whole(long whole) -> littleEndian(whole, widthOf(type));
+      case Value.Real(double real) when type.equals(DataType.REAL) ->
+          littleEndian(Float.floatToIntBits((float) real), Float.BYTES);
       case Value.Real(double real) -> littleEndian(Double.doubleToLongBits(real), Long.BYTES);
       case Value.Exact(BigDecimal exact) -> encodeDecimal(type, exact.unscaledValue());
+      case Value.Binary binary -> binary.bytes();
       case Value.Text(String text) -> text.getBytes(StandardCharsets.UTF_8);
     };
   }
@@ -35,7 +38,11 @@ final class StatisticsValueCodec {
               : new Value.Whole(LittleEndianBytes.getLong(bytes, 0));
       case DOUBLE -> new Value.Real(Double.longBitsToDouble(LittleEndianBytes.getLong(bytes, 0)));
       case INT128 -> new Value.Exact(new BigDecimal(new BigInteger(bytes), type.scale()));
-      case TEXT -> new Value.Text(new String(bytes, StandardCharsets.UTF_8));
+      case FLOAT -> new Value.Real(Float.intBitsToFloat(LittleEndianBytes.getInt(bytes, 0)));
+      case TEXT, UUID ->
+          type.equals(DataType.TEXT)
+              ? new Value.Text(new String(bytes, StandardCharsets.UTF_8))
+              : Value.Binary.of(bytes);
     };
   }
 

@@ -54,7 +54,11 @@ public record VerifiedFileLayout(
           DataType.Kind.TEXT,
           DataType.Kind.DATE,
           DataType.Kind.TIMESTAMP,
-          DataType.Kind.BYTES);
+          DataType.Kind.BYTES,
+          DataType.Kind.TIMESTAMPTZ,
+          DataType.Kind.REAL,
+          DataType.Kind.UUID,
+          DataType.Kind.BYTEA);
 
   /**
    * The part of the stamp that all files of a table share. {@link #forFile} completes it for one
@@ -149,6 +153,7 @@ public record VerifiedFileLayout(
       case Value.Whole(long whole) -> Long.toString(whole);
       case Value.Real(double real) -> Double.toHexString(real + 0.0);
       case Value.Exact(BigDecimal exact) -> exact.stripTrailingZeros().toPlainString();
+      case Value.Binary(String hex) -> "x" + hex;
       case Value.Text(String text) -> "'" + text.replace("'", "''") + "'";
     };
   }

@@ -67,7 +67,7 @@ final class FileIndexCache {
   }
 
   private static long weightOf(Value bound) {
-    return bound instanceof Value.Text(String text) ? STRING_BYTES + text.length() : 0;
+    return Value.characters(bound) == 0 ? 0 : STRING_BYTES + Value.characters(bound);
   }
 
   private static DataFileIndex load(LocalFileReader file, FileReadBuffer buffer) {

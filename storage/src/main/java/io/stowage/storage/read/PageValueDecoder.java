@@ -5,6 +5,7 @@ import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.BitPacking;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
@@ -14,6 +15,7 @@ import io.stowage.storage.encoding.RleBitPackingHybrid;
 import io.stowage.storage.format.ParquetPhysicalType;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +43,13 @@ final class PageValueDecoder {
       case INT32 -> longs(values -> takeInts(in, values));
       case INT64 ->
           longs(values -> in.takeBuffer(count * Long.BYTES).asLongBuffer().get(values, 0, count));
-      case DOUBLE -> plainDoubles(in);
+      case FLOAT -> doubles(values -> takeFloats(in, values));
+      case DOUBLE ->
+          doubles(
+              values -> in.takeBuffer(count * Double.BYTES).asDoubleBuffer().get(values, 0, count));
       case INT128 -> plainWides(in);
-      case TEXT -> plainTexts(in);
+      case UUID -> plainTexts(in, () -> DataType.UUID_BYTES);
+      case TEXT -> plainTexts(in, in::takeInt);
     };
   }
 
@@ -93,9 +99,15 @@ final class PageValueDecoder {
     }
   }
 
-  private Vector plainDoubles(ByteSource in) {
+  private void takeFloats(ByteSource in, double[] values) {
+    for (int i = 0; i < count; i++) {
+      values[i] = Float.intBitsToFloat(in.takeInt());
+    }
+  }
+
+  private Vector doubles(Consumer<double[]> decode) {
     double[] values = new double[rows];
-    in.takeBuffer(count * Double.BYTES).asDoubleBuffer().get(values, 0, count);
+    decode.accept(values);
     if (nulls != null) {
       for (int row = rows - 1, before = count; row >= before; row--) {
         before -= nulls[row] ? 0 : 1;
@@ -129,11 +141,11 @@ final class PageValueDecoder {
     return new Int128Vector(high, low, nulls, rows);
   }
 
-  private Vector plainTexts(ByteSource in) {
+  private Vector plainTexts(ByteSource in, IntSupplier nextLength) {
     ByteSink bytes = new ByteSink();
     int[] offsets = new int[rows + 1];
     for (int i = 0; i < count; i++) {
-      int length = in.takeInt();
+      int length = nextLength.getAsInt();
       offsets[i] = bytes.size();
       bytes.put(in.array(), in.skip(length), length);
     }

@@ -28,8 +28,8 @@ abstract sealed class DictionaryEncoder permits DoubleDictionaryEncoder, TextDic
    */
   static Optional<DictionaryEncoder> of(ParquetPhysicalType physicalType) {
     return switch (physicalType) {
-      case DOUBLE -> Optional.of(new DoubleDictionaryEncoder());
-      case TEXT -> Optional.of(new TextDictionaryEncoder());
+      case FLOAT, DOUBLE -> Optional.of(new DoubleDictionaryEncoder());
+      case TEXT, UUID -> Optional.of(new TextDictionaryEncoder());
       case BOOLEAN, INT32, INT64, INT128 -> Optional.empty();
     };
   }

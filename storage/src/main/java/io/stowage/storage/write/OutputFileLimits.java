@@ -43,8 +43,7 @@ record OutputFileLimits(TablePartitioning partitioning, int destinations) {
           "one job may write about %d files, one for each subpartition in each partition; write fewer values at a time, or subpartition by a coarser expression"
               .formatted(MOST_FILLED_SUBPARTITIONS));
     }
-    if (subpartition.get() instanceof Value.Text(String text)
-        && text.length() > LONGEST_SUBPARTITION_TEXT) {
+    if (Value.characters(subpartition.get()) > LONGEST_SUBPARTITION_TEXT) {
       throw exceeded(
           "the value of a subpartition may have %d characters at most; subpartition by a prefix of it"
               .formatted(LONGEST_SUBPARTITION_TEXT));

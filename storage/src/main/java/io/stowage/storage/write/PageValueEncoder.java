@@ -5,6 +5,7 @@ import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.BitPacking;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.DeltaBinaryPacking;
@@ -23,7 +24,7 @@ final class PageValueEncoder {
           case INT32 -> packIntegers((LongVector) present, Integer.SIZE, buffers);
           case INT64 -> packIntegers((LongVector) present, Long.SIZE, buffers);
           case TEXT -> packTexts((TextVector) present, buffers);
-          case BOOLEAN, DOUBLE, INT128 -> false;
+          case BOOLEAN, FLOAT, DOUBLE, INT128, UUID -> false;
         };
     if (packed) {
       return PageDescriptor.ValueEncoding.DELTA;
@@ -47,6 +48,8 @@ final class PageValueEncoder {
               .put(((DoubleVector) present).values(), 0, count);
       case INT128 -> putWides(Int128Vector.widen(present), out);
       case TEXT -> putTexts((TextVector) present, out);
+      case FLOAT -> putFloats((DoubleVector) present, out);
+      case UUID -> putUuids((TextVector) present, out);
     }
   }
 
@@ -102,6 +105,18 @@ final class PageValueEncoder {
     for (int i = 0; i < wide.size(); i++, at += ParquetPhysicalType.INT128_BYTES) {
       LittleEndianBytes.putLong(bytes, at, Long.reverseBytes(wide.high()[i]));
       LittleEndianBytes.putLong(bytes, at + Long.BYTES, Long.reverseBytes(wide.low()[i]));
+    }
+  }
+
+  private static void putFloats(DoubleVector reals, ByteSink out) {
+    for (int i = 0; i < reals.size(); i++) {
+      out.putInt(Float.floatToIntBits((float) reals.values()[i]));
+    }
+  }
+
+  private static void putUuids(TextVector uuids, ByteSink out) {
+    for (int i = 0; i < uuids.size(); i++) {
+      out.put(uuids.bytes(), uuids.start(i), DataType.UUID_BYTES);
     }
   }
 

@@ -124,12 +124,13 @@ class ParquetInteropWithDuckDbTest {
       65535::USMALLINT                             | INTEGER       | 65535
       4294967295::UINTEGER                         | BIGINT        | 4294967295
       18446744073709551615::UBIGINT                | DECIMAL(20,0) | 18446744073709551615
-      1.5::FLOAT                                   | DOUBLE        | 1.5
+      1.5::FLOAT                                   | REAL          | 1.5
       (-1.5)::DECIMAL(4,1)                         | DECIMAL(4,1)  | -1.5
       '2024-01-02 03:04:05.678'::TIMESTAMP_MS      | TIMESTAMP     | 2024-01-02 03:04:05.678
       '2024-01-02 03:04:05.123456789'::TIMESTAMP_NS | TIMESTAMP    | 2024-01-02 03:04:05.123456
-      '2024-01-02 03:04:05+01'::TIMESTAMPTZ        | TIMESTAMP     | 2024-01-02 02:04:05
-      '00000000-0000-0001-0000-0000000000ff'::UUID | TEXT          | 00000000-0000-0001-0000-0000000000ff
+      '2024-01-02 03:04:05+01'::TIMESTAMPTZ        | TIMESTAMPTZ   | 2024-01-02 02:04:05+00
+      '00000000-0000-0001-0000-0000000000ff'::UUID | UUID          | 00000000-0000-0001-0000-0000000000ff
+      unhex('ff')                                  | BYTEA         | \\xff
       'b'::ENUM('a', 'b')                          | TEXT          | b
       """)
   void otherTypesBecomeOurs(String expression, String typeName, String text) throws SQLException {
@@ -151,7 +152,6 @@ class ParquetInteropWithDuckDbTest {
       {'a': 1}        | FEATURE_NOT_SUPPORTED
       TIME '01:02:03' | FEATURE_NOT_SUPPORTED
       INTERVAL 1 DAY  | FEATURE_NOT_SUPPORTED
-      unhex('ff')     | CHARACTER_NOT_IN_REPERTOIRE
       """)
   void whatWeCannotHoldIsRefusedByName(String expression, SqlState state) throws SQLException {
     Path path = fileOf(expression);

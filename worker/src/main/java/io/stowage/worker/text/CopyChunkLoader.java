@@ -14,6 +14,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.storage.external.BinaryCopyInputReader;
@@ -39,6 +40,12 @@ public final class CopyChunkLoader {
 
   /** The report's files are unsynced, and have no holders. */
   public static TaskReport run(
+      LocalDataFileStore store, long attempt, int task, List<Field> fields, CopyInputChunk chunk) {
+    return SqlTimeZone.ofSetting(chunk.form().timeZone())
+        .apply(() -> load(store, attempt, task, fields, chunk));
+  }
+
+  private static TaskReport load(
       LocalDataFileStore store, long attempt, int task, List<Field> fields, CopyInputChunk chunk) {
     List<DataType> types = fields.stream().map(Field::type).toList();
     Stage.FieldsAndLayout shape = new Stage.FieldsAndLayout(fields, LAYOUT);

@@ -33,11 +33,13 @@ final class FastValueFormatter {
     if (column instanceof LongVector longs) {
       return whole(longs.values()[row], type, out);
     }
-    if (column instanceof TextVector text) {
+    if (column instanceof TextVector text && type.equals(DataType.TEXT)) {
       out.put(text.bytes(), text.start(row), text.length(row));
       return true;
     }
-    return column instanceof DoubleVector doubles && real(doubles.values()[row], out);
+    return column instanceof DoubleVector doubles
+        && type.equals(DataType.DOUBLE)
+        && real(doubles.values()[row], out);
   }
 
   private static boolean whole(long value, DataType type, ByteSink out) {
@@ -49,7 +51,7 @@ final class FastValueFormatter {
         out.putByte(value == 0 ? 'f' : 't');
         yield true;
       }
-      case DOUBLE, TEXT, BYTES -> false;
+      case TIMESTAMPTZ, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES -> false;
     };
   }
 

@@ -6,6 +6,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.protocol.engine.CopyToLineFormatter;
 import io.stowage.protocol.engine.EncodedResultRows;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Writes rows in the form that a client asked for. */
 public final class ResultRowFormatter {
@@ -35,10 +37,11 @@ public final class ResultRowFormatter {
   public static EncodedResultRows of(
       List<DataType> types, List<Batch> batches, ResultRowFormat form) {
     int rows = batches.stream().mapToInt(Batch::rows).sum();
+    Supplier<EncodedResultRows> values =
+        () -> SqlTimeZone.ofSetting(form.timeZone()).apply(() -> values(types, batches, rows));
     return switch (form) {
-      case ResultRowFormat.Values _ -> values(types, batches, rows);
-      case ResultRowFormat.Lines lines ->
-          CopyToLineFormatter.of(values(types, batches, rows), types.size(), lines);
+      case ResultRowFormat.Values _ -> values.get();
+      case ResultRowFormat.Lines lines -> CopyToLineFormatter.of(values.get(), types.size(), lines);
       case ResultRowFormat.Blocks _ ->
           EncodedResultRows.of(rows, batches.stream().map(new BlockCodec(types)::encode).toList());
     };

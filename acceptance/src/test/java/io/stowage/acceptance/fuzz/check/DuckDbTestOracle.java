@@ -121,6 +121,7 @@ public final class DuckDbTestOracle implements AutoCloseable {
             case Value.Real(double real) -> real;
             case Value.Exact(BigDecimal exact) -> exact;
             case Value.Text(String text) -> text;
+            case Value.Binary(String hex) -> hex;
             case Value.Whole(long whole) -> object(fields.get(objects.size()).type(), whole);
           });
     }
@@ -132,7 +133,18 @@ public final class DuckDbTestOracle implements AutoCloseable {
       case BOOLEAN -> whole != 0;
       case DATE -> LocalDate.ofEpochDay(whole);
       case TIMESTAMP -> LocalDate.EPOCH.atStartOfDay().plus(whole, ChronoUnit.MICROS);
-      case SMALLINT, INTEGER, BIGINT, DOUBLE, DECIMAL, TEXT, BYTES -> whole;
+      case SMALLINT,
+          INTEGER,
+          BIGINT,
+          DOUBLE,
+          DECIMAL,
+          TEXT,
+          TIMESTAMPTZ,
+          REAL,
+          UUID,
+          BYTEA,
+          BYTES ->
+          whole;
     };
   }
 

@@ -13,14 +13,21 @@ import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.gateway.login.LoginAccounts;
+import io.stowage.gateway.server.ConnectionLimits;
+import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.security.TlsKeyring;
 import io.stowage.worker.local.InProcessEngine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 
 /** The real catalog and coordinator without sockets, and one superuser's session on them. */
 public final class InProcessCoordinator implements AutoCloseable {
@@ -50,6 +57,18 @@ public final class InProcessCoordinator implements AutoCloseable {
     jobs = new JobService(catalog, view, Map.of(JobSettings.NATIVE, engine), options);
     session = new ClientSession(UserIdentity.ADMIN, jobs);
     session.set("statement_timeout", "120s");
+  }
+
+  /** Serves PostgreSQL's protocol on a free port, to the user admin with this password. */
+  public PostgresProtocolServer listen(String password) {
+    TlsKeyring plain = TlsKeyring.generate(false);
+    return PostgresProtocolServer.start(
+        NodeAddress.loopback(0),
+        new LoginAccounts(password, new UUID(0, 0), _ -> Optional.empty()),
+        new ClientTlsPolicy(
+            () -> plain, new ClientTlsPolicy.Options(List.of(), Optional.empty(), false), true),
+        user -> new ClientSession(user, jobs),
+        ConnectionLimits.DEFAULT);
   }
 
   public void set(String setting, String value) {

@@ -9,6 +9,7 @@ import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
@@ -49,6 +50,10 @@ public final class InProcessCluster implements AutoCloseable {
             .map(id -> new WorkerSpec(id, NodeAddress.loopback(1), id.name(), "", CORES, MEMORY))
             .toList();
     coordinator = new InProcessCoordinator(engine, specs, scratch.folder().resolve("c"));
+  }
+
+  public PostgresProtocolServer listen(String password) {
+    return coordinator.listen(password);
   }
 
   public void set(String setting, String value) {

@@ -13,6 +13,7 @@ import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -118,8 +119,13 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   public ReferenceDatabase connect() throws SQLException {
-    String url = "jdbc:postgresql://127.0.0.1:%d/postgres?preferQueryMode=simple".formatted(port);
-    return new ReferenceDatabase(DriverManager.getConnection(url, "fuzzer", password));
+    return new ReferenceDatabase(connect("preferQueryMode=simple"));
+  }
+
+  /** Connects with these options of the driver. */
+  public Connection connect(String options) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/postgres?%s".formatted(port, options), "fuzzer", password);
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.model.type.DataType;
 import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.optimizer.transform.TransformationRule;
@@ -35,7 +34,7 @@ final class DeduplicateSemiJoinInput implements TransformationRule {
     List<Column> keys = right.columns();
     // The join's condition may tell -0.0 from 0.0, which the aggregate would merge.
     if (keys.isEmpty()
-        || keys.stream().anyMatch(key -> key.type().equals(DataType.DOUBLE))
+        || keys.stream().anyMatch(key -> key.type().isFloatingPoint())
         || !context.isWorthTrying(
             !context.isStoredBy(right, join.keysOn(JoinSide.RIGHT))
                 && context.groups(right, keys)

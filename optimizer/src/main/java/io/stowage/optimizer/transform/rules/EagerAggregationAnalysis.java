@@ -7,7 +7,6 @@ import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
-import io.stowage.model.type.DataType;
 import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.PlanPath;
 import io.stowage.optimizer.transform.TransformationContext;
@@ -69,7 +68,7 @@ final class EagerAggregationAnalysis {
     return aggregate.calls().stream()
             .allMatch(call -> isSplit(call) || call.function().ignoresDuplicates())
         && !keys().isEmpty()
-        && keys().stream().noneMatch(key -> key.type().equals(DataType.DOUBLE));
+        && keys().stream().noneMatch(key -> key.type().isFloatingPoint());
   }
 
   /** The input's own columns that the lower aggregate's keys are, or are computed from. */

@@ -53,8 +53,8 @@ final class InfallibleExpressions {
       case SMALLINT, INTEGER, BIGINT -> from.isInteger() && from.width() <= to.width();
       case DECIMAL -> exact && holds(to, wholeDigits(from), from.scale());
       case DOUBLE -> exact;
-      case DATE -> from.equals(DataType.TIMESTAMP);
-      case BOOLEAN, TEXT, TIMESTAMP, BYTES -> false;
+      case DATE -> from.isDateOrTime();
+      case BOOLEAN, TEXT, TIMESTAMP, TIMESTAMPTZ, REAL, UUID, BYTEA, BYTES -> false;
     };
   }
 

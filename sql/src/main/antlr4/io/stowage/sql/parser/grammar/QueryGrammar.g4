@@ -134,6 +134,7 @@ operand
   | operand bracket='[' expression ']'                                     # subscript
   | operator=('+' | '-') operand                                           # prefix
   | operand 'collate' qualifiedName                                        # collated
+  | operand operator='at' 'time' 'zone' operand                            # atTimeZone
   | operand operator='^' operand                                           # infix
   | operand operator=('*' | '/' | '%') operand                             # infix
   | operand operator=('+' | '-') operand                                   # infix
@@ -216,7 +217,7 @@ name
 
 plainName
   : NAME | timeUnit
-  | 'by' | 'current' | 'escape' | 'exclude' | 'filter' | 'first' | 'following' | 'grouping' | 'groups'
+  | 'at' | 'by' | 'current' | 'escape' | 'exclude' | 'filter' | 'first' | 'following' | 'grouping' | 'groups'
   | 'last' | 'materialized' | 'next' | 'no' | 'nulls' | 'others' | 'over' | 'partition' | 'pg_catalog'
   | 'preceding' | 'precision' | 'range' | 'recursive' | 'rows' | 'sets' | 'ties' | 'time' | 'unbounded'
   | 'unknown' | 'varying' | 'within' | 'without' | 'zone' | 'information_schema' | 'operator'

@@ -19,7 +19,6 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.type.DataType;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
@@ -112,9 +111,7 @@ public final class PushDownFilters {
             .filter(
                 _ ->
                     ComparisonSimplifier.subjectOf(conjunct).isPresent()
-                        || conjunct
-                            .columns()
-                            .noneMatch(column -> column.type().equals(DataType.DOUBLE)));
+                        || conjunct.columns().noneMatch(column -> column.type().isFloatingPoint()));
   }
 
   /**

@@ -43,7 +43,7 @@ public final class ConstantFolder {
               .withRowBytes(MOST_TEXT_TO_FOLD)
               .apply(() -> compute(call))
               .value();
-      boolean bulky = value instanceof Value.Text(String text) && text.length() > LONGEST_TEXT;
+      boolean bulky = Value.characters(value) > LONGEST_TEXT;
       return bulky ? Optional.empty() : Optional.of(new Literal(value, call.type()));
     } catch (StowageException _) {
       RowSizeAndCancellationGuard.checkCancelled();
@@ -64,7 +64,7 @@ public final class ConstantFolder {
       case Value.Whole(long whole) -> Optional.of(BigDecimal.valueOf(whole));
       case Value.Exact(BigDecimal exact) -> Optional.of(exact);
       case Value.Real(double real) when Double.isFinite(real) -> Optional.of(new BigDecimal(real));
-      case Value.Real _, Value.Text _, Value.Null _ -> Optional.empty();
+      case Value.Real _, Value.Text _, Value.Binary _, Value.Null _ -> Optional.empty();
     };
   }
 
@@ -77,8 +77,8 @@ public final class ConstantFolder {
               rounded.unscaledValue().bitLength() < type.width() * Byte.SIZE;
           case DECIMAL -> rounded.precision() <= type.precision();
           case DATE -> isOrdinaryDay(rounded.doubleValue());
-          case TIMESTAMP -> isOrdinaryDay(rounded.doubleValue() / MICROS_PER_DAY);
-          case BOOLEAN, DOUBLE, TEXT, BYTES -> false;
+          case TIMESTAMP, TIMESTAMPTZ -> isOrdinaryDay(rounded.doubleValue() / MICROS_PER_DAY);
+          case BOOLEAN, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES -> false;
         };
     boolean decimal = type.kind() == DataType.Kind.DECIMAL;
     Value value = decimal ? new Value.Exact(rounded) : new Value.Whole(rounded.longValue());

@@ -57,6 +57,20 @@ public enum RuntimeErrorRisk {
       case LIKE, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_SUBSTR ->
           call.argument(1) instanceof Literal ? NONE : ERROR;
       case CAST -> ofCast(last.type(), call.type());
+      case CAST_IN_ZONE -> ofCast(call.argument(0).type(), call.type());
+      case TO_LOCAL_TIME, FROM_LOCAL_TIME, ADD_IN_ZONE ->
+          last instanceof Literal ? OVERFLOW : ERROR;
+      case SORT_KEY, STRING_AGG_ENTRY, DOUBLE_PAIR -> NONE;
+      case ENCODE,
+          DECODE,
+          JSON_CHECK,
+          JSON_NORMALIZE,
+          JSON_FIELD,
+          JSON_ELEMENT,
+          JSON_PATH_STEP,
+          JSON_TEXT,
+          JSON_ARRAY_LENGTH ->
+          ERROR;
     };
   }
 
@@ -66,8 +80,8 @@ public enum RuntimeErrorRisk {
     }
     boolean roomy =
         to.equals(DataType.DOUBLE)
-            || to.equals(DataType.DATE)
-            || (to.precision() == DataType.MAX_PRECISION && !from.equals(DataType.DOUBLE));
+            || to.isDateOrTime()
+            || (to.precision() == DataType.MAX_PRECISION && !from.isFloatingPoint());
     return roomy && !from.equals(DataType.TEXT) ? OVERFLOW : ERROR;
   }
 

@@ -1,0 +1,21 @@
+CREATE TABLE docs (id int, doc text);
+INSERT INTO docs VALUES (1, '{"a": {"b": [10, "x\ny", null, {"c" :1.50}]}, "n": 7, "0": "zero"}'), (2, ' [1, [2,  3], {"a":true}] '), (3, '"\u00e9\ud83d\ude00\/"'),
+  (4, '{"a": 1, "a": {"zz":1e2,"b":-0.10, "é": "\u0001", "b": [ ]}, "n": null}'), (5, 'null'), (6, NULL), (7, '{"n":"12","a":"\"q\""}'), (8, '12'), (9, '{}');
+SELECT id, doc::json, doc::jsonb, CAST(doc AS jsonb)::text FROM docs ORDER BY id;
+SELECT doc::json -> 'a', doc::json ->> 'a', doc::json -> 'a' -> 'b' ->> 1, doc::json -> 1, doc::json ->> -1, doc::json ->> '0', doc::json -> 'n', doc::json ->> 'n' FROM docs ORDER BY id;
+SELECT doc::jsonb -> 'a', doc::jsonb ->> 'a', doc::jsonb -> 'a' -> 'b' -> 3, doc::jsonb -> 1, doc::jsonb ->> 'n' FROM docs ORDER BY id;
+SELECT doc::json #> '{a,b,3}', doc::json #>> '{a,b,-3}', doc::json #>> '{1,0}', doc::json #>> '{}', doc::jsonb #>> '{a,b,3,c}', doc::jsonb #> '{a,NULL}', doc::json #>> '{0}' FROM docs ORDER BY id;
+SELECT json_extract_path_text(doc::json, 'a', 'b', '0'), json_extract_path(doc::json, 'a'), jsonb_extract_path_text(doc::jsonb, 'a', 'zz'), jsonb_extract_path(doc::jsonb, '2') FROM docs ORDER BY id;
+SELECT sum((doc::json ->> 'n')::int), count(*) FILTER (WHERE doc::jsonb -> 'a' IS NULL) FROM docs;
+SELECT id FROM docs WHERE doc::json ->> 'n' = '7' OR doc::json -> 2 ->> 'a' = 'true' ORDER BY id;
+SELECT d.id, k FROM docs d JOIN (VALUES ('a'), ('n')) AS keys(k) ON d.doc::json ->> k IS NOT NULL ORDER BY 1, 2;
+SELECT json_array_length(doc::json), jsonb_array_length('[]'), '{"k": [1]}'::json->'k'->>0, json '{"k": 2}' ->> 'k' FROM docs WHERE id = 2;
+SELECT json_array_length(doc::json) FROM docs WHERE id = 1;
+SELECT '{"a": 1'::json;
+SELECT '{"a": 1} x'::json ->> 'a';
+SELECT '{a: 1}'::jsonb;
+SELECT '[01]'::json;
+SELECT ''::json;
+SELECT '["\q"]'::json;
+SELECT '"\u0000"'::jsonb;
+SELECT ('{"a": 1, "b": ' || id || 'x}')::json ->> 'a' FROM docs;

@@ -1,0 +1,112 @@
+package io.stowage.columns.function;
+
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.TextVectorBuilder;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.model.type.DataType;
+import java.nio.ByteBuffer;
+
+/**
+ * Packs several values into one BYTEA, because an aggregate has one argument. DISTINCT, FILTER,
+ * partial aggregation and spilling then need to know nothing of the aggregates that take more.
+ *
+ * <p>For {@code string_agg(name, ', ' ORDER BY age DESC)}, an entry is:
+ *
+ * <pre>
+ *   sort key of age | name | ", " | length of name | length of ", "
+ * </pre>
+ *
+ * Sorting a group's entries as strings of bytes puts them into the wanted order.
+ */
+public final class PackedArguments {
+  private static final int LENGTHS_BYTES = 2 * Integer.BYTES;
+
+  private PackedArguments() {}
+
+  /** The parts of an entry of {@code string_agg}, as positions in the array that holds it. */
+  public record StringEntry(int valueStart, int delimiterStart, int delimiterEnd) {
+    public static StringEntry endingAt(ByteBuffer bytes, int end) {
+      int delimiterEnd = end - LENGTHS_BYTES;
+      int delimiterStart = delimiterEnd - bytes.getInt(end - Integer.BYTES);
+      return new StringEntry(
+          delimiterStart - bytes.getInt(delimiterEnd), delimiterStart, delimiterEnd);
+    }
+  }
+
+  /** The first or the second number of a row's pair. */
+  public static double ofPair(TextVector pairs, int row, int index) {
+    return ByteBuffer.wrap(pairs.bytes()).getDouble(pairs.start(row) + index * Double.BYTES);
+  }
+
+  /** Equal pairs get equal bytes, for the sake of DISTINCT. */
+  static void pair(KernelArguments in, int row, TextVectorBuilder out) {
+    write(
+        ByteBuffer.allocate(2 * Double.BYTES)
+            .putLong(KeyHash.word(in.doubles(0)[row]))
+            .putLong(KeyHash.word(in.doubles(1)[row])),
+        out);
+  }
+
+  static void stringEntry(KernelArguments in, int row, TextVectorBuilder out) {
+    for (int key = 2; key < in.count(); key++) {
+      in.text(key, row).writeTo(out);
+    }
+    in.text(0, row).writeTo(out);
+    in.text(1, row).writeTo(out);
+    write(
+        ByteBuffer.allocate(LENGTHS_BYTES)
+            .putInt(in.texts(0).length(row))
+            .putInt(in.texts(1).length(row)),
+        out);
+  }
+
+  static ScalarKernel sortKey(DataType type) {
+    return TextKernels.writingText(
+        (in, row, out) -> {
+          ByteBuffer key = ascendingKey(in.vector(0), row, type);
+          for (int at = 1; at < key.position() && in.longs(1)[row] != 0; at++) {
+            key.put(at, (byte) ~key.get(at));
+          }
+          write(key, out);
+        });
+  }
+
+  /** A DECIMAL may come in a vector of 64 bits or of 128, and must get the same key in both. */
+  private static ByteBuffer ascendingKey(Vector values, int row, DataType type) {
+    int room = values instanceof TextVector text ? 2 * text.length(row) + 2 : 2 * Long.BYTES;
+    ByteBuffer key = ByteBuffer.allocate(1 + room).put((byte) 1);
+    return switch (values) {
+      case LongVector longs when type.width() > Long.BYTES ->
+          key.putLong((longs.values()[row] >> 63) ^ Long.MIN_VALUE).putLong(longs.values()[row]);
+      case LongVector longs -> key.putLong(longs.values()[row] ^ Long.MIN_VALUE);
+      case Int128Vector wide when type.width() > Long.BYTES ->
+          key.putLong(wide.high()[row] ^ Long.MIN_VALUE).putLong(wide.low()[row]);
+      case Int128Vector wide -> key.putLong(wide.low()[row] ^ Long.MIN_VALUE);
+      case DoubleVector doubles -> {
+        long bits = KeyHash.word(doubles.values()[row]);
+        yield key.putLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
+      }
+      case TextVector text -> terminated(text, row, key);
+    };
+  }
+
+  /** Two zeros end the string, so a zero within it is followed by a one. */
+  private static ByteBuffer terminated(TextVector text, int row, ByteBuffer key) {
+    for (int at = text.start(row); at < text.end(row); at++) {
+      key.put(text.bytes()[at]);
+      if (text.bytes()[at] == 0) {
+        key.put((byte) 1);
+      }
+    }
+    return key.putShort((short) 0);
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Every buffer here is freshly allocated.
+  private static void write(ByteBuffer bytes, TextVectorBuilder out) {
+    out.extend(bytes.array(), 0, bytes.position());
+  }
+}

@@ -1,0 +1,260 @@
+package io.stowage.columns.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Reads parts of JSON texts, as PostgreSQL's operators on json do. A part keeps the spelling and
+ * the spaces that it had. Every function reads its whole text, and fails unless that is JSON.
+ */
+public final class JsonText {
+  /**
+   * Texts are limited by the size of a row already. Nesting is limited for the sake of the stack.
+   */
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(500)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .build())
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .build();
+
+  /** A number such as 1e999999999 must not be written out in full. */
+  private static final int MOST_DIGITS = 16_383;
+
+  /** The order of jsonb: shorter keys first, and then by their bytes. */
+  private static final Comparator<String> KEY_ORDER =
+      Comparator.comparing(
+          (String key) -> key.getBytes(StandardCharsets.UTF_8),
+          Comparator.<byte[]>comparingInt(bytes -> bytes.length)
+              .thenComparing(Arrays::compareUnsigned));
+
+  private JsonText() {}
+
+  /** Reads the value at whose first token a parser stands, up to its last token. */
+  private interface ValueReader<T> {
+    T read(JsonParser parser) throws IOException;
+  }
+
+  public static String checked(String json) {
+    return read(
+        json,
+        parser -> {
+          parser.skipChildren();
+          return json;
+        });
+  }
+
+  /** If an object has a key twice, the last one counts. */
+  public static Optional<String> field(String json, String key) {
+    return read(
+        json,
+        parser -> {
+          Optional<String> found = Optional.empty();
+          if (!parser.isExpectedStartObjectToken()) {
+            parser.skipChildren();
+            return found;
+          }
+          while (parser.nextToken() != JsonToken.END_OBJECT) {
+            boolean wanted = parser.currentName().equals(key);
+            parser.nextToken();
+            if (wanted) {
+              found = Optional.of(spelling(parser, json));
+            } else {
+              parser.skipChildren();
+            }
+          }
+          return found;
+        });
+  }
+
+  /** A negative index counts from the end. */
+  public static Optional<String> element(String json, long index) {
+    List<String> elements = elements(json).orElse(List.of());
+    long position = index < 0 ? index + elements.size() : index;
+    return 0 <= position && position < elements.size()
+        ? Optional.of(elements.get((int) position))
+        : Optional.empty();
+  }
+
+  /** One step of a path, which is an index if the text is an array, and otherwise a key. */
+  public static Optional<String> step(String json, String step) {
+    return json.stripLeading().startsWith("[") && step.matches("\\s*[+-]?\\d{1,10}")
+        ? element(json, Long.parseLong(step.strip()))
+        : field(json, step);
+  }
+
+  public static long arrayLength(String json) {
+    return elements(json)
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "cannot get the length of JSON that is not an array"))
+        .size();
+  }
+
+  /** A string's characters, nothing for null, and the text of any other value. */
+  public static Optional<String> unquoted(String json) {
+    return read(
+        json,
+        parser ->
+            switch (parser.currentToken()) {
+              case VALUE_NULL -> Optional.empty();
+              case VALUE_STRING -> Optional.of(storable(parser.getText()));
+              default -> Optional.of(spelling(parser, json));
+            });
+  }
+
+  /** The text as jsonb writes it. */
+  public static String normalized(String json) {
+    return read(json, JsonText::normalized);
+  }
+
+  private static Optional<List<String>> elements(String json) {
+    return read(
+        json,
+        parser -> {
+          if (!parser.isExpectedStartArrayToken()) {
+            parser.skipChildren();
+            return Optional.empty();
+          }
+          List<String> elements = new ArrayList<>();
+          while (parser.nextToken() != JsonToken.END_ARRAY) {
+            elements.add(spelling(parser, json));
+          }
+          return Optional.of(elements);
+        });
+  }
+
+  private static String spelling(JsonParser parser, String json) throws IOException {
+    if (parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_STRING) {
+      return parser.getText();
+    }
+    int start = (int) parser.currentTokenLocation().getCharOffset();
+    parser.skipChildren().finishToken();
+    return json.substring(start, (int) parser.currentLocation().getCharOffset());
+  }
+
+  private static String normalized(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        Map<String, String> fields = new TreeMap<>(KEY_ORDER);
+        long length = 0;
+        while (parser.nextToken() != JsonToken.END_OBJECT) {
+          String key = parser.currentName();
+          parser.nextToken();
+          String field = quoted(key) + ": " + normalized(parser);
+          fields.put(key, field);
+          length += field.length();
+          requireRoom(length);
+        }
+        yield joined("{", fields.values(), "}");
+      }
+      case START_ARRAY -> {
+        List<String> elements = new ArrayList<>();
+        long length = 0;
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(normalized(parser));
+          length += elements.getLast().length();
+          requireRoom(length);
+        }
+        yield joined("[", elements, "]");
+      }
+      case VALUE_STRING -> quoted(parser.getText());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> plain(parser.getDecimalValue());
+      default -> parser.getText();
+    };
+  }
+
+  private static String joined(String open, Collection<String> parts, String close) {
+    return open + String.join(", ", parts) + close;
+  }
+
+  private static void requireRoom(long length) {
+    if (length > RowSizeAndCancellationGuard.MAX_ROW_BYTES) {
+      throw RowSizeAndCancellationGuard.current().exceededBy("a jsonb value");
+    }
+  }
+
+  private static String plain(BigDecimal number) {
+    if (Math.abs((long) number.scale()) > MOST_DIGITS) {
+      throw new StowageException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a number in JSON overflows the numeric format");
+    }
+    return number.toPlainString();
+  }
+
+  private static String quoted(String text) {
+    StringBuilder quoted = new StringBuilder("\"");
+    storable(text)
+        .chars()
+        .forEach(
+            c -> {
+              int brief = "\"\\\b\f\n\r\t".indexOf(c);
+              if (brief >= 0) {
+                quoted.append('\\').append("\"\\bfnrt".charAt(brief));
+              } else if (c < ' ') {
+                quoted.append("\\u00").append(HexFormat.of().toHexDigits((byte) c));
+              } else {
+                quoted.append((char) c);
+              }
+            });
+    return quoted.append('"').toString();
+  }
+
+  /** JSON can spell two things that a TEXT cannot hold: a zero, and half of a surrogate pair. */
+  private static String storable(String text) {
+    if (text.indexOf(0) >= 0) {
+      throw new StowageException(
+          SqlState.UNTRANSLATABLE_CHARACTER,
+          "the character zero in JSON cannot be converted to text");
+    }
+    if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+      throw invalid("a surrogate is not part of a pair");
+    }
+    return text;
+  }
+
+  private static <T> T read(String json, ValueReader<T> reader) {
+    try (JsonParser parser = PARSERS.createParser(json.toCharArray())) {
+      if (parser.nextToken() == null) {
+        throw invalid("the text is empty");
+      }
+      T result = reader.read(parser);
+      if (parser.nextToken() != null) {
+        throw invalid("there is more after its value");
+      }
+      return result;
+    } catch (JsonProcessingException e) {
+      throw invalid(e.getOriginalMessage());
+    } catch (IOException | NumberFormatException e) {
+      throw invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static StowageException invalid(String reason) {
+    return new StowageException(
+        SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json: " + reason);
+  }
+}

@@ -1,0 +1,91 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.Subpartitioning;
+import io.stowage.model.notation.PlanPrinter;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * Plans ALTER TABLE ... DROP SUBPARTITION and REPLACE SUBPARTITION. One commit drops the files that
+ * have the value, unread, and adds the new ones. No other file is touched.
+ */
+record ReplaceSubpartitionPlanner(
+    PlanningSnapshot snapshot, SqlStatement.ReplaceSubpartition statement) {
+  /** {@code insert} is the plan that writes the new rows, if there are any. */
+  PlannedStatement plan(Optional<PlanWithReplanSettings> insert) {
+    Table table = snapshot.tables().get(statement.table());
+    Subpartitioning subpartitioning =
+        table
+            .layout()
+            .subpartitioning()
+            .orElseThrow(
+                () ->
+                    new StowageException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "table \"%s\" has no subpartitions; use DELETE".formatted(table.name())));
+    Literal value =
+        new Literal(statement.value().as(subpartitioning.type()), subpartitioning.type());
+    insert.ifPresent(_ -> snapshot.requireTwoMachines(table.name()));
+    List<TableVersionAssumption> assumptions = new ArrayList<>();
+    insert.ifPresent(plan -> assumptions.addAll(plan.checked().assumptions()));
+    assumptions.add(
+        new TableVersionAssumption(table.name(), table.layoutVersion(), OptionalLong.empty()));
+    return new PlannedStatement(
+        new JobReadWriteSet(assumptions, statement.writes()),
+        insert
+            .map(
+                plan ->
+                    new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()))
+            .orElse(0L),
+        context -> run(value, insert, context));
+  }
+
+  private AttemptResult run(
+      Literal value, Optional<PlanWithReplanSettings> insert, AttemptContext context)
+      throws InterruptedException {
+    TableManifest target = context.input(statement.table());
+    Table table = target.table();
+    Predicate<DataFile> hasValue = file -> file.subpartition().equals(Optional.of(value.value()));
+    TableChange.TableContents written =
+        insert.isPresent()
+                && context.run(insert.get()).output()
+                    instanceof ExecutedPlanOutput.Files(TableChange.TableContents files)
+                && !files.files().isEmpty()
+            ? files
+            : TableChange.TableContents.empty(table.fields(), table.layout());
+    if (!written.files().stream().allMatch(hasValue)) {
+      throw new StowageException(
+          SqlState.CHECK_VIOLATION,
+          "some of the new rows do not belong to subpartition %s of table \"%s\"; filter the query"
+              .formatted(PlanPrinter.bare().expr(value), table.name()));
+    }
+    List<DataFile> dropped = target.files().stream().filter(hasValue).toList();
+    if (dropped.isEmpty() && written.files().isEmpty()) {
+      return AttemptResult.NOTHING;
+    }
+    long keptRows = table.statistics().rows() - dropped.stream().mapToLong(DataFile::rows).sum();
+    return AttemptResult.of(
+        new TableChange.ChangeRows(
+            TableChangeBuilder.append(table, written, keptRows),
+            List.of(),
+            dropped.stream().map(DataFile::id).toList(),
+            written.files().isEmpty() ? table.uniqueKeys() : List.of(),
+            List.of(Privilege.DELETE, Privilege.INSERT)));
+  }
+}

@@ -1,0 +1,100 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.pgtype.PgArrayText;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Declares the casts to json and jsonb, and the operators that extract from them. Both are held as
+ * TEXT: a json as it was written, and a jsonb as PostgreSQL would write it.
+ *
+ * <p>A part of a normalized text is the normalized part, so only what is extracted is normalized:
+ * {@code t::jsonb -> 'a' ->> 0} becomes {@code json_text(json_normalize(json_element(json_field(t,
+ * 'a'), 0)))}.
+ */
+final class JsonFunctionSignatures {
+  private JsonFunctionSignatures() {}
+
+  static void define(FunctionRegistry table) {
+    table.expr("::json", 1, 1, a -> call(ScalarFunction.JSON_CHECK, a.text(0)));
+    table.expr("::jsonb", 1, 1, a -> call(ScalarFunction.JSON_NORMALIZE, unchecked(a.text(0))));
+    defineExtraction(table, "->", "->>", 2, JsonFunctionSignatures::fieldOrElement);
+    defineExtraction(table, "#>", "#>>", 2, a -> path(a.text(0), arrayElements(a)));
+    for (String name : List.of("json_extract_path", "jsonb_extract_path")) {
+      defineExtraction(
+          table,
+          name,
+          name + "_text",
+          FunctionRegistry.MANY,
+          a -> path(document(a), IntStream.range(1, a.size()).mapToObj(a::text).toList()));
+    }
+    table.expr(
+        "json_array_length",
+        1,
+        1,
+        a ->
+            FunctionCall.of(
+                ScalarFunction.JSON_ARRAY_LENGTH, DataType.INTEGER, unchecked(a.text(0))));
+    table.alias("jsonb_array_length", "json_array_length");
+  }
+
+  private static void defineExtraction(
+      FunctionRegistry table,
+      String asJson,
+      String asText,
+      int most,
+      Function<FunctionArguments, Expr> extract) {
+    table.expr(asJson, 2, most, extract);
+    table.expr(asText, 2, most, a -> call(ScalarFunction.JSON_TEXT, extract.apply(a)));
+  }
+
+  /** A literal becomes a jsonb by being passed to a function of that name. */
+  private static Expr document(FunctionArguments a) {
+    return a.function().startsWith("jsonb") && a.get(0) instanceof BoundExpression.Untyped
+        ? call(ScalarFunction.JSON_NORMALIZE, a.text(0))
+        : a.text(0);
+  }
+
+  private static Expr fieldOrElement(FunctionArguments a) {
+    return a.get(1) instanceof BoundExpression.Typed(Expr index) && index.type().isInteger()
+        ? part(ScalarFunction.JSON_ELEMENT, a.text(0), index)
+        : part(ScalarFunction.JSON_FIELD, a.text(0), a.text(1));
+  }
+
+  private static List<Expr> arrayElements(FunctionArguments a) {
+    return PgArrayText.parse(a.constantText(1)).stream()
+        .<Expr>map(step -> step.map(Literal::text).orElse(Literal.nullOf(DataType.TEXT)))
+        .toList();
+  }
+
+  private static Expr path(Expr json, List<Expr> steps) {
+    Expr part = json;
+    for (Expr step : steps) {
+      part = part(ScalarFunction.JSON_PATH_STEP, part, step);
+    }
+    return part;
+  }
+
+  private static Expr part(ScalarFunction function, Expr json, Expr selector) {
+    return json instanceof FunctionCall whole && whole.function() == ScalarFunction.JSON_NORMALIZE
+        ? call(ScalarFunction.JSON_NORMALIZE, call(function, whole.argument(0), selector))
+        : call(function, unchecked(json), selector);
+  }
+
+  /** Every JSON function checks its text anyway. */
+  private static Expr unchecked(Expr json) {
+    return json instanceof FunctionCall check && check.function() == ScalarFunction.JSON_CHECK
+        ? check.argument(0)
+        : json;
+  }
+
+  private static Expr call(ScalarFunction function, Expr... arguments) {
+    return FunctionCall.of(function, DataType.TEXT, arguments);
+  }
+}

@@ -1,0 +1,122 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
+import io.stowage.model.type.Value;
+import io.stowage.sql.lexer.SqlToken;
+import java.util.Set;
+
+/**
+ * Declares AT TIME ZONE, and writes the session's zone into the expressions that depend on it. In a
+ * Berlin session, {@code t::date} becomes {@code CAST(to_local_time(t, 'Europe/Berlin') AS DATE)}.
+ * A plain CAST always works in UTC, so workers need to know nothing of sessions.
+ */
+final class TimeZoneFunctionSignatures {
+  private static final Set<String> WITHIN_A_DAY =
+      SqlToken.words("hour minute second milliseconds microseconds");
+
+  private TimeZoneFunctionSignatures() {}
+
+  static void define(FunctionRegistry table) {
+    table.expr(
+        "timezone",
+        2,
+        2,
+        a ->
+            a.get(1).is(DataType.Kind.TIMESTAMP)
+                ? fromLocal(a.timestamp(1), zone(a, 0))
+                : toLocal(instant(a, 1), zone(a, 0)));
+  }
+
+  static Literal sessionZone() {
+    return Literal.text(SqlTimeZone.current().unambiguousName());
+  }
+
+  /** A cast between two different types, as the session's zone has it. */
+  static Expr cast(Expr value, DataType to) {
+    boolean fromInstant = value.type().equals(DataType.TIMESTAMPTZ);
+    if ((!fromInstant && !to.equals(DataType.TIMESTAMPTZ)) || SqlTimeZone.current().isUtc()) {
+      return FunctionCall.of(ScalarFunction.CAST, to, value);
+    }
+    if (value.type().equals(DataType.TEXT) || to.equals(DataType.TEXT)) {
+      return FunctionCall.of(ScalarFunction.CAST_IN_ZONE, to, value, sessionZone());
+    }
+    return fromInstant
+        ? TypeCoercion.to(toLocal(value, sessionZone()), to)
+        : fromLocal(TypeCoercion.to(value, DataType.TIMESTAMP), sessionZone());
+  }
+
+  /** How many microseconds a zone's clocks are ahead of UTC at an instant. */
+  static Expr offsetAt(Expr instant, Expr zone) {
+    return difference(
+        toLocal(instant, zone), FunctionCall.of(ScalarFunction.CAST, DataType.TIMESTAMP, instant));
+  }
+
+  /**
+   * date_trunc of a TIMESTAMPTZ. An hour that the clocks show twice keeps its offset, while a day
+   * starts at midnight whatever the offset was then.
+   */
+  static Expr truncate(String field, FunctionArguments a) {
+    Expr instant = instant(a, 1);
+    if (a.size() == 2 && SqlTimeZone.current().isUtc()) {
+      return FunctionCall.of(
+          ScalarFunction.DATE_TRUNC, DataType.TIMESTAMPTZ, Literal.text(field), instant);
+    }
+    Expr zone = a.size() == 2 ? sessionZone() : zone(a, 2);
+    Expr local = toLocal(instant, zone);
+    Expr start =
+        FunctionCall.of(ScalarFunction.DATE_TRUNC, DataType.TIMESTAMP, Literal.text(field), local);
+    return WITHIN_A_DAY.contains(field)
+        ? FunctionCall.of(
+            ScalarFunction.ADD_MICROS, DataType.TIMESTAMPTZ, instant, difference(start, local))
+        : fromLocal(start, zone);
+  }
+
+  private static Expr instant(FunctionArguments a, int index) {
+    return TypeCoercion.to(
+        a.get(index) instanceof BoundExpression.Untyped untyped
+            ? untyped.as(DataType.TIMESTAMPTZ)
+            : a.moment(index),
+        DataType.TIMESTAMPTZ);
+  }
+
+  /** A name, which is checked now if it is constant, or a constant INTERVAL east of Greenwich. */
+  private static Expr zone(FunctionArguments a, int index) {
+    if (a.get(index) instanceof BoundExpression.Interval interval) {
+      long micros =
+          LiteralTyping.whole(
+                  BoundExpression.of(IntervalArithmetic.micros(interval)), "a time zone's INTERVAL")
+              .orElseThrow(a::mismatch);
+      return Literal.text(SqlTimeZone.ofOffset(micros / IntervalArithmetic.SECOND).name());
+    }
+    Expr name = a.text(index);
+    return name instanceof Literal(Value.Text(String text), DataType _)
+        ? Literal.text(SqlTimeZone.named(text).name())
+        : name;
+  }
+
+  private static Expr toLocal(Expr instant, Expr zone) {
+    return isUtc(zone)
+        ? FunctionCall.of(ScalarFunction.CAST, DataType.TIMESTAMP, instant)
+        : FunctionCall.of(ScalarFunction.TO_LOCAL_TIME, DataType.TIMESTAMP, instant, zone);
+  }
+
+  private static Expr fromLocal(Expr local, Expr zone) {
+    return isUtc(zone)
+        ? FunctionCall.of(ScalarFunction.CAST, DataType.TIMESTAMPTZ, local)
+        : FunctionCall.of(ScalarFunction.FROM_LOCAL_TIME, DataType.TIMESTAMPTZ, local, zone);
+  }
+
+  private static boolean isUtc(Expr zone) {
+    return zone instanceof Literal(Value.Text(String name), DataType _)
+        && SqlTimeZone.named(name).isUtc();
+  }
+
+  private static Expr difference(Expr later, Expr earlier) {
+    return FunctionCall.of(ScalarFunction.DIFFERENCE, DataType.BIGINT, later, earlier);
+  }
+}

@@ -22,6 +22,7 @@ terms. The entries also use these:
 - [The first front end](calcite.md). Calcite parsed and decorrelated queries without being told their types, and was removed after it had to be overruled in eight places.
 - [Normalizing plans](normalizing.md). Pushdown and pruning run once, in a fixed order, and never evaluate a condition that can fail on rows it would not have seen.
 - [Exact sums](exact-sum.md). SUM of DOUBLE is computed exactly and rounded once, so every plan gives the same bits.
+- [More types](more-types.md). The binder writes the session's time zone into expressions, and an aggregate of several arguments gets them packed into one.
 
 ### Optimizer
 - [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
@@ -59,6 +60,9 @@ terms. The entries also use these:
 - [Measuring the network](measuring-the-network.md). Each worker gets a capped link in its own network namespace, and our byte counts are checked against the kernel's.
 
 ### Storage
+- [Changing columns](field-ids.md). Positions are renumbered by the catalog, and only the file reader knows ids, which are never reused.
+- [Subpartitions](subpartitions.md). A value is an attribute of a file and not of the routing, so the optimizer needs no new property.
+- [Growing ranges](growing-ranges.md). An oversized slice is cut at quantiles, the older slices stay on their workers, and tables with the same bounds follow.
 - [The file format](file-format.md). Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
@@ -196,6 +200,12 @@ The whole hour on 600 workers, and views and schemas.
 - Tables can only be read, created and appended to. A cancelled job's snapshot may exist. [The other limits](../docs/iceberg.md#limits).
 - Not tested: OAuth2 logins, any REST catalog but Iceberg's own test server,  tables of very many files, and writes under `bench faults`.
   A JDBC catalog in PostgreSQL was tried only by hand.
+
+### Subpartitions, ranges and types
+- The cost of joining a table with hundreds of [subpartitions](subpartitions.md) is not measured. EXPLAIN does not show the files that are skipped, and no system table lists the values.
+- Dropping one day empties a second layout that covers it.
+- The simulation and `bench faults` neither change columns nor provoke a [split of a growing range](growing-ranges.md).
+- The fuzzers do not generate TIMESTAMPTZ, REAL, UUID, BYTEA, JSON, `string_agg` or covariances; fixed scripts compare them with PostgreSQL. [Their known differences](../docs/types.md).
 
 ### Limits and failures
 - [Compaction](compaction.md#left-alone) merges only files that one worker holds, so it does little for small INSERTs into an unpartitioned table on a large cluster.

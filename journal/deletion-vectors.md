@@ -60,6 +60,15 @@ We thought that the bitmaps would be the cost. It was the merge of runs. A sorte
 sorted it again. The few rows are now spliced into the large run's batch by binary search, which leaves one lazy gather for both the deletions and the insertions. Tables that only
 get INSERTs gain as well.
 
+Processor time for 6 million rows in one process, the least of 40 runs on a busy machine, before and after 30 UPDATEs of 0.1% with minor compactions:
+
+| Query | Unchanged table | After 30 days | The same, with the splice |
+|---|---|---|---|
+| A sum and a maximum, in any order | 110 ms | 130 ms | 140 ms |
+| GROUP BY the sort key | 90 ms | 330 ms | 210 ms |
+
+So a query that does little but scan in order still takes over twice as long. A night also joins, exchanges and writes.
+
 A minor compaction rewrites a run once a tenth of it is deleted. That threshold is reasoned: it bounds the rewriting at nine rows for each deleted one, and the waste of a scan at 11%.
 
 ## Measurements
@@ -79,3 +88,14 @@ Every answer was checked. Each day merges 0.09% of the rows of each of the 13 gr
 | All bytes, with copies and background jobs | 1,294 MB | 1,394 MB |
 
 The bytes stand. The times do not prove the target of 10%: the machine was busy, and with nights this short the first was still warming up.
+
+## Tests
+All on a busy machine, at about 087d66b7.
+
+- `scripts/fuzz-sql 1000 10000` also makes 2,500 random changes, and compares the count or the error, and then the table's rows, with PostgreSQL's. 2,213 were compared and all agreed:
+  902 changed rows, 1,090 changed none, and 221 failed in both. 287 were left out, for having several right outcomes, grouping sets, or another error in PostgreSQL.
+  The run ended as failed all the same, because the first query of one seed took over 3 s to plan, at a load above 100.
+- `./stowage bench faults --jobs 400 --faults 25 --seed 2001` kept every promise. Three clients add to the same balances by MERGE while a fourth inserts, deletes, compacts and
+  re-splits. All 212 confirmed MERGEs were in the last tally.
+- `scripts/simulate 0 200` passed, with 376 commits of deletion vectors and 116 changes that lost a race.
+- `scripts/fuzz-second-layouts 1000 3000` passed, with 524 changes after which a table had deletion vectors.

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
 import io.stowage.sql.bind.ParameterValue;
 import java.util.List;
 import java.util.Optional;
@@ -113,13 +114,23 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
     makeT("UNPARTITIONED PARTITIONS 1");
     client.run("DELETE FROM t WHERE v = 9");
     DataFile vector = cluster.manifest("t").files().getFirst().deletionVector().orElseThrow();
-    vector.holders().stream()
+    List<WorkerId> readers = cluster.manifest("t").files().getFirst().readers();
+    readers.stream()
         .skip(1)
         .forEach(holder -> cluster.engine().link(holder).store().delete(vector.id()));
     assertThat(client.run(TOTALS)).isEqualTo("900|3600");
 
-    cluster.engine().link(vector.holders().getFirst()).store().delete(vector.id());
-    assertThat(client.error(TOTALS)).contains("file ");
+    // The third replica may still have been on its way.
+    InMemoryTestCluster.eventually(
+        () -> {
+          cluster
+              .engine()
+              .workers()
+              .forEach(worker -> cluster.engine().link(worker).store().delete(vector.id()));
+          String outcome = client.error(TOTALS);
+          assertThat(outcome).containsAnyOf("900|3600", "file ");
+          return outcome.contains("file ");
+        });
   }
 
   @Test
@@ -188,6 +199,35 @@ class RowChangeRacesAndRightsTest extends InMemoryClusterTestBase {
 
     assertThat(cluster.first().connect("eve").error(UPSERT)).startsWith("42501");
     assertThat(client.run(TOTALS)).isEqualTo("1000|4500");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "u"})
+  void aStoredJoinIsNotReadAfterEitherTableHasLostRows(String table) {
+    makeT(BY_HASH);
+    client.run("CREATE TABLE u AS SELECT i AS id, i % 7 AS w FROM generate_series(1, 1000) g(i)");
+    client.run("ALTER TABLE t ADD LAYOUT with_u JOIN u ON id = k PARTITIONED BY HASH (w)");
+    String query =
+        "SELECT sum(n) FROM (SELECT count(DISTINCT k) AS n FROM t JOIN u ON id = k GROUP BY w) AS g";
+    assertThat(client.run("EXPLAIN " + query)).contains("with_u");
+
+    client.run("DELETE FROM %s WHERE %s <= 10".formatted(table, table.equals("t") ? "k" : "id"));
+    assertThat(client.run(query)).isEqualTo("990");
+
+    client.run("ALTER TABLE t REFRESH LAYOUT with_u");
+    assertThat(client.run("EXPLAIN " + query)).contains("with_u");
+    assertThat(client.run(query)).isEqualTo("990");
+  }
+
+  @Test
+  void anUpdateMovesRowsBeyondTheLastBoundOfARangeTable() {
+    makeT("PARTITIONED BY RANGE (k) PARTITIONS 3 SORTED BY (k)");
+    client.run("DELETE FROM t WHERE v = 9");
+
+    assertThat(client.run("UPDATE t SET k = k + 2000 WHERE v < 8")).isEqualTo("UPDATE 800");
+
+    assertThat(client.run("SELECT count(*) FROM t WHERE k > 2000")).isEqualTo("800");
+    assertThat(client.run(TOTALS)).isEqualTo("900|3600");
   }
 
   private static ParameterValue text(String value) {

@@ -53,7 +53,7 @@ The price is repeated work. 164 UPDATEs of one row, from 1, 16 and 80 clients at
 A layout that holds a changed row is emptied, and the rent-or-buy rule builds it again. To delete from the layout too, its rows would have to be found by their values, with
 duplicates counted, in a scan of every layout by every change. That is the next step, and was not built.
 
-In the run below the background jobs moved 152 MB for each day, and a night of 320 jobs moved 1,294 MB in all. At 9,000 jobs that would be 0.4% of a night. It grows with the tables and not with the change.
+In the run below the background jobs moved 186 MB for each day, and a night of 640 jobs moved 2,395 MB in all. By arithmetic, that is 0.6% of a night of 9,000 jobs. It grows with the tables and not with the change.
 
 ## Reading afterwards
 We thought that the bitmaps would be the cost. It was the merge of runs. A sorted scan of one large run and a few tiny ones copied every row, expanded its dictionary-encoded text and
@@ -72,7 +72,7 @@ So a query that does little but scan in order still takes over twice as long. A 
 A minor compaction rewrites a run once a tenth of it is deleted. That threshold is reasoned: it bounds the rewriting at nine rows for each deleted one, and the waste of a scan at 11%.
 
 ## Measurements
-`./stowage bench nights --scenario merging --days 30 --jobs 320 --distinct-rounds 2 --workers 4 --worker-cores 2`, at scale 1, before the splice, on a machine with a load of 30 to 70.
+`./stowage bench nights --scenario merging --days 30 --jobs 640 --distinct-rounds 2 --workers 4 --worker-cores 2`, at scale 1 and about 087d66b7, on a machine with a load of 50 to 70.
 Every answer was checked. Each day merges 0.09% of the rows of each of the 13 growing tables.
 
 | | Day 1 | Day 30 |
@@ -82,12 +82,13 @@ Every answer was checked. Each day merges 0.09% of the rows of each of the 13 gr
 
 | | Night before | Night after 30 days |
 |---|---|---|
-| Workers' CPU | 77.7 s | 76.8 s |
-| Running the jobs | 16.0 s | 14.8 s |
-| Exchanges | 254 MB | 282 MB |
-| All bytes, with copies and background jobs | 1,294 MB | 1,394 MB |
+| Workers' CPU | 132.4 s | 125.1 s |
+| Running the jobs | 34.4 s | 27.2 s |
+| Exchanges | 457 MB | 493 MB |
+| All bytes, with copies and background jobs | 2,395 MB | 2,588 MB |
 
-The bytes stand. The times do not prove the target of 10%: the machine was busy, and with nights this short the first was still warming up.
+The bytes stand: 8% more in all, most of it for building the emptied layouts again once. The times do not prove the target of 10%. The machine was busy, and a second night
+that is faster than the first shows how large the noise is. A run with 320 jobs, before the splice, gave 77.7 s and 76.8 s of CPU.
 
 ## Tests
 All on a busy machine, at about 087d66b7.

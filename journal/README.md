@@ -89,6 +89,7 @@ terms. The entries also use these:
 - [Retries](job-retry.md). Each way in which an attempt can end has its own retry policy, and older jobs win races for a table.
 - [Background jobs](background-jobs.md). Maintenance runs as ordinary statements of the user `system`, which bypass admission and are limited instead.
 - [Choosing second layouts](choosing-layouts.md). A layout is built once the measured exchanges that it would have removed add up to its cost.
+- [Stored joins](stored-joins.md). A layout can hold a join of two tables. It is read only at the versions that it was built from, and the naive plan still runs the join.
 - [Jobs that kill nodes](poison-jobs.md). A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
 - [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it.
 - [Spreading lost work](spreading-work.md). A missing worker's share moves along a chain of copysets, to a different worker for each attempt.
@@ -148,12 +149,13 @@ terms. The entries also use these:
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
 
 ### Second layouts in the search
-- Layouts of stored joins [would remove over half of the exchanges that remain](second-layout-search.md#what-remains-on-the-freight-night-and-whether-stored-joins-pay), and are not built.
+- A [stored join](stored-joins.md#what-is-left) has two tables and no remainder, so tables that change between every two runs get none.
 - The rows of a layout's omitted keys are found by scanning the table. A window still sends a hot key to one task, which can use [only its own worker's idle cores](idle-cores.md).
 - The cost of a scan assumes that a table's rows are stored in the order of their dates. No statistic confirms it.
 
 ### Choosing layouts
-- [Layouts of a stored join are not built](choosing-layouts.md#what-is-left), so the target of 17% with 60% more disk is missed.
+- With 60% more disk, a first night of 9,000 jobs [comes to 17.4% of the old bytes by arithmetic](stored-joins.md#figures), against a target of 17%.
+- A second layout can lead the search to [a join order that moves more](stored-joins.md#why-tpc-h-sorts-more), as in TPC-H query 7.
 - A coordinator that starts knows only the latest 20,000 jobs, so `system.layouts.reads` can differ between coordinators.
 - [Background jobs](background-jobs.md#what-is-left) have the same network priority as users' jobs.
 

@@ -89,7 +89,6 @@ counts only the reads of a table's present version.
   proposed one. It now prefers the rewrite where that saves as much and hurts no job.
 
 ## What is left
-- Layouts of a stored join are not built. By hand they saved another 14 points of the night, and the target of 17% needs them.
 - The advisor proposes no range layouts, because it cannot try one out without a sample of the rows.
 - The chooser does not ask the optimizer whether it would read a layout before building it. One that is never read is dropped, and each
   later try needs four times the evidence.

@@ -1,7 +1,7 @@
 # Second layouts in the search
 
 **In short.** Each second layout is a group of its own in the memo, and a layout that lags is an ordinary UNION ALL with the rows it lacks. Workers,
-the plan's wire format and the byte bound did not change. Layouts of stored joins would pay on the freight night, but are not built.
+the plan's wire format and the byte bound did not change. Layouts of stored joins would pay on the freight night, and [were built later](stored-joins.md).
 
 The problem: more than half of the freight night's exchange bytes were base tables, moved on the same keys in every round. A table can now have
 further layouts, and the optimizer must choose among them without ever mixing them up. [docs/optimizer.md](../docs/optimizer.md#second-layouts) shows the result.
@@ -86,8 +86,8 @@ Sorted rows hardly fall. Three jobs stop sorting, but `new_markets` starts to: i
 **Stored joins pay, but only with a second 30% of disk, and only if their tables stay unchanged for nine rounds.** They remove more than half of what layouts leave, so the target of 17% of the old bytes is unlikely to be met without them. Within the default
 budget only the first would displace a plain layout. Aggregating below the join should take about half of the savings of `trip_loads` and `customer_volumes` at no cost in disk.
 
-They are not built. A stored join depends on the data versions of two tables, so an INSERT into either leaves a remainder that is itself a join. The search must match it against a set of relations in the
-join graph, and the naive twin must still run the join. The catalog, the checker and the choice of layouts all know only layouts of one table.
+They [were built later](stored-joins.md). These were the obstacles. A stored join depends on the data versions of two tables, so an INSERT into either leaves a remainder that is itself a join. The search must match it against a set of relations in the
+join graph, and the naive twin must still run the join. The catalog, the checker and the choice of layouts all knew only layouts of one table.
 
 ## Wrong guesses
 - We expected every proposed layout to remove its exchange. In 98 proposals for random queries two did not: the scans were filtered to a handful of rows, and the search rightly kept the table. A proposal now

@@ -13,6 +13,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class FuzzCoverageCounts {
   static final String LAYOUTS_READ_IN_A_CRASH =
       "runs that read a second layout while a worker crashed";
   static final String DELETION_VECTORS = "changes that left deletion vectors";
+  static final String STORED_JOINS_READ = "runs that read a stored join";
   static final String TABLES_COMPACTED = "compactions that merged files of a table";
   static final String LAYOUTS_COMPACTED = "compactions that merged files of a second layout";
 
@@ -76,6 +78,9 @@ final class FuzzCoverageCounts {
     add(NARROWED_SCANS, !scans(outcome.planned()).containsAll(scans(outcome.run().plan())));
     add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::picksRows));
     add(LAYOUTS_READ, reads(outcome, TablePart.InLayout.class));
+    add(
+        STORED_JOINS_READ,
+        scans(outcome.run().plan()).stream().map(Scan::table).anyMatch(SecondLayout::isStoredName));
     add(LAGGING_LAYOUTS_READ, reads(outcome, TablePart.Remainder.class));
     add(OMITTED_KEYS_READ, reads(outcome, TablePart.OmittedKeys.class));
     add(LAYOUTS_READ_IN_A_CRASH, outcome.crashed() && reads(outcome, TablePart.InLayout.class));

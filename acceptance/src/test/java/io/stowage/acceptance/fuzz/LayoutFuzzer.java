@@ -27,7 +27,8 @@ public final class LayoutFuzzer {
   /** What a seed does, and the script that runs such seeds. */
   enum ScenarioKind {
     SINGLE_LAYOUTS("scripts/fuzz"),
-    SECOND_LAYOUTS("scripts/fuzz-second-layouts");
+    SECOND_LAYOUTS("scripts/fuzz-second-layouts"),
+    STORED_JOINS("scripts/fuzz-stored-joins");
 
     private final String script;
 
@@ -95,8 +96,9 @@ public final class LayoutFuzzer {
     try (TemporaryFolder scratch = TemporaryFolder.in(TEMPORARY)) {
       switch (kind) {
         case SINGLE_LAYOUTS -> LayoutFuzzScenario.run(seed, scratch.folder(), database, coverage);
-        case SECOND_LAYOUTS ->
-            SecondLayoutFuzzScenario.run(seed, scratch.folder(), database, coverage);
+        case SECOND_LAYOUTS, STORED_JOINS ->
+            SecondLayoutFuzzScenario.run(
+                seed, kind == ScenarioKind.STORED_JOINS, scratch.folder(), database, coverage);
       }
     } catch (Exception | AssertionError | StackOverflowError e) {
       Throwable root = e;

@@ -21,6 +21,7 @@ import io.stowage.catalog.table.RangeGrowthPolicy;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -53,6 +54,7 @@ final class SecondLayoutFuzzScenario {
   private final CatalogBackedTables tables;
   private final DuckDbTestOracle oracle;
   private final FuzzCoverageCounts coverage;
+  private final StoredJoinFuzzSteps storedJoins;
 
   /** For each table, an endless supply of its lines of CSV, or none. */
   private final Map<String, Iterator<String>> lines = new HashMap<>();
@@ -73,9 +75,15 @@ final class SecondLayoutFuzzScenario {
     this.tables = tables;
     this.oracle = oracle;
     this.coverage = coverage;
+    this.storedJoins = new StoredJoinFuzzSteps(random, testbed, oracle);
   }
 
-  static void run(long seed, Path folder, DuckDbDatabase database, FuzzCoverageCounts coverage)
+  static void run(
+      long seed,
+      boolean withStoredJoins,
+      Path folder,
+      DuckDbDatabase database,
+      FuzzCoverageCounts coverage)
       throws IOException, SQLException, InterruptedException {
     SeededRandom random = new SeededRandom(seed);
     int memory = random.oneOf(32 << 10, 256 << 10, 4 << 20, 256 << 20);
@@ -84,11 +92,11 @@ final class SecondLayoutFuzzScenario {
                 folder, random.oneOf(2, 3, 4, 4, 5, 7), random.oneOf(1, 1, 2), memory);
         CatalogBackedTables tables = new CatalogBackedTables(testbed);
         DuckDbTestOracle oracle = new DuckDbTestOracle(database)) {
-      new SecondLayoutFuzzScenario(random, testbed, tables, oracle, coverage).run();
+      new SecondLayoutFuzzScenario(random, testbed, tables, oracle, coverage).run(withStoredJoins);
     }
   }
 
-  private void run() throws IOException, InterruptedException {
+  private void run(boolean withStoredJoins) throws IOException, InterruptedException {
     try {
       TypeFamily common = random.among(List.of(TypeFamily.values()));
       for (String name : TABLES) {
@@ -98,6 +106,9 @@ final class SecondLayoutFuzzScenario {
       for (int i = 0; i < LayoutFuzzScenario.JOBS; i++) {
         for (int changes = random.between(0, 3); changes > 0; changes--) {
           change(random.among(TABLES));
+        }
+        if (withStoredJoins) {
+          TABLES.forEach(this::changeStoredJoin);
         }
         runJob(
             RandomJob.draw(
@@ -129,7 +140,7 @@ final class SecondLayoutFuzzScenario {
   }
 
   private void change(String name) throws IOException {
-    List<SecondLayout> layouts = table(name).secondLayouts();
+    List<SecondLayout> layouts = ordinaryLayoutsOf(name);
     String layout = layouts.isEmpty() ? "" : " LAYOUT " + random.among(layouts).name();
     String alter = "ALTER TABLE " + name;
     switch (random.between(0, 29)) {
@@ -152,6 +163,20 @@ final class SecondLayoutFuzzScenario {
       case 18 ->
           write(name, alter + " SET " + RandomLayoutClauses.forTable(random, table(name).fields()));
       default -> replace(name);
+    }
+  }
+
+  private List<SecondLayout> ordinaryLayoutsOf(String name) {
+    return table(name).secondLayouts().stream().filter(layout -> !layout.isJoin()).toList();
+  }
+
+  /** Some stored joins are left stale, so that jobs can show that they do not read those. */
+  private void changeStoredJoin(String name) {
+    if (random.percent(70)) {
+      String partner = random.among(TABLES.stream().filter(other -> !other.equals(name)).toList());
+      storedJoins
+          .statement(table(name), table(partner), "j" + statements.size())
+          .ifPresent(sql -> write(name, sql));
     }
   }
 
@@ -288,7 +313,8 @@ final class SecondLayoutFuzzScenario {
     TableManifest manifest = testbed.manifest(name);
     List<Field> fields = manifest.table().fields();
     verifyRows(name, fields, TableManifestVerifier.verifiedRows(manifest, testbed));
-    for (SecondLayout layout : manifest.table().secondLayouts()) {
+    NamedStoredJoin.allOf(manifest.table()).forEach(storedJoins::verify);
+    for (SecondLayout layout : ordinaryLayoutsOf(name)) {
       verifyRows(
           name,
           layout.fields().stream().map(fields::get).toList(),

@@ -29,4 +29,13 @@ class SecondLayoutFuzzTest {
         .as("what must have happened, in%n%s", coverage)
         .allMatch(event -> coverage.of(event) > 0);
   }
+
+  @Test
+  void storedJoinsChangeNoAnswer() {
+    LayoutFuzzer fuzzer = new LayoutFuzzer(LayoutFuzzer.ScenarioKind.STORED_JOINS, 3);
+    fuzzer.run(0, JOBS / 5, Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+
+    assertThat(fuzzer.failures()).isEmpty();
+    assertThat(fuzzer.coverage().of(FuzzCoverageCounts.STORED_JOINS_READ)).isPositive();
+  }
 }

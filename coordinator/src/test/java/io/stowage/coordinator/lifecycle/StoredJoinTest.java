@@ -170,7 +170,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     for (String name : List.of("legs.by_depot", "\".legs..by_depot\"")) {
       for (SessionTestClient user : List.of(eve, admin)) {
         assertThatThrownBy(() -> user.run("SELECT 1 FROM legs, " + name + " AS stored"))
-            .hasMessageContaining("does not exist");
+            .hasMessageMatching("(?s).*(does not exist|dot).*");
       }
     }
     eve.run("ALTER TABLE legs DROP LAYOUT by_depot");

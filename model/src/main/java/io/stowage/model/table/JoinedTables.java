@@ -60,11 +60,11 @@ public record JoinedTables(Table table, Table partner, TableJoin join) {
   public int positionOfPartnerField(int field) {
     int key = partnerKeys().indexOf(field);
     DataType type = partner.fields().get(field).type();
-    // Equal values of one type are identical, except for the two zeros of floating point.
+
     boolean isSameValue =
         key >= 0
             && type.equals(table.fields().get(ownKeys().get(key)).type())
-            && !type.keyType().equals(DataType.DOUBLE);
+            && TableJoin.equalKeysAreIdentical(type);
     return isSameValue ? ownKeys().get(key) : table.fields().size() + field;
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.model.table;
 
+import io.stowage.model.type.DataType;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -33,5 +34,13 @@ public record TableJoin(String partner, List<FieldPair> keys) {
     return keys.stream()
         .map(key -> SqlIdentifiers.quote(key.own()) + " = " + SqlIdentifiers.quote(key.partner()))
         .collect(Collectors.joining(" AND ", SqlIdentifiers.quoteTable(partner) + " ON ", ""));
+  }
+
+  /** Whether keys of this type that are equal are also the same. Floating point has two zeros. */
+  public static boolean equalKeysAreIdentical(DataType type) {
+    return switch (type.keyType().kind()) {
+      case BIGINT, DECIMAL, BOOLEAN, TEXT, DATE, TIMESTAMP -> true;
+      default -> false;
+    };
   }
 }

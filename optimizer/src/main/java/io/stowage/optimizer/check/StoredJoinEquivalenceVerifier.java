@@ -13,6 +13,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableJoin;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
@@ -157,7 +158,7 @@ public final class StoredJoinEquivalenceVerifier {
         .flatMap(Set::stream)
         .filter(key -> key.id() < stored.table().fields().size() && key.id() < field.id())
         .filter(
-            key -> key.type().equals(field.type()) && !key.type().keyType().equals(DataType.DOUBLE))
+            key -> key.type().equals(field.type()) && TableJoin.equalKeysAreIdentical(key.type()))
         .findFirst()
         .orElse(field);
   }

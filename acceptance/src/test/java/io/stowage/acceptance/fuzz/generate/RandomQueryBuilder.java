@@ -4,8 +4,11 @@ import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.JoinedTables;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.SortDirection;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -100,8 +103,16 @@ final class RandomQueryBuilder {
         table.fields().stream()
             .map(field -> new GeneratedColumn(field.name(), TypeFamily.of(field.type())))
             .toList();
-    if (!table.secondLayouts().isEmpty() && random.percent(80)) {
-      return scanForSecondLayout(table, columns);
+    List<NamedStoredJoin> joins =
+        NamedStoredJoin.allOf(table)
+            .filter(it -> RandomStoredJoins.resolve(it, TableLookup.of(tables)).isPresent())
+            .toList();
+    if (!joins.isEmpty() && random.percent(70)) {
+      return unlessTooLarge(joinLike(random.among(joins)), values());
+    }
+    List<SecondLayout> layouts = table.secondLayouts().stream().filter(it -> !it.isJoin()).toList();
+    if (!layouts.isEmpty() && random.percent(80)) {
+      return scanForSecondLayout(table.withSecondLayouts(layouts), columns);
     }
     LayoutKeyHints keyHints =
         new LayoutKeyHints(
@@ -132,6 +143,44 @@ final class RandomQueryBuilder {
         new LayoutKeyHints(
             partitionKeys(layout.layoutInTable(), columns), sortKeys(ordered, columns)),
         table.statistics().rows());
+  }
+
+  /**
+   * The join that a stored join holds, stale or not. Sometimes it is only nearly that: an outer
+   * join, one that matches NULLs, one with other keys, or one that needs a further column.
+   */
+  private GeneratedRelation joinLike(NamedStoredJoin stored) {
+    JoinedTables joined = RandomStoredJoins.resolve(stored, TableLookup.of(tables)).orElseThrow();
+    List<Integer> fields =
+        new ArrayList<>(joined.positionsOf(stored.definition().fields()).orElseThrow());
+    if (random.percent(25)) {
+      fields.add(random.between(0, joined.fields().size() - 1));
+    }
+    List<GeneratedColumn> columns =
+        fields.stream()
+            .map(field -> scalars.fresh(TypeFamily.of(joined.fields().get(field).type())))
+            .toList();
+    SequencedMap<GeneratedColumn, String> select = new LinkedHashMap<>();
+    for (int i = 0; i < fields.size(); i++) {
+      select.put(columns.get(i), RandomStoredJoins.column(joined, fields.get(i)));
+    }
+    String exact = RandomStoredJoins.from(joined);
+    String from =
+        switch (random.between(0, 14)) {
+          case 0 -> exact.replace(" JOIN ", " LEFT JOIN ");
+          case 1 -> exact.replaceFirst(" = ", " IS NOT DISTINCT FROM ");
+          case 2 ->
+              RandomStoredJoins.from(
+                  RandomStoredJoins.draw(random, joined.table(), joined.partner()));
+          case 3, 4, 5, 6 -> RandomStoredJoins.from(joined.reversed());
+          default -> exact;
+        };
+    Layout layout = stored.layout().layout();
+    return new GeneratedRelation(
+        "SELECT %s FROM %s".formatted(GeneratedRelation.definitions(select), from),
+        columns,
+        new LayoutKeyHints(partitionKeys(layout, columns), sortKeys(layout, columns)),
+        Long.MAX_VALUE);
   }
 
   private static List<GeneratedColumn> partitionKeys(Layout layout, List<GeneratedColumn> columns) {

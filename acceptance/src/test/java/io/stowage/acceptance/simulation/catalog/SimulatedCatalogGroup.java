@@ -5,6 +5,7 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
@@ -46,6 +47,7 @@ public final class SimulatedCatalogGroup {
   private final Set<Integer> emptied = new HashSet<>();
   private final Set<Integer> rolledBack = new HashSet<>();
   private final DelayedCommitInjector delayedCommits;
+  private final DelayedBeginInjector delayedBegins;
   private CommandObserver observer = (_, _) -> {};
   private CatalogState state = new CatalogState();
   private SimulatedLogEntry committed = SimulatedLogEntry.NONE;
@@ -55,6 +57,7 @@ public final class SimulatedCatalogGroup {
     this.network = network;
     this.size = size;
     delayedCommits = new DelayedCommitInjector(simulation);
+    delayedBegins = new DelayedBeginInjector(simulation);
     for (int number = 0; number < size; number++) {
       backups.put(number, new ArrayList<>(List.of(RaftPersistentState.FOUNDED)));
       start(number, RaftPersistentState.FOUNDED);
@@ -76,6 +79,10 @@ public final class SimulatedCatalogGroup {
 
   public DelayedCommitInjector delayedCommits() {
     return delayedCommits;
+  }
+
+  public DelayedBeginInjector delayedBegins() {
+    return delayedBegins;
   }
 
   public void observe(CommandObserver next) {
@@ -141,6 +148,10 @@ public final class SimulatedCatalogGroup {
         };
     if (request instanceof CatalogCommand<R> command) {
       observer.applied(command, Objects.requireNonNull(reply));
+    }
+    if (request instanceof JobCatalogCommand.Commit commit
+        && reply instanceof CommitReply.Published) {
+      delayedBegins.committed(commit.change());
     }
     if (request instanceof JobCatalogCommand.TakeOver && reply instanceof List<?> jobs) {
       jobs.forEach(job -> delayedCommits.takenOver(((JobRecord) job).id()));

@@ -91,9 +91,10 @@ final class SimulatedCatalogMember {
   private CompletableFuture<CatalogReply> call(CatalogCall call) {
     CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
     CompletableFuture<CatalogReply> out = new CompletableFuture<>();
+    Runnable delivery = () -> process.after(Duration.ZERO, () -> serve(request, out));
     group
         .delayedCommits()
-        .deliverOrDelay(request, () -> process.after(Duration.ZERO, () -> serve(request, out)));
+        .deliverOrDelay(request, () -> group.delayedBegins().deliverOrDelay(request, delivery));
     return out;
   }
 

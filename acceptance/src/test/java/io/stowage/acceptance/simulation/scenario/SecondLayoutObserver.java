@@ -2,12 +2,15 @@ package io.stowage.acceptance.simulation.scenario;
 
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,15 +54,31 @@ final class SecondLayoutObserver {
                     "a plan began on another version of a second layout than it relies on",
                     assumed);
                 layout.ifPresent(read::add);
+                if (readWriteSet.purpose() == JobPurpose.ORDINARY) {
+                  layout
+                      .flatMap(SecondLayout::join)
+                      .ifPresent(join -> checkCurrent(join, input, attempt));
+                }
               });
     }
     layoutsRead.put(job, read);
+  }
+
+  private void checkCurrent(StoredJoin stored, Table table, BeginReply.Begun attempt) {
+    TableManifest partner = attempt.inputs().get(stored.join().partner());
+    simulation.check(
+        partner != null
+            && partner.table().dataVersion() == stored.partner().dataVersion()
+            && table.dataVersion() == stored.own().dataVersion(),
+        "a plan began on a stale stored join",
+        stored);
   }
 
   /** A query has delivered its rows. */
   void finished(long job) {
     List<SecondLayout> read = Objects.requireNonNullElse(layoutsRead.remove(job), List.of());
     countIf(!read.isEmpty(), "query read a second layout");
+    countIf(read.stream().anyMatch(SecondLayout::isJoin), "query read a stored join");
     countIf(read.stream().anyMatch(SecondLayout::lags), "query read a lagging second layout");
   }
 

@@ -74,6 +74,18 @@ final class SecondLayoutWorkload {
     workload.insert(client);
   }
 
+  /**
+   * Stores the join of the first query, which each INSERT into {@code entries} and each split of
+   * either table makes stale, and from now on delays some jobs between their planning and Begin.
+   */
+  void addStoredJoinAndDelays(SimulatedSqlClient client) throws InterruptedException {
+    alter(
+        client,
+        "entries",
+        "ADD LAYOUT weighted JOIN weights USING (k) PARTITIONED BY HASH (batch)");
+    catalog.delayedBegins().enable();
+  }
+
   void maintain(SimulatedSqlClient client) throws InterruptedException {
     String table = simulation.chance(0.75) ? "entries" : "scratch";
     List<String> existing =

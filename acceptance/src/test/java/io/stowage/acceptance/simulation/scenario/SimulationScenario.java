@@ -54,7 +54,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
                     ? broken
                     : new AssertionError("a thread died of " + e, e)));
     try {
-      run(simulation);
+      run(simulation, seed % 2 == 1);
       return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.empty());
     } catch (AssertionError | RuntimeException e) {
       return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.of(e));
@@ -63,7 +63,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     }
   }
 
-  private static void run(SimulationEventLoop simulation) {
+  private static void run(SimulationEventLoop simulation, boolean withStoredJoin) {
     SimulatedCluster cluster = new SimulatedCluster(simulation);
     SimulationInvariantChecker checker = new SimulationInvariantChecker(simulation, cluster);
     SimulationWorkload workload = new SimulationWorkload(simulation);
@@ -80,6 +80,10 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     SecondLayoutWorkload layouts = new SecondLayoutWorkload(simulation, cluster.catalog, workload);
     if (withLayouts) {
       finish(simulation, List.of(start(clientProcess, () -> layouts.prepare(owner))));
+    }
+    if (withLayouts && withStoredJoin) {
+      finish(
+          simulation, List.of(start(clientProcess, () -> layouts.addStoredJoinAndDelays(owner))));
     }
 
     boolean withChanges = simulation.chance(0.5);

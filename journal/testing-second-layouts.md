@@ -41,10 +41,15 @@ Three of the 900 seeds failed, for a reason that has nothing to do with layouts:
 | A scan claims the order of another layout | The fuzzer, seed 2 |
 | The rows that a lagging layout lacks are left out | The fuzzer, seed 1 |
 | A layout counts as complete after an INSERT | The fuzzer, seed 1 |
+| A stored join is read after its partner has changed | `scripts/fuzz-stored-joins`, seed 5 |
 | A build forgets an INSERT that raced it | The simulation, seed 7 |
 | Begin does not verify the version of a layout that the plan reads | **Not by the simulation, in 278 seeds**, so it is not kept in `scripts/planted` |
 
 The last needs a layout to be rebuilt between a reader's planning and its Begin. No fault aims at that gap yet; a unit test, `SecondLayoutCatalogTest`, does catch it.
+
+## Stored joins
+`scripts/fuzz-stored-joins` adds [stored joins](stored-joins.md) to the fuzzer's scenario, and leaves some of them stale. Its queries have the stored join, or one that is nearly the same. It passed
+600 jobs from seed 0, in which 494 runs read a stored join. The simulation has one in its odd seeds with second layouts. Seeds 0 to 99 passed, and 44 queries read it.
 
 ## What is not covered
 - The simulation's tables are too small for layouts that are built unasked, or for heavy keys that a layout omits. Only the fuzzer reads the latter (217 times in 2,400 jobs).

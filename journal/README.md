@@ -231,4 +231,3 @@ The whole hour on 600 workers, and views and schemas.
 - The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
 - Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.
 - Of the 27 planted bugs, the 24 of the fuzzers and the simulation are caught. The three for real clusters compile, but have not been run against the present code.
-- The simulation [misses a Begin that ignores a second layout's version](testing-second-layouts.md#can-it-fail); only a unit test catches it.

@@ -43,13 +43,14 @@ Three of the 900 seeds failed, for a reason that has nothing to do with layouts:
 | A layout counts as complete after an INSERT | The fuzzer, seed 1 |
 | A stored join is read after its partner has changed | `scripts/fuzz-stored-joins`, seed 5 |
 | A build forgets an INSERT that raced it | The simulation, seed 7 |
-| Begin does not verify the version of a layout that the plan reads | **Not by the simulation, in 278 seeds**, so it is not kept in `scripts/planted` |
+| Begin does not verify the version of a layout that the plan reads | The simulation, within seeds 0 to 99 |
 
-The last needs a layout to be rebuilt between a reader's planning and its Begin. No fault aims at that gap yet; a unit test, `SecondLayoutCatalogTest`, does catch it.
+The last needs a layout to change between a reader's planning and its Begin, and random faults missed it in 278 seeds. Holding such a Begin back for four seconds was not enough either: a layout
+changed meanwhile only 3 times in 100 seeds, and the bug was missed again. So `DelayedBeginInjector` now also has a client refresh the layouts of the plan that it holds.
 
 ## Stored joins
 `scripts/fuzz-stored-joins` adds [stored joins](stored-joins.md) to the fuzzer's scenario, and leaves some of them stale. Its queries have the stored join, or one that is nearly the same. It passed
-600 jobs from seed 0, in which 494 runs read a stored join. The simulation has one in its odd seeds with second layouts. Seeds 0 to 99 passed, and 44 queries read it.
+600 jobs from seed 0, in which 494 runs read a stored join. The simulation has one in its odd seeds with second layouts. Seeds 0 to 99 passed, and 64 queries read it.
 
 ## What is not covered
 - The simulation's tables are too small for layouts that are built unasked, or for heavy keys that a layout omits. Only the fuzzer reads the latter (217 times in 2,400 jobs).

@@ -9,6 +9,9 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Delays the Begin of a job that reads a second layout, until a layout has been built or dropped or
@@ -21,22 +24,26 @@ public final class DelayedBeginInjector {
 
   private final SimulationEventLoop simulation;
   private final List<Runnable> held = new ArrayList<>();
-  private boolean enabled;
+  private Optional<Consumer<JobReadWriteSet>> onDelayed = Optional.empty();
 
   DelayedBeginInjector(SimulationEventLoop simulation) {
     this.simulation = simulation;
   }
 
-  public void enable() {
-    enabled = true;
+  /** Starts to delay, and passes each delayed plan to the callback, which can change its layout. */
+  public void enable(Consumer<JobReadWriteSet> callback) {
+    onDelayed = Optional.of(callback);
   }
 
   void deliverOrDelay(CatalogRequest<?> request, Runnable delivery) {
-    if (enabled
+    Optional<JobReadWriteSet> plan =
+        plansOf(request).filter(DelayedBeginInjector::readsLayout).findFirst();
+    if (onDelayed.isPresent()
         && !simulation.faultsHaveEnded()
-        && beginsReadOfLayout(request)
+        && plan.isPresent()
         && simulation.chance(SHARE_DELAYED)) {
       held.add(delivery);
+      simulation.after(Duration.ZERO, () -> onDelayed.orElseThrow().accept(plan.get()));
       simulation.after(LONGEST_HOLD, () -> release(delivery));
     } else {
       delivery.run();
@@ -60,14 +67,13 @@ public final class DelayedBeginInjector {
     }
   }
 
-  private static boolean beginsReadOfLayout(CatalogRequest<?> request) {
+  private static Stream<JobReadWriteSet> plansOf(CatalogRequest<?> request) {
     return switch (request) {
-      case JobCatalogCommand.Begin begin -> readsLayout(begin.readWriteSet());
-      case JobCatalogCommand.Submit submit ->
-          submit.readWriteSet().filter(DelayedBeginInjector::readsLayout).isPresent();
+      case JobCatalogCommand.Begin begin -> Stream.of(begin.readWriteSet());
+      case JobCatalogCommand.Submit submit -> submit.readWriteSet().stream();
       case JobCatalogCommand.NewJobBatch batch ->
-          batch.jobs().stream().anyMatch(DelayedBeginInjector::beginsReadOfLayout);
-      default -> false;
+          batch.jobs().stream().flatMap(DelayedBeginInjector::plansOf);
+      default -> Stream.empty();
     };
   }
 

@@ -2,8 +2,10 @@ package io.stowage.acceptance.simulation.scenario;
 
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.table.TableVersionAssumption;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,14 +78,24 @@ final class SecondLayoutWorkload {
 
   /**
    * Stores the join of the first query, which each INSERT into {@code entries} and each split of
-   * either table makes stale, and from now on delays some jobs between their planning and Begin.
+   * either table makes stale.
    */
-  void addStoredJoinAndDelays(SimulatedSqlClient client) throws InterruptedException {
+  void addStoredJoin(SimulatedSqlClient client) throws InterruptedException {
     alter(
         client,
         "entries",
         "ADD LAYOUT weighted JOIN weights USING (k) PARTITIONED BY HASH (batch)");
-    catalog.delayedBegins().enable();
+  }
+
+  /** Refreshes the layouts that a plan reads. Other clients may have dropped them meanwhile. */
+  void refreshLayoutsOf(JobReadWriteSet plan, SimulatedSqlClient client)
+      throws InterruptedException {
+    for (TableVersionAssumption read : plan.assumptions()) {
+      for (String layout : read.secondLayouts().keySet()) {
+        client.write(
+            "ALTER TABLE %s REFRESH LAYOUT %s".formatted(read.table(), layout), LOST_RACES);
+      }
+    }
   }
 
   void maintain(SimulatedSqlClient client) throws InterruptedException {

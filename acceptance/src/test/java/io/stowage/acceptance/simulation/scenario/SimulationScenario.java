@@ -82,8 +82,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
       finish(simulation, List.of(start(clientProcess, () -> layouts.prepare(owner))));
     }
     if (withLayouts && withStoredJoin) {
-      finish(
-          simulation, List.of(start(clientProcess, () -> layouts.addStoredJoinAndDelays(owner))));
+      finish(simulation, List.of(start(clientProcess, () -> layouts.addStoredJoin(owner))));
     }
 
     boolean withChanges = simulation.chance(0.5);
@@ -117,6 +116,14 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
               () -> repeat(LAYOUT_STEPS, maintainer, () -> layouts.maintain(maintainer))));
       clients.add(
           start(clientProcess, () -> repeat(LAYOUT_STEPS, reader, () -> layouts.read(reader))));
+    }
+    if (withLayouts && withStoredJoin) {
+      cluster
+          .catalog
+          .delayedBegins()
+          .enable(
+              plan ->
+                  clients.add(start(clientProcess, () -> layouts.refreshLayoutsOf(plan, owner))));
     }
     new SimulatedFaultInjector(simulation, cluster).start();
     simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);

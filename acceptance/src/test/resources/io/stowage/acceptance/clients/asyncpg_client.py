@@ -3,6 +3,7 @@ import asyncio
 import datetime
 import decimal
 import sys
+import uuid
 
 import asyncpg
 
@@ -15,6 +16,10 @@ async def main():
         assert await pool.fetchval(count + "id = ANY($1)", []) == 0
         assert await pool.fetchval(count + "depot = ANY($1) AND day = ANY($2)", ["d1"], [datetime.date(2024, 1, 2)]) == 50
         assert await pool.fetchval(count + "fee = ANY($1)", [decimal.Decimal("0.25")]) == 1
+
+        scan = (datetime.datetime(2024, 2, 29, 0, 2, 3, tzinfo=datetime.timezone.utc), uuid.UUID(int=1), b"\x00\xff")
+        query = "SELECT at, label, image FROM scans WHERE at = ANY($1) AND label = ANY($2) AND image = ANY($3) AND weight = ANY($4)"
+        assert tuple(await pool.fetchrow(query, *([value] for value in scan), [0.1])) == scan
 
         # The pool resets a connection as it takes it back.
         async with pool.acquire() as connection:

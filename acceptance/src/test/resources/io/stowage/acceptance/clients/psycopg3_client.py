@@ -2,6 +2,7 @@
 import datetime
 import decimal
 import sys
+import uuid
 
 import psycopg
 from psycopg.types import TypeInfo
@@ -23,6 +24,11 @@ with psycopg.connect(sys.argv[1]) as connection:
         ):
             query = f"SELECT count(*) FROM parcels WHERE {column} = ANY({placeholder})"
             assert connection.execute(query, (values,)).fetchone() == (count,), (query, values)
+
+    scan = (datetime.datetime(2024, 2, 29, 0, 2, 3, tzinfo=datetime.timezone.utc), uuid.UUID(int=1), b"\x00\xff")
+    for p in ("%t", "%b"):
+        query = f"SELECT at, label, image FROM scans WHERE at = ANY({p}) AND label = ANY({p}) AND image = ANY({p})"
+        assert connection.execute(query, [[value] for value in scan]).fetchall() == [scan]
 
     for binary in (False, True):
         with connection.cursor("named", binary=binary) as cursor:

@@ -24,6 +24,8 @@ assert [(column.name, str(column.type), column.nullable) for column in parcels.c
 assert str(parcels.c.depot.server_default.arg) == "'none'::character varying"
 assert not parcels.indexes and not parcels.foreign_keys and not parcels.primary_key.columns
 
+assert [type(column["type"]).__name__ for column in inspector.get_columns("scans")] == ["TIMESTAMP", "REAL", "UUID", "BYTEA"]
+
 assert pandas.read_sql_table("parcels", engine)["id"].sum() == 5000 * 5001 // 2
 with engine.connect().execution_options(stream_results=True) as connection:
     chunks = pandas.read_sql(sqlalchemy.text("SELECT id FROM parcels"), connection, chunksize=2000)

@@ -25,8 +25,8 @@ import java.util.function.DoubleSupplier;
 final class MultiNightRunner {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** The system looks for background work every second, so after this long it has none left. */
-  private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
+  /** The system starts background work within four seconds, so after this long it has none left. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(5);
 
   private static final String UNDEFINED_TABLE = "42P01";
 

@@ -125,6 +125,7 @@ terms. The entries also use these:
 ### Benchmarks
 - [The freight workload](freight-workload.md). Every system generates the same tables from SQL, and runs 40 job templates that reuse all, some or none of their layouts.
 - [Spark and DuckDB](peers.md). The other systems are tuned, and take turns with Stowage on the same cores and the same jobs.
+- [Measuring whole nights](whole-nights.md). Rounds are checked by checksum and dropped one at a time, so that background jobs are counted and outputs do not inflate the disk budget.
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 
 ## Open problems
@@ -133,8 +134,6 @@ terms. The entries also use these:
 - The SQL fuzzer's recorded run ended as failed, because of the five timeouts below. Four of them remain.
 - `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
   for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.
-- The night at scale 10 did 1.8 times DuckDB's jobs, where 2.5 had been measured at 9615486 with another seed and on another machine. The two versions have
-  not been run alternately at that scale, so a regression is possible. At scale 1 the new one was 2 to 8% slower (5e6581a).
 
 ### The night on a saturated network
 - On 97 capped machines the links are under half full, and aware does 1.47 times blind's jobs, not 2; with second layouts 1.8 to 2.4, not 3. Half of blind's exchange
@@ -145,7 +144,7 @@ terms. The entries also use these:
 - A receiver does not download until the sending stage has ended, and a running task is never preempted. One job with many long tasks
   has occupied every core for over 30 s.
 - On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).
-  [The targets on one machine](../docs/performance.md) are partly missed and partly not measured.
+  [The targets on one machine](../docs/performance.md) for speed are mostly missed.
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
 
 ### Second layouts in the search
@@ -229,5 +228,6 @@ The whole hour on 600 workers, and views and schemas.
 
 ### Tests
 - The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
+- Two clusters that are started at the same moment with `--port 0` can choose the same port, and one then fails to start.
 - Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.
 - Of the 27 planted bugs, the 24 of the fuzzers and the simulation are caught. The three for real clusters compile, but have not been run against the present code.

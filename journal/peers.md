@@ -5,7 +5,8 @@
 Stowage's targets are ratios to Spark and DuckDB, so a slow peer would be a false gain. This is how they are run, and what was
 tried to make them faster. **All timings before "On a quiet machine" are from a 32-core machine with a load average of 35 to 155 from other work**, with the
 peer pinned to 16 cores. Jobs an hour swung by a factor of two with that load, so the choices follow processor seconds, and a gap
-under 15% is a tie. Only DuckDB's threads have been tried again since; `--spark-buckets`, `--spark-set` and `--duckdb-set` do that.
+under 15% is a tie. [The settings were tried again later](#on-a-quiet-machine), and that section has the present defaults.
+`--spark-buckets`, `--spark-set` and `--duckdb-set` try others.
 
 ## Taking turns
 Two runs of DuckDB with nothing changed once differed by a third. So `--contestants` loads each system once and has them run the
@@ -92,19 +93,70 @@ coordinator closes no socket, so 60 s of silence counts as unknown too (not trie
 seconds into a night of 120 jobs, all were right, each had one row in `system.jobs`, and the slowest took 8.7 s.
 
 ## On a quiet machine
-At ea9e2d5, DuckDB ran with 9 and with 16 threads (`--contestants duckdb --seed 310 --duckdb-set threads=N`). The two ran side by side,
-each on its own 16 cores of an otherwise idle machine, so their rates compare with each other but not with those of a run alone.
+The settings were tried again on a 32-core machine that ran nothing else, two trials at a time on 16 cores each. Each trial loaded the
+tables once, and changed the settings between runs of the same jobs. Answers were not checked in these trials, but they are in
+[the recorded runs](../docs/performance.md). Cells are thousand jobs an hour, with processor seconds in brackets.
 
-| Thousand jobs an hour, by round | 9 threads | 16 threads |
+### Spark
+Four executors of four cores. Scale 1 had two passes of 80 jobs, the second in reverse order. Scale 10 had one pass of 40 jobs.
+
+| Change | Scale 1, from 4 buckets | Scale 10, from 16 buckets |
 |---|---|---|
-| Night, scale 1, 120 jobs | 100, 155, 148 | 96, 144, 136 |
-| TPC-H, scale 1, 66 jobs | 189, 182, 168 | 171, 190, 173 |
-| TPC-H, scale 10, 22 jobs | 12.8, 15.6, 15.0 | 12.7, 13.5, 15.0 |
+| none | 13.7 (294), 20.1 (194) | 3.5 (619), 3.8 (576) |
+| adaptive execution off | 11.8 (331), 18.3 (209) | 3.8 (581) |
+| hash joins preferred | 11.4 (345), 18.3 (211) | 3.3 (660) |
+| LZ4 for Snappy | 13.0 (297), 16.6 (226) | 3.8 (573) |
+| broadcasts up to 10 MB | 11.0 (353), 16.1 (236) | 3.7 (596) |
+| 8 shuffle partitions | 13.0 (301), 18.7 (202) | 3.9 (572) |
+| 48 shuffle partitions | | 4.2 (525) |
+| 2 buckets | **17.9 (211), 22.5 (166)** | |
+| 8 buckets | 14.1 (281), 16.3 (238) | 3.8 (576) |
+| 2 buckets, hash joins, LZ4 | 16.2 (230), 21.2 (175) | |
+| hash joins, LZ4, not adaptive | 15.1 (266), 15.7 (245) | |
+| those, and broadcasts up to 10 MB | 12.4 (313), 15.5 (246) | |
+| 8 buckets, hash joins, LZ4, broadcasts up to 10 MB | | **4.1 (520)** |
+| one executor of 16 cores | 21.3 (194), 24.9 (163) | |
 
-Nine threads are 4 to 9% better for the night and tie for TPC-H, so they stay.
+- **Wrong guess: two buckets leave cores idle.** They were 31% and 12% faster than four, so the default is now one task a core.
+- At scale 10 the two best lines tie, and the one with less processor time is the default. They were not tried together, and the trial's
+  time ran out before four buckets were tried. The host was not calm in this trial, so gaps under 10% mean little.
+- **One large executor is faster**: by 19% and 11% over the best line, and it was not tuned. It compiles each job's code once, and shuffles
+  through no socket. It is not the default, because the targets compare four workers with four. Against it, our ratios would be that much lower.
 
-**Not tried again:** DuckDB on the night at scale 10, its other settings, and all of Spark's. On the quiet machine Spark kept about 14.5
-of its 16 cores busy, so choosing by processor seconds was probably sound at scale 1. Its buckets at scale 10 are still a guess.
+### DuckDB
+| Change from 9 threads | Night, scale 1 | TPC-H, scale 1 | TPC-H, scale 10 |
+|---|---|---|---|
+| none | 115, 149, 166 | 193, 178, 188 | 21.8, 21.3 |
+| 6 threads | 113, 137, 157 | 166, 170, 168 | 18.4, 19.8 |
+| 12 threads | 132, 134, 159 | 167, 180, 182 | 21.5, 19.9 |
+| 16 threads | 137, 125, 160 | 168, 179, 186 | 20.1, 19.1 |
+| **`preserve_insertion_order` off** | 171, 149, 174 | 170, 195, 194 | 21.8, 20.8 |
+| **the allocator's background threads** | 143, 152, 203 | 206, 230, 205 | 21.9, 21.5 |
+| **the allocator keeps freed memory** | 139, 147, 196 | 226, 218, 203 | 20.6, 21.0 |
 
-In one round of [the night at scale 10](../docs/performance.md#the-night-at-scale-10), DuckDB ran 25 times slower than in the others,
-and two jobs failed on a full disk while spilling. The cause is not known. Its memory limit is the first setting to look at.
+Nine threads stay, and the last three settings are now used together. **Their gains did not add up.** In a second trial, all three together
+gave 128, 127 and 175 for the night against 130, 118 and 167, and 263, 260 and 268 for TPC-H against 260, 250 and 258. An earlier trial,
+at ea9e2d5, had also found 9 threads 4 to 9% better than 16 for the night, and equal for TPC-H.
+
+### Why DuckDB stalled at scale 10
+In an earlier recorded round DuckDB ran 25 times slower than in the others, and filled the disk by spilling. In the trial above, single jobs
+took 49, 33 and 19 s where a whole round takes 7, and the trial did not finish.
+
+**Wrong guess: it lacks memory.** It had 100 GB. At scale 3, with a limit of 8 GB, its hash tables took 1 to 2 GB in most rounds, but jumped to
+10 GB, spilling included, in 2 of 20. With spilling turned off (an empty `temp_directory`) they stayed under 1.8 GB in 18 rounds of 18. We suppose
+that an aggregate changes to its spilling form when other jobs hold reservations, but did not confirm that. The timed DuckDB now does not spill.
+
+| Night, scale 10, without spilling | Five rounds of different weight |
+|---|---|
+| nothing else changed | 23.0, 18.7, 22.2, 14.7, 12.6 |
+| **with the three settings above** | 23.8, 22.8, 22.1, 13.0, 11.8 |
+| those, and 12 threads | 23.8, 21.7, 24.7, 13.7, 13.1 |
+| those, and a memory limit of 24 GB | 22.4, 19.8, 23.2, 13.9 |
+
+No job stalled in these 19 runs, and the hash tables stayed under 3.3 GB. The lines tie. A first try at this trial had run out of time before it printed
+anything, on a slow host, so it tells nothing either way.
+
+### The night at scale 10 had not regressed
+It did 2.5 times DuckDB's jobs at 9615486, and later only 1.8 times. So the two builds took turns at the same 80 jobs (seed 360), with equal checksums.
+The old one did 25,672, 26,860 and 28,301 jobs an hour, and bb4ff64 did 29,352, 30,475 and 31,139, which is **1.10 to 1.14 times as many**.
+The 2.5 came from a DuckDB that did about 10,000 jobs an hour in that run.

@@ -145,7 +145,7 @@ terms. The entries also use these:
   has occupied every core for over 30 s.
 - On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).
   [The targets on one machine](../docs/performance.md) for speed are mostly missed. The night at scale 10 against Spark is not measured, because its run filled the disk.
-- Whole nights miss their target for CPU, and only the recurring one has been run at the full 9,000 jobs.
+- Whole nights miss their target for CPU.
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
 
 ### Second layouts in the search

@@ -14,8 +14,9 @@ Times are from one run each, on 24 cores (six lanes) of a machine that other bui
 | One thing at a time (an earlier measurement, on 32 cores) | | | 35 min |
 | Six lanes | 4:00 | 6:11 | 10:11 |
 | With 13 more acceptance tests, and a load of 75 to 155 | 8:14 | 8:46 | 17:01 |
+| Eight lanes on 32 idle cores, at 4a22d839, downloading the libraries as it went | 3:50 | 6:00 | 9:50 |
 
-The last row shows mostly the load: the module `model`, which had hardly changed, took 56 s instead of 23. In the first of these runs, the acceptance tests waited two minutes for `./stowage` to build and train
+The third row shows mostly the load: the module `model`, which had hardly changed, took 56 s instead of 23. In the first of these runs, the acceptance tests waited two minutes for `./stowage` to build and train
 itself. The module `launcher` now does that beside the unit tests. What remains in series is the chain of modules, since Maven starts
 one only when those that it uses have passed their tests.
 

@@ -53,6 +53,21 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void instantsRealsUuidsAndBytesKeepTheirTypes() {
+    String query =
+        """
+        SELECT k, to_timestamp(k * 3600) AS at, (k / 3.0)::real AS third, ('\\x00ff' || md5(k::text))::bytea AS bytes,
+          md5(nullif(k, 7)::text)::uuid AS id FROM t ORDER BY k""";
+    run("SET TIME ZONE 'Asia/Kolkata'");
+    run("COPY (%s) TO '@/typed.parquet'".formatted(query));
+    assertThat(run("SELECT * FROM read_parquet('@/typed.parquet')")).isEqualTo(run(query));
+    assertThat(
+            duckDb(
+                "SELECT DISTINCT typeof(COLUMNS(* EXCLUDE k)) FROM read_parquet('@/typed.parquet')"))
+        .isEqualTo("TIMESTAMP WITH TIME ZONE|FLOAT|BLOB|UUID");
+  }
+
+  @Test
   void csvIsWhatCopyToStdoutSends() throws IOException {
     String copy =
         "COPY (SELECT k, nullif(repeat('a;\"' || chr(10), v), '') AS \"a;b\" FROM t ORDER BY k) TO ";

@@ -141,8 +141,10 @@ public sealed interface TableChange {
    * files.
    *
    * @param fields all of the target's fields from now on, each with its identity
+   * @param cascade whether to drop the views that use a dropped field, which are otherwise an error
    */
-  record AlterFields(long layoutVersion, List<Field> fields) implements TableChange {
+  record AlterFields(long layoutVersion, List<Field> fields, boolean cascade)
+      implements TableChange {
     @Override
     public List<DataFile> files() {
       return List.of();

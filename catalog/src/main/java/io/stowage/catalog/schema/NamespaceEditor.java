@@ -26,22 +26,27 @@ import java.util.stream.Stream;
 public record NamespaceEditor(Namespace names, UserIdentity user) {
   private static final String PUBLIC = ObjectNames.ofSchema(ObjectNames.PUBLIC_SCHEMA);
 
-  /** Throws unless a job's change to a table leaves the schemas and views consistent. */
-  public void checkChange(String table, TableChange change) {
+  /**
+   * Throws unless a job's change to a table leaves the schemas and views consistent.
+   *
+   * @return what brings them into line once the change has been made
+   */
+  public Runnable prepareFor(String table, TableChange change) {
     if (change instanceof TableChange.Drop(boolean cascade)) {
-      var _ = withDependents(List.of(table), cascade);
-    } else if (!names.kindOf(table).equals(Optional.of(ObjectKind.TABLE))) {
+      Set<String> dropped = withDependents(List.of(table), cascade);
+      return () -> dropped.forEach(this::drop);
+    }
+    if (!names.kindOf(table).equals(Optional.of(ObjectKind.TABLE))) {
       requireFreeName(table);
     }
-  }
-
-  /** Brings schemas and views into line with a change that has been checked and published. */
-  public void afterChange(String table, TableChange change) {
-    if (change instanceof TableChange.Drop) {
-      withDependents(List.of(table), true).forEach(this::drop);
-    } else {
+    Optional<ColumnChangePropagation> columns =
+        change instanceof TableChange.AlterFields alter
+            ? Optional.of(new ColumnChangePropagation(this, table, alter))
+            : Optional.empty();
+    return () -> {
+      columns.ifPresent(ColumnChangePropagation::apply);
       names.transaction().ifPresent(own -> own.noteChange(table, change));
-    }
+    };
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
@@ -31,6 +32,14 @@ public record ObjectDefinition(String key, Optional<View> view, Map<String, Stri
     Map<String, String> changed = new TreeMap<>(comments);
     changed.compute(column, (_, _) -> text.orElse(null));
     return new ObjectDefinition(key, view, changed);
+  }
+
+  /** {@code newName} gives a column's name from now on, or empty if it was dropped. */
+  ObjectDefinition withColumnsRenamed(Function<String, Optional<String>> newName) {
+    Map<String, String> kept = new TreeMap<>();
+    comments.forEach(
+        (column, text) -> newName.apply(column).ifPresent(name -> kept.put(name, text)));
+    return new ObjectDefinition(key, view, kept);
   }
 
   ObjectDefinition copiedTo(String otherKey) {

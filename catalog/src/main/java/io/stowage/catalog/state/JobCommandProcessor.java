@@ -366,7 +366,7 @@ final class JobCommandProcessor {
     if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
       return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));
     }
-    editor.checkChange(name, command.change());
+    Runnable updateDependents = editor.prepareFor(name, command.change());
     quotas.requireRoom(job.submission().user(), target, command.change());
     Optional<JobRecord> awaited =
         jobStore.unfinished().stream()
@@ -404,7 +404,7 @@ final class JobCommandProcessor {
     accessControl.recordChange(job.submission().user(), target, command.change());
     next.ifPresentOrElse(
         manifest -> tables.publish(target, manifest, version), () -> tables.drop(target));
-    editor.afterChange(name, change);
+    updateDependents.run();
     return new CommitReply.Published(
         end(job, JobState.DONE, Optional.empty(), command.metrics(), now));
   }

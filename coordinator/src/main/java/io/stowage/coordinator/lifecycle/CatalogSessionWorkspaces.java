@@ -2,10 +2,14 @@ package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -56,6 +60,24 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
         .catalog()
         .within(scope)
         .call(new CatalogQuery.ResolveNames(user, searchPath, names));
+  }
+
+  @Override
+  public void recordFailedCommit(JobSettings keyed, StowageException error) {
+    JobCatalogClient jobClient =
+        context.newJobClient(
+            JobSubmissionCodec.of(keyed, COMMIT.text(), context.clusterView().self()));
+    try {
+      jobClient.abort(error, JobMetrics.NONE);
+    } catch (CatalogUnreachableException e) {
+      recovery.end(jobClient, error);
+      throw e;
+    } catch (StowageException e) {
+      // A COMMIT that has the key already differs from this one by its digest of the writes.
+      if (e.state() != SqlState.INVALID_PARAMETER_VALUE) {
+        throw e;
+      }
+    }
   }
 
   @Override

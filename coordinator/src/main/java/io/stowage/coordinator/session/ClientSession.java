@@ -5,6 +5,7 @@ import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
@@ -12,7 +13,6 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
-import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.bind.ParameterValue;
@@ -95,31 +95,10 @@ public final class ClientSession implements AutoCloseable {
     transaction.fail();
   }
 
-  /** Runs one statement to its end, by way of {@link #execute}. */
-  public interface StatementRunner<E extends Exception> {
-    void run(SqlStatement statement) throws E;
-  }
-
   /** Runs the statements of one message, as one transaction where that is needed and safe. */
   public <E extends Exception> void runMessage(
-      List<SqlStatement> statements, StatementRunner<E> runner) throws E {
-    try {
-      for (int i = 0; i < statements.size(); i++) {
-        if ((i == 0 || ImplicitTransactionRule.endsTransaction(statements.get(i - 1)))
-            && !settings.hasKey()
-            && ImplicitTransactionRule.appliesTo(statements.subList(i, statements.size()))) {
-          transaction.beginImplicitly();
-        }
-        runner.run(statements.get(i));
-      }
-      if (transaction.isImplicit()) {
-        commit();
-      }
-    } finally {
-      if (transaction.isImplicit()) {
-        transaction.rollBack();
-      }
-    }
+      List<SqlStatement> statements, MessageResponder<E> responder) throws E {
+    new MessageRunner<>(this, transaction, settings, responder).run(statements);
   }
 
   /**
@@ -208,6 +187,13 @@ public final class ClientSession implements AutoCloseable {
         settings.reset(Optional.empty());
         names.dropTemporaryTables();
       }
+      case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardTemporary _) -> {
+        if (transaction.isOpen()) {
+          throw new StowageException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD TEMP cannot run inside a transaction");
+        }
+        names.dropTemporaryTables();
+      }
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
       case SqlStatement.OnConnection _, SqlStatement.Empty _ -> {}
       case SqlStatement.ShowSetting show -> {
@@ -293,14 +279,14 @@ public final class ClientSession implements AutoCloseable {
         .within(names.scope(transaction.workspace()), NameResolution.PUBLIC);
   }
 
-  private void commit() {
-    var statement = new SqlStatement.ChangeSchema("COMMIT", new SchemaCommand.CommitTransaction());
+  void commit() {
+
     transaction.commit(
         (key, writes) ->
             submit(
                 new StatementRequest(
                     settingsInScope().withKey(key),
-                    statement,
+                    SessionWorkspaces.COMMIT,
                     List.of(new ParameterValue.Untyped(Optional.of(writes))),
                     Duration.ZERO)));
   }

@@ -124,40 +124,64 @@ final class TransactionBlock {
 
   /** Runs a statement, and keeps what it writes private if it can. */
   StatementReply run(StatementRequest request, Function<StatementRequest, StatementReply> job) {
-    SqlStatement statement = request.statement();
-    JobSettings own = request.jobSettings();
-    boolean standsAlone = own.key().isPresent() && key.isEmpty() && workspace.number() == 0;
     if (!isOpen()) {
       return job.apply(request);
     }
-    if (statement instanceof SqlStatement.WriteToIceberg
+    if (request.statement() instanceof SqlStatement.WriteToIceberg
         && key.isPresent()
-        && own.key().isEmpty()) {
+        && request.jobSettings().key().isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a write to Iceberg is published at once, and so would be repeated with its transaction; SET a job_key of its own just before it");
     }
-    if (statement.changes().isEmpty() || standsAlone || !canBePrivate()) {
-      return changes.runPublished(statement, () -> job.apply(request));
+    boolean standsAlone =
+        request.jobSettings().key().isPresent() && key.isEmpty() && workspace.number() == 0;
+    boolean isPrivate = !request.statement().changes().isEmpty() && !standsAlone && canBePrivate();
+    if (isPrivate) {
+      request.jobSettings().key().ifPresent(this::adopt);
+      privateWrites.putUnencodedChars(JobSubmissionCodec.identityOf(request));
     }
-    own.key().ifPresent(this::adopt);
-    privateWrites.putUnencodedChars(JobSubmissionCodec.identityOf(request));
-    if (isRepeat || (workspace.number() == 0 && becomesRepeat())) {
-      return SkippedWrite.replyTo(request);
-    }
-    workspace.open();
-    SessionScope scope = new SessionScope(own.scope().temporary(), workspace.number());
-    StatementRequest enlisted =
-        request.with(own.withKey(Optional.empty()).within(scope, own.resolution()));
     try {
-      return changes.runPrivately(() -> job.apply(enlisted));
+      return isPrivate
+          ? runPrivately(request, job)
+          : changes.runPublished(request.statement(), () -> job.apply(request));
     } catch (StowageException e) {
       // An earlier sending may have been committed just now, and have made this statement fail.
-      if (e.state() != SqlState.QUERY_CANCELED && becomesRepeat()) {
+      if (settlesKey(e) && becomesRepeat() && isPrivate) {
         return SkippedWrite.replyTo(request);
       }
       throw e;
     }
+  }
+
+  private StatementReply runPrivately(
+      StatementRequest request, Function<StatementRequest, StatementReply> job) {
+    if (isRepeat || (workspace.number() == 0 && becomesRepeat())) {
+      return SkippedWrite.replyTo(request);
+    }
+    workspace.open();
+    JobSettings own = request.jobSettings();
+    SessionScope scope = new SessionScope(own.scope().temporary(), workspace.number());
+    StatementRequest enlisted =
+        request.with(own.withKey(Optional.empty()).within(scope, own.resolution()));
+    return changes.runPrivately(() -> job.apply(enlisted));
+  }
+
+  /**
+   * Records an error under the transaction's key if the client will take it for the key's outcome.
+   * One that a savepoint can recover from is no outcome.
+   */
+  private boolean settlesKey(StowageException error) {
+    if (key.isEmpty() || error.state().leavesOutcomeUnknown()) {
+      return false;
+    }
+    if (!changes.hasSavepoints()) {
+      executor
+          .workspaces()
+          .orElseThrow()
+          .recordFailedCommit(settings.take(user, false).withKey(key), error);
+    }
+    return true;
   }
 
   /**

@@ -50,6 +50,10 @@ final class TransactionChanges {
     return firstPublished;
   }
 
+  boolean hasSavepoints() {
+    return !savepoints.isEmpty();
+  }
+
   StatementReply runPrivately(Supplier<StatementReply> job) {
     return run(job, () -> changes++);
   }

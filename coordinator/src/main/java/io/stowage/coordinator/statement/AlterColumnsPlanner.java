@@ -4,6 +4,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.Table;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ColumnActionBinder;
+import io.stowage.sql.statement.ColumnAction;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Optional;
 
@@ -27,7 +28,11 @@ record AlterColumnsPlanner(PlanningSnapshot snapshot, SqlStatement.AlterColumns 
       return Optional.empty();
     }
     Table table = snapshot.tables().get(statement.table());
+    boolean cascade =
+        statement.actions().stream()
+            .allMatch(
+                action -> !(action instanceof ColumnAction.DropColumn drop) || drop.cascade());
     return ColumnActionBinder.bind(table, statement.actions())
-        .map(fields -> new TableChange.AlterFields(table.layoutVersion(), fields));
+        .map(fields -> new TableChange.AlterFields(table.layoutVersion(), fields, cascade));
   }
 }

@@ -37,6 +37,9 @@ public final class SystemTableScanInliner {
               SecondLayoutsSystemTable.TABLE,
               AdviceSystemTable.TABLE,
               LocationsSystemTable.TABLE,
+              SchemaSystemTables.SCHEMAS,
+              SchemaSystemTables.VIEWS,
+              SchemaSystemTables.VIEW_INPUTS,
               AccessSystemTables.USERS,
               AccessSystemTables.GRANTS)
           .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));

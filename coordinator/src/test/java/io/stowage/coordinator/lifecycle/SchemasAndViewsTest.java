@@ -83,6 +83,8 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
         CREATE VIEW v AS SELECT * FROM s.t; ALTER SCHEMA s RENAME TO r""");
 
     assertThat(client.run("SELECT * FROM v, r.t")).isEqualTo("1|1");
+    assertThat(client.run("SELECT * FROM system.schemas ORDER BY 1"))
+        .isEqualTo("public|admin\nr|ann");
     assertThat(client.error("CREATE SCHEMA r")).startsWith("42P06");
     assertThat(client.error("CREATE SCHEMA pg_mine")).startsWith("42939");
     assertThat(client.error("DROP SCHEMA r")).startsWith("2BP01");
@@ -144,6 +146,25 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void viewsAndCommentsFollowChangesOfColumns() {
+    client.run(
+        """
+        CREATE TABLE t AS SELECT 1 AS a, 2 AS b, 3 AS c, 4 AS d;
+        CREATE VIEW v AS SELECT a, b FROM (SELECT * FROM t) every; CREATE VIEW of_d AS SELECT d FROM t;
+        COMMENT ON COLUMN t.a IS 'first';
+        ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t DROP c, ADD b INTEGER""");
+
+    assertThat(client.run("SELECT a, b FROM v")).isEqualTo("1|2");
+    assertThat(
+            SchemaListing.read(cluster.catalog(), SoftwareRelease.SCHEMAS_VERSION)
+                .comment("t", Optional.of("x")))
+        .contains("first");
+    assertThat(client.error("ALTER TABLE t DROP d")).contains("2BP01", "of_d");
+    client.run("ALTER TABLE t DROP d CASCADE");
+    assertThat(client.run("SELECT * FROM system.view_inputs")).isEqualTo("v|t");
+  }
+
+  @Test
   void aViewIsReplacedOnlyByOneWithTheSameFirstColumns() {
     client.run("CREATE VIEW v AS SELECT 1 AS a; CREATE VIEW w AS SELECT * FROM v");
 
@@ -178,6 +199,7 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
     SessionTestClient cay = cay();
     client.run("CREATE VIEW few AS SELECT k FROM t WHERE k < 4");
     assertThat(cay.error("SELECT * FROM few")).startsWith("42501");
+    assertThat(cay.run("SELECT count(*) FROM system.views")).isEqualTo("0");
 
     client.run("GRANT SELECT ON few TO cay");
     assertThat(cay.run("SELECT count(*) FROM few")).isEqualTo("3");
@@ -236,6 +258,8 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
     assertThat(other.error("SELECT s FROM pg_temp.t")).startsWith("42P01");
     assertThat(other.run("SELECT name FROM system.tables")).isEqualTo("t");
 
+    other.run("CREATE TEMP TABLE t (k INTEGER)");
+    other.run("DISCARD TEMP");
     client.session().close();
     other.run("DROP TABLE t");
     assertThat(cluster.catalog().call(new CatalogQuery.CountReplicasByWorker())).isEmpty();

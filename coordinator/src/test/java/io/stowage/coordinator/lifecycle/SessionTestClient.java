@@ -6,12 +6,14 @@ import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.statement.SqlStatement;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -29,19 +31,40 @@ public record SessionTestClient(ClientSession session) {
    * bars.
    */
   public String run(String sql, ParameterValue... parameters) {
+    String last = "";
+    for (SqlStatement statement : session.parse(sql)) {
+      last = answer(statement, List.of(parameters));
+    }
+    return last;
+  }
+
+  /** Likewise, but as one message of the protocol, which may be one transaction. */
+  public String message(String sql) {
     List<String> answers = new ArrayList<>();
     session.runMessage(
         session.parse(sql),
-        statement ->
-            answers.add(
-                switch (session.execute(statement, List.of(parameters))) {
-                  case StatementReply.Done(CommandTag tag) -> tag.toString();
-                  case StatementReply.Rows(ResultRowStream rows) -> read(rows);
-                  case StatementReply.CopyOut(ResultRowStream rows) ->
-                      new String(copied(rows), StandardCharsets.UTF_8);
-                  case StatementReply.CopyIn _ -> throw new IllegalArgumentException("use copy()");
-                }));
+        new MessageResponder<RuntimeException>() {
+          @Override
+          public void runAndReply(SqlStatement statement) {
+            answers.add(answer(statement, List.of()));
+          }
+
+          @Override
+          public void acknowledge(CommandTag tag) {
+            answers.add(tag.toString());
+          }
+        });
     return answers.getLast();
+  }
+
+  private String answer(SqlStatement statement, List<ParameterValue> parameters) {
+    return switch (session.execute(statement, parameters)) {
+      case StatementReply.Done(CommandTag tag) -> tag.toString();
+      case StatementReply.Rows(ResultRowStream rows) -> read(rows);
+      case StatementReply.CopyOut(ResultRowStream rows) ->
+          new String(copied(rows), StandardCharsets.UTF_8);
+      case StatementReply.CopyIn _ -> throw new IllegalArgumentException("use copy()");
+    };
   }
 
   CompletableFuture<String> start(String sql) {

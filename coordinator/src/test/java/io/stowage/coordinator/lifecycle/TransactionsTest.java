@@ -1,6 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
@@ -109,17 +110,34 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(client.run("SHOW broadcast")).isEqualTo("off");
   }
 
-  @Test
-  void theStatementsOfOneMessageAreOneTransaction() {
-    assertThat(client.error("DROP TABLE t; CREATE TABLE t AS SELECT 1 / 0")).startsWith("22012");
-    assertThat(client.run(COUNT)).isEqualTo("1000");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DROP TABLE t; CREATE TABLE t AS SELECT 1 / 0                               | 1000
+          INSERT INTO t VALUES (0, 0); COMMIT; INSERT INTO t TABLE t; SELECT 1 / 0   | 1001
+          SET job_key = 'k'; INSERT INTO t VALUES (0, 0); SELECT 1 / 0               | 1001
+          """)
+  void theStatementsOfOneMessageAreOneTransaction(String message, String rowsAfterwards) {
+    assertThatThrownBy(() -> client.message(message)).hasMessageContaining("division by zero");
+
     assertThat(client.session().inTransaction()).isFalse();
+    assertThat(client.run(COUNT)).isEqualTo(rowsAfterwards);
+  }
 
-    client.error("INSERT INTO t VALUES (0, 0); COMMIT; INSERT INTO t VALUES (0, 0); SELECT 1 / 0");
-    assertThat(client.run(COUNT)).isEqualTo("1001");
+  @Test
+  void aMessageThatOnlyWritesIsRunAgainAfterALostRace() {
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.RunSchemaCommand.class,
+            () -> other.run("INSERT INTO t VALUES (0, 0), (-1, 1)"));
 
-    client.error("SET job_key = 'k'; INSERT INTO t VALUES (0, 0); SELECT 1 / 0");
-    assertThat(client.run(COUNT)).isEqualTo("1002");
+    assertThat(client.message("INSERT INTO t VALUES (-2, 1); DELETE FROM t WHERE v = 0"))
+        .isEqualTo("DELETE 101");
+    assertThat(other.run(COUNT)).isEqualTo("902");
   }
 
   @Test
@@ -145,6 +163,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
       textBlock =
           """
           CREATE OR REPLACE TABLE t AS TABLE t | INSERT INTO t VALUES (0, 0)
+          DELETE FROM t WHERE k = 1            | UPDATE t SET v = 0 WHERE k = 1
           INSERT INTO t VALUES (0, 0)          | CREATE OR REPLACE TABLE t AS TABLE t
           INSERT INTO t VALUES (0, 0)          | DROP TABLE t
           INSERT INTO t VALUES (0, 0)          | ALTER TABLE t RENAME TO u
@@ -260,5 +279,33 @@ class TransactionsTest extends InMemoryClusterTestBase {
 
     assertThat(other.run(rest)).isEqualTo("COMMIT");
     assertThat(other.run(COUNT)).isEqualTo("1001");
+  }
+
+  @Test
+  void aKeyWhoseTransactionHasFailedIsNotCommittedByAnEarlierSending() {
+    String start = "SET job_key = 'k'; BEGIN; INSERT INTO t VALUES (0, 0)";
+    client.run(start);
+    assertThat(other.error(start + "; INSERT INTO t SELECT k / v, v FROM t")).startsWith("22012");
+
+    assertThat(client.error("COMMIT")).startsWith("22012");
+    assertThat(client.run(COUNT)).isEqualTo("1000");
+  }
+
+  @Test
+  void changesOfRowsAndColumnsAreRolledBackOrPublishedTogether() {
+    String changes =
+        """
+        BEGIN; DELETE FROM t WHERE v = 0; UPDATE t SET v = 0 WHERE k <= 5; ALTER TABLE t RENAME v TO w;
+        MERGE INTO t USING (VALUES (2000)) s(k) ON s.k = t.k WHEN NOT MATCHED THEN INSERT VALUES (s.k, 0);
+        SELECT count(*), count(*) FILTER (WHERE w = 0) FROM t""";
+    assertThat(client.run(changes)).isEqualTo("901|6");
+    client.run("TRUNCATE t; ROLLBACK");
+    assertThat(other.run("SELECT count(*), sum(v) FROM t")).isEqualTo("1000|4500");
+
+    client.run(changes);
+    other.run("ALTER TABLE t COMPACT");
+    client.run("COMMIT");
+
+    assertThat(other.run("SELECT count(*), sum(w) FROM t")).isEqualTo("901|4485");
   }
 }

@@ -1,5 +1,7 @@
 package io.stowage.gateway.query;
 
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.ValueFormatCodes;
@@ -80,7 +82,21 @@ public final class ClientMessageLoop {
   }
 
   private void execute(List<SqlStatement> statements) throws IOException {
-    client.session().runMessage(statements, this::execute);
+    client
+        .session()
+        .runMessage(
+            statements,
+            new MessageResponder<IOException>() {
+              @Override
+              public void runAndReply(SqlStatement statement) throws IOException {
+                execute(statement);
+              }
+
+              @Override
+              public void acknowledge(CommandTag tag) throws IOException {
+                out.complete(tag.toString());
+              }
+            });
   }
 
   private void execute(SqlStatement statement) throws IOException {

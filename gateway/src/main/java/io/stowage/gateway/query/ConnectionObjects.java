@@ -121,7 +121,7 @@ final class ConnectionObjects {
               .notice(
                   "there are no indexes, so none was made; to find rows faster, partition or sort the table");
         }
-        case ConnectionCommand.Ignored _ -> {}
+        case ConnectionCommand.Ignored _, ConnectionCommand.DiscardTemporary _ -> {}
       }
     }
     return reply;

@@ -2,7 +2,9 @@ package io.stowage.model.table;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A stored query. Its text never changes; what the names in it stand for is kept beside it, so that
@@ -54,6 +56,37 @@ public record View(
   /** The same view after one of its inputs was renamed. */
   public View withInputRenamed(String from, String to) {
     return withInput(from, input -> new Input(input.written(), to, input.columns()));
+  }
+
+  /**
+   * The same view after the columns of an input were altered.
+   *
+   * @param newName gives a column's name from now on, or empty if it was dropped
+   */
+  public View withColumnsRenamed(String relation, Function<String, Optional<String>> newName) {
+    return withInput(
+        relation,
+        input ->
+            new Input(
+                input.written(),
+                relation,
+                input.columns().stream()
+                    .map(
+                        column ->
+                            new InputColumn(
+                                column.field(),
+                                column.presentName().flatMap(newName),
+                                column.used()))
+                    .toList()));
+  }
+
+  /** The present names of the columns of an input that the view's rows depend on. */
+  public Stream<String> usedColumnsOf(String relation) {
+    return inputs.stream()
+        .filter(input -> input.relation().equals(relation))
+        .flatMap(input -> input.columns().stream())
+        .filter(InputColumn::used)
+        .flatMap(column -> column.presentName().stream());
   }
 
   private View withInput(String relation, UnaryOperator<Input> change) {

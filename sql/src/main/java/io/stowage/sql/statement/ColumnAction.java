@@ -14,7 +14,7 @@ public sealed interface ColumnAction {
       implements ColumnAction {}
 
   /** DROP COLUMN. */
-  record DropColumn(SqlToken column, boolean ifExists) implements ColumnAction {}
+  record DropColumn(SqlToken column, boolean ifExists, boolean cascade) implements ColumnAction {}
 
   /** RENAME COLUMN. */
   record RenameColumn(SqlToken column, SqlToken newName) implements ColumnAction {}

@@ -54,10 +54,11 @@ record ColumnActionParser(TokenCursor tokens) {
     }
     boolean ifExists = tokens.accept("if", "exists");
     SqlToken column = tokens.name();
-    if (!tokens.accept("cascade")) {
+    boolean cascade = tokens.accept("cascade");
+    if (!cascade) {
       tokens.accept("restrict");
     }
-    return new ColumnAction.DropColumn(column, ifExists);
+    return new ColumnAction.DropColumn(column, ifExists, cascade);
   }
 
   private ColumnAction alter() {

@@ -81,6 +81,14 @@ public sealed interface ConnectionCommand {
     }
   }
 
+  /** DISCARD TEMP, which drops the session's temporary tables and views. */
+  record DiscardTemporary() implements ConnectionCommand {
+    @Override
+    public String tag() {
+      return "DISCARD TEMP";
+    }
+  }
+
   /**
    * CREATE INDEX, which pandas sends for each table that it writes. An index that is not UNIQUE
    * changes no answer, so the statement is only checked, by binding a query of its table and

@@ -128,8 +128,11 @@ record ConnectionCommandParser(
     if (tokens.accept("all")) {
       return new ConnectionCommand.DiscardAll();
     }
+    if (tokens.accept("temp") || tokens.accept("temporary")) {
+      return new ConnectionCommand.DiscardTemporary();
+    }
     if (!tokens.accept("plans") && !tokens.accept("sequences")) {
-      throw tokens.peek().syntaxError("ALL, PLANS or SEQUENCES");
+      throw tokens.peek().syntaxError("ALL, TEMP, PLANS or SEQUENCES");
     }
     return new ConnectionCommand.Ignored(
         "DISCARD " + tokens.peek(-1).value().toUpperCase(Locale.ROOT));

@@ -13,6 +13,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 final class SimulatedSqlClient {
   private static final Duration SHORTEST_PAUSE = Duration.ofMillis(50);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
+  private static final Duration LONGEST_THOUGHT = Duration.ofSeconds(2);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
 
   /**
@@ -172,11 +174,19 @@ final class SimulatedSqlClient {
             "statement_timeout",
             "" + simulation.between(Duration.ofMillis(2), LONGEST_PAUSE).toMillis());
       }
-      StatementReply reply = session.execute(session.parse(sql).getFirst(), List.of());
+      List<SqlStatement> statements = session.parse(sql);
+      for (SqlStatement statement : statements.subList(0, statements.size() - 1)) {
+        session.execute(statement, List.of());
+        // A transaction lasts long enough for faults to fall between its statements.
+        ClockShims.sleep(simulation.between(Duration.ofMillis(1), LONGEST_THOUGHT));
+      }
+      StatementReply reply = session.execute(statements.getLast(), List.of());
       return new SimulatedClientAnswer.Done(
           reply instanceof StatementReply.Rows(ResultRowStream rows) ? read(rows) : List.of());
     } catch (StowageException e) {
       return SimulatedClientAnswer.of(e);
+    } catch (InterruptedException e) {
+      throw new AssertionError("nothing interrupts a session", e);
     }
   }
 

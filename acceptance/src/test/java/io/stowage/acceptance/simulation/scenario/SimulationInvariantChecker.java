@@ -19,6 +19,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
@@ -72,6 +73,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
                 beginReply ->
                     began(recorded.job().id(), submit.readWriteSet().orElseThrow(), beginReply));
       }
+      case JobCatalogCommand.RunSchemaCommand run -> ran(run, (SubmitReply) reply);
       case JobCatalogCommand.NewJobBatch(List<JobCatalogCommand.NewJob> arrivals) -> {
         for (int i = 0; i < arrivals.size(); i++) {
           JobCatalogCommand.NewJob newJob = arrivals.get(i);
@@ -188,6 +190,18 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
         };
     simulation.check(
         metrics.fallback().isEmpty(), "a job fell back to the naive plan", metrics.fallback());
+  }
+
+  private void ran(JobCatalogCommand.RunSchemaCommand command, SubmitReply reply) {
+    if (reply instanceof SubmitReply.Recorded recorded) {
+      checkKey(recorded.job());
+    }
+    if (command.schemaCommand() instanceof SchemaCommand.CommitTransaction) {
+      simulation.count(
+          reply instanceof SubmitReply.Recorded recorded
+              ? "transaction's commit " + recorded.job().state()
+              : "transaction's commit answered with " + reply.getClass().getSimpleName());
+    }
   }
 
   private void checkKey(JobRecord job) {

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /**
  * Runs one seed: first clients work while faults are injected, then the faults end and everything
@@ -33,6 +34,10 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
   /** Half of the runs have this many further clients, which delete, update and merge. */
   private static final int CHANGERS = 2;
 
+  /** Every third seed has these further clients, which send transactions and renames. */
+  private static final List<String> TRANSACTORS = List.of("teller0", "teller1");
+
+  private static final int TRANSACTION_STEPS = 5;
   private static final Duration LONGEST_FAULT_PHASE = Duration.ofSeconds(45);
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(5);
 
@@ -54,7 +59,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
                     ? broken
                     : new AssertionError("a thread died of " + e, e)));
     try {
-      run(simulation, seed % 2 == 1);
+      run(simulation, seed % 2 == 1, seed % 3 == 2 ? TRANSACTORS : List.of());
       return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.empty());
     } catch (AssertionError | RuntimeException e) {
       return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.of(e));
@@ -63,7 +68,8 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     }
   }
 
-  private static void run(SimulationEventLoop simulation, boolean withStoredJoin) {
+  private static void run(
+      SimulationEventLoop simulation, boolean withStoredJoin, List<String> transactors) {
     SimulatedCluster cluster = new SimulatedCluster(simulation);
     SimulationInvariantChecker checker = new SimulationInvariantChecker(simulation, cluster);
     SimulationWorkload workload = new SimulationWorkload(simulation);
@@ -74,7 +80,9 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
 
     cluster.coordinators.forEach(cluster::startCoordinator);
     cluster.hosts.subList(0, cluster.hosts.size() - 1).forEach(cluster::startWorker);
-    finish(simulation, List.of(start(clientProcess, () -> createUsers(owner))));
+    List<String> users =
+        IntStream.range(0, CLIENTS + 2 + CHANGERS).mapToObj(i -> "user" + i).toList();
+    finish(simulation, List.of(start(clientProcess, () -> createUsers(owner, users))));
     finish(simulation, List.of(start(clientProcess, () -> workload.prepare(owner))));
     boolean withLayouts = simulation.chance(0.5);
     SecondLayoutWorkload layouts = new SecondLayoutWorkload(simulation, cluster.catalog, workload);
@@ -89,6 +97,11 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     RowChangeWorkload changes = new RowChangeWorkload(simulation);
     if (withChanges) {
       finish(simulation, List.of(start(clientProcess, () -> changes.prepare(owner))));
+    }
+    TransactionWorkload transactions = new TransactionWorkload(simulation);
+    if (!transactors.isEmpty()) {
+      finish(simulation, List.of(start(clientProcess, () -> createUsers(owner, transactors))));
+      finish(simulation, List.of(start(clientProcess, () -> transactions.prepare(owner))));
     }
     simulation.after(
         simulation.between(Duration.ofMillis(1), AFTERMATH),
@@ -117,6 +130,13 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
       clients.add(
           start(clientProcess, () -> repeat(LAYOUT_STEPS, reader, () -> layouts.read(reader))));
     }
+    for (String user : transactors) {
+      var client = new SimulatedSqlClient(simulation, cluster, user, PlannerMode.values());
+      clients.add(
+          start(
+              clientProcess,
+              () -> repeat(TRANSACTION_STEPS, client, () -> transactions.step(client))));
+    }
     if (withLayouts && withStoredJoin) {
       cluster
           .catalog
@@ -139,6 +159,9 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     if (withChanges) {
       finish(simulation, List.of(start(clientProcess, () -> changes.verify(owner))));
     }
+    if (!transactors.isEmpty()) {
+      finish(simulation, List.of(start(clientProcess, () -> transactions.verify(owner))));
+    }
     for (String table : workload.neverMade()) {
       assertThat(cluster.catalog.peek(new CatalogQuery.ReadManifest(table)))
           .as("the table of a failed job")
@@ -147,9 +170,10 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
   }
 
   /** The users are superusers, because they all change the same tables. */
-  private static void createUsers(SimulatedSqlClient admin) throws InterruptedException {
-    for (int i = 0; i < CLIENTS + 2 + CHANGERS; i++) {
-      assertThat(admin.write("CREATE USER user%d SUPERUSER".formatted(i))).isTrue();
+  private static void createUsers(SimulatedSqlClient admin, List<String> users)
+      throws InterruptedException {
+    for (String user : users) {
+      assertThat(admin.write("CREATE USER %s SUPERUSER".formatted(user))).isTrue();
     }
   }
 

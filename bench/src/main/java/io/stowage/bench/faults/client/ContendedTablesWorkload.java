@@ -71,13 +71,13 @@ final class ContendedTablesWorkload {
 
   void tally(ReadBackClient analyst) throws IOException, InterruptedException {
     for (String table : TALLIED) {
-      analyst
-          .client()
-          .tally(
-              table,
-              "SELECT t.tag, count(*), sum(t.v) FROM %s t JOIN berths b ON b.k = t.k GROUP BY t.tag"
-                  .formatted(table));
+      analyst.client().tally(table, tallyOf(table));
     }
+  }
+
+  static String tallyOf(String table) {
+    return "SELECT t.tag, count(*), sum(t.v) FROM %s t JOIN berths b ON b.k = t.k GROUP BY t.tag"
+        .formatted(table);
   }
 
   void join(ReadBackClient analyst) throws IOException, InterruptedException {
@@ -129,7 +129,7 @@ final class ContendedTablesWorkload {
     return new TaggedWriteSummary(tag, rows, LongStream.range(0, rows).map(i -> tag + i * i).sum());
   }
 
-  private static String replacing(String table, TaggedWriteSummary batch) {
+  static String replacing(String table, TaggedWriteSummary batch) {
     return "CREATE OR REPLACE TABLE %s %s AS %s".formatted(table, LAYOUT, rows(batch));
   }
 

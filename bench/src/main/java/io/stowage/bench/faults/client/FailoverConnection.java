@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** A JDBC connection that can switch to the next coordinator. Not thread-safe. */
 final class FailoverConnection implements AutoCloseable {
@@ -40,6 +42,13 @@ final class FailoverConnection implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       return operation.apply(connection, statement);
+    } catch (SQLException e) {
+      if (connection instanceof BaseConnection session
+          && session.getTransactionState() != TransactionState.IDLE) {
+        // A transaction has failed, and closing the connection rolls it back.
+        close();
+      }
+      throw e;
     }
   }
 

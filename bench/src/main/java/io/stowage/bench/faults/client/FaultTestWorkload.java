@@ -28,6 +28,7 @@ public final class FaultTestWorkload implements AutoCloseable {
   private final Random seeds;
   private final ContendedTablesWorkload shared = new ContendedTablesWorkload();
   private final ConcurrentMergeWorkload merges = new ConcurrentMergeWorkload(shared);
+  private final TransactionClientSteps transactions = new TransactionClientSteps(shared);
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private boolean contended;
   private volatile boolean stopped;
@@ -80,6 +81,10 @@ public final class FaultTestWorkload implements AutoCloseable {
             merges::merge,
             merges::merge,
             merges::disturb,
+            transactions::swap,
+            transactions::transfer,
+            transactions::transfer,
+            transactions::tally,
             new SecondLayoutDdlClientStep(shared::latestJoinOutput))
         .forEach(routine -> start(routine, PAUSE_BETWEEN_STEPS));
   }
@@ -107,6 +112,7 @@ public final class FaultTestWorkload implements AutoCloseable {
       if (contended) {
         shared.tally(analyst);
         merges.tally(analyst);
+        transactions.tally(analyst);
       }
       for (String table : new TreeSet<>(clients.tables())) {
         analyst.client().export(table);

@@ -135,6 +135,13 @@ public final class RecordingClient implements AutoCloseable {
     return result.getLast();
   }
 
+  /** Sends statements that must leave no trace, once and without a key, whatever comes of them. */
+  void sendUnrecorded(String sql) throws IOException {
+    if (!run(FIRST_TIMEOUT, (_, statement) -> statement.execute(sql)).ok()) {
+      connection.switchCoordinator();
+    }
+  }
+
   RecordingClientFactory clients() {
     return clients;
   }

@@ -1,0 +1,69 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.job.TableChange;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.View;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Carries the renaming and dropping of a table's columns over to its views and its comments. */
+final class ColumnChangePropagation {
+  private final NamespaceEditor editor;
+  private final Namespace names;
+  private final String table;
+
+  /** For each old column, its name from now on, or empty if it is dropped. */
+  private final Map<String, Optional<String>> newNames = new HashMap<>();
+
+  private final List<String> brokenViews = new ArrayList<>();
+
+  /** Looks at the table before the change, and throws if a view is in the way. */
+  ColumnChangePropagation(NamespaceEditor editor, String table, TableChange.AlterFields change) {
+    this.editor = editor;
+    this.names = editor.names();
+    this.table = table;
+    List<Field> old = names.objects().tables().table(names.keyOf(table)).orElseThrow().fields();
+    List<Long> ids = Field.idsOf(change.fields());
+    for (int i = 0; i < old.size(); i++) {
+      int position = ids.indexOf(old.get(i).identityAt(i).id());
+      newNames.put(
+          old.get(i).name(),
+          position < 0 ? Optional.empty() : Optional.of(change.fields().get(position).name()));
+    }
+    for (View view : names.viewsReading(table)) {
+      Optional<String> lost =
+          view.usedColumnsOf(table).filter(column -> newName(column).isEmpty()).findFirst();
+      if (lost.isPresent() && !change.cascade()) {
+        throw new StowageException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop column \"%s\" of table \"%s\", because view \"%s\" depends on it; add CASCADE to drop that too"
+                .formatted(lost.get(), table, view.name()));
+      }
+      lost.ifPresent(_ -> brokenViews.add(view.name()));
+    }
+  }
+
+  void apply() {
+    editor.withDependents(brokenViews, true).forEach(editor::drop);
+    CatalogObjects objects = names.objects();
+    for (View view : names.viewsReading(table)) {
+      View changed = view.withColumnsRenamed(table, this::newName);
+      if (!changed.equals(view)) {
+        objects.putView(names.keyForChange(view.name()), changed);
+      }
+    }
+    String key = names.keyOf(table);
+    if (objects.definitions().has(key)) {
+      objects.definitions().put(objects.definitions().of(key).withColumnsRenamed(this::newName));
+    }
+  }
+
+  private Optional<String> newName(String column) {
+    return newNames.getOrDefault(column, Optional.of(column));
+  }
+}

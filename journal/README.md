@@ -83,6 +83,8 @@ terms. The entries also use these:
 - [Write errors](write-errors.md). After a failed write, a member restarts Raft and rejoins as if its process had restarted.
 - [Schemas](schemas.md). The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.
 - [Cluster versions](versions.md). A version in the log, which the operator raises, keeps newer commands out until every node is upgraded.
+- [Transactions](transactions.md). Private copies of tables' metadata, swapped in by one command, with no locks. What a job key means in a transaction.
+- [Names and views](names-and-views.md). A name stays one string, a statement is parsed again under a search path, and a view is its text with what its names meant.
 
 ### Running jobs
 - [Admission](admission.md). Two jobs run for each worker core, users take turns, and refusals share log entries so that a flood stays cheap.
@@ -167,7 +169,7 @@ terms. The entries also use these:
 - The night after 30 days of MERGEs has been measured only on a busy machine, with short nights.
 
 ### Not started
-The whole hour on 600 workers, and views and schemas.
+The whole hour on 600 workers.
 
 ### The console and the job API
 - A coordinator's restart loses its recent plans and its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.
@@ -189,6 +191,14 @@ The whole hour on 600 workers, and views and schemas.
 - Each query of `pg_catalog` about relations lists all tables, [which takes over a second for 10,000](pg-catalog.md#speed) on a busy machine. psql's `\d t` makes several.
 - Binary COPY, scrollable cursors and parameters of the types INTERVAL and TIME are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
 - One version of each client is tested. Cursors have not been through the fault tests.
+
+### Transactions and views
+- Two transactions that update different rows of one table conflict, and so do one that deletes and a concurrent INSERT. A long transaction can lose every race.
+- An idle transaction keeps its tables' old files for as long as its session lives. `idle_in_transaction_session_timeout`, READ ONLY and isolation levels have no effect.
+- ROLLBACK TO cannot undo a write. `system.jobs` does not say which transaction a job belonged to, or that it was rolled back.
+- `stowage run` publishes each statement by itself, also between BEGIN and COMMIT, and orders jobs only through the views that its user may see.
+- Another session's temporary views neither follow a rename nor prevent a DROP. `advise` does not resolve views or search paths.
+- The cost of a transaction was not measured. dbt itself was not run.
 
 ### External files
 - Planning lists all files under a URL, and reads every footer unless all columns are declared. For very many files that [takes longer than three seconds](external-files.md#which-files-decide-the-columns).

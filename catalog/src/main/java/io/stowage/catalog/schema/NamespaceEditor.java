@@ -88,8 +88,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
         .ifPresent(schema -> require(schema, RequiredPrivilege.Right.CREATE));
     if (ObjectNames.isTemporary(name) && !names.hasTemporaryWorkspace()) {
       throw new StowageException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the session that the temporary table \"%s\" was for has ended".formatted(name));
+          SqlState.SERIALIZATION_FAILURE,
+          "\"%s\" was not created, because the session has ended or its coordinator was declared dead; connect and send it again"
+              .formatted(name));
     }
     Optional<ObjectKind> taken = names.kindOf(name);
     if (taken.isPresent()) {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
     name = "run",
     description = {
       "Submits a night of jobs, each as soon as the tables it reads are published.",
-      "The result is that of running them in the order given, except that a job waits for later ones that create or replace a table it reads, unless they need its output. A SET holds to the end of its file."
+      "The result is that of running them in the order given, except that a job waits for later ones that create or replace a table it reads, unless they need its output. A SET holds to the end of its file. Each statement is published by itself, also between BEGIN and COMMIT."
     })
 public final class RunJobFilesCommand extends CliSubcommand {
   @Mixin ConnectionOptions target;
@@ -102,7 +102,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
                 bar.printAbove(out(), line);
                 show.accept(ended.incrementAndGet());
               })
-          .run(JobDependencyGraph.of(jobs));
+          .run(JobDependencyGraph.of(jobs, submitter.storedViews()));
     }
   }
 }

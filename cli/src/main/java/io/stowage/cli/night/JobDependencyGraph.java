@@ -1,7 +1,9 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.stowage.sql.statement.SqlStatement;
@@ -39,6 +41,8 @@ public final class JobDependencyGraph {
   /** Jobs are identified by their positions in this list. */
   private final List<ScriptJob> jobs;
 
+  private final ScriptObjectUse objects;
+
   private final ExternalFileOrder files;
 
   private final ListMultimap<String, Integer> readers = ArrayListMultimap.create();
@@ -50,14 +54,15 @@ public final class JobDependencyGraph {
    */
   private final Map<String, Integer> finalWriters = new TreeMap<>();
 
-  private JobDependencyGraph(List<ScriptJob> jobs) {
+  private JobDependencyGraph(List<ScriptJob> jobs, Multimap<String, String> storedViews) {
+    this.objects = new ScriptObjectUse(jobs, storedViews);
     this.jobs = jobs;
     this.files = new ExternalFileOrder(jobs);
     for (int job = 0; job < jobs.size(); job++) {
-      for (String table : statement(job).reads()) {
+      for (String table : objects.readBy(statement(job))) {
         readers.put(table, job);
       }
-      for (String table : statement(job).writes().stream().toList()) {
+      for (String table : objects.changedBy(statement(job))) {
         writers.put(table, job);
       }
     }
@@ -68,7 +73,13 @@ public final class JobDependencyGraph {
 
   /** Returns the jobs with their dependencies, in topological order. */
   public static List<JobWithDependencies> of(List<ScriptJob> jobs) {
-    JobDependencyGraph order = new JobDependencyGraph(jobs);
+    return of(jobs, ImmutableMultimap.of());
+  }
+
+  /** Likewise, on a cluster whose views name these tables and views. */
+  public static List<JobWithDependencies> of(
+      List<ScriptJob> jobs, Multimap<String, String> storedViews) {
+    JobDependencyGraph order = new JobDependencyGraph(jobs, storedViews);
     order.breakCycles();
     return order.steps();
   }
@@ -88,7 +99,8 @@ public final class JobDependencyGraph {
         .filter(
             first ->
                 first instanceof SqlStatement.CreateTable
-                    || first instanceof SqlStatement.CreateTableAs)
+                    || first instanceof SqlStatement.CreateTableAs
+                    || first instanceof SqlStatement.CreateView)
         .map(_ -> fillers.getLast());
   }
 
@@ -130,15 +142,17 @@ public final class JobDependencyGraph {
 
   private Set<Integer> needs(int job) {
     Set<Integer> needs = new TreeSet<>();
-    statement(job).reads().forEach(table -> source(job, table).ifPresent(needs::add));
-    statement(job).writes().flatMap(table -> writerBefore(job, table)).ifPresent(needs::add);
+    objects.readBy(statement(job)).forEach(table -> source(job, table).ifPresent(needs::add));
+    objects
+        .changedBy(statement(job))
+        .forEach(table -> writerBefore(job, table).ifPresent(needs::add));
     files.needs(job).forEach(needs::add);
     return needs;
   }
 
   private Set<Integer> follows(int job) {
     Set<Integer> follows = new TreeSet<>();
-    for (String table : statement(job).writes().stream().toList()) {
+    for (String table : objects.changedBy(statement(job))) {
       Optional<Integer> overwritten = writerBefore(job, table);
       readers.get(table).stream()
           .filter(reader -> reader != job && source(reader, table).equals(overwritten))

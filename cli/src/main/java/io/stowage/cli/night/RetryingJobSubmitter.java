@@ -1,12 +1,17 @@
 package io.stowage.cli.night;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.sql.statement.SqlStatement.Select;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -34,6 +39,25 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   public RetryingJobSubmitter(CoordinatorConnector coordinators) throws SQLException {
     this.coordinators = coordinators;
     idle.add(coordinators.connect());
+  }
+
+  /** The tables and views that each of the cluster's views names. Call it before any job runs. */
+  public Multimap<String, String> storedViews() {
+    Multimap<String, String> inputs = ArrayListMultimap.create();
+    try (Statement statement = idle.element().createStatement();
+        ResultSet rows =
+            statement.executeQuery("SELECT view_name, input FROM system.view_inputs")) {
+      while (rows.next()) {
+        inputs.put(rows.getString(1), rows.getString(2));
+      }
+    } catch (SQLException e) {
+      // A coordinator of the previous release has neither this table nor any views.
+      if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+        throw new StowageException(
+            SqlState.IO_ERROR, "the cluster's views could not be read: " + e.getMessage(), e);
+      }
+    }
+    return inputs;
   }
 
   /** Returns the number of rows that the job wrote or returned. */

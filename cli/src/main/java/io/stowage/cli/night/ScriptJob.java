@@ -2,6 +2,7 @@ package io.stowage.cli.night;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
@@ -38,6 +39,11 @@ public record ScriptJob(
             SqlState.FEATURE_NOT_SUPPORTED,
             file
                 + ": a night cannot COPY or ROLLBACK, but for COPY to a URL; use that, or read_csv");
+      } else if (statement.changes().stream().anyMatch(ObjectNames::isTemporary)) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            file
+                + ": a night's jobs share no session, and so no temporary tables; use ordinary ones");
       } else if (statement instanceof SqlStatement.Administer) {
         throw new StowageException(
             SqlState.FEATURE_NOT_SUPPORTED,

@@ -2,6 +2,7 @@ package io.stowage.cli.night;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMultimap;
 import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,17 @@ final class JobDependencyGraphTest {
     assertThat(JobDependencyGraph.of(ScriptJob.allIn("night.sql", script)))
         .extracting(step -> step.needs() + " " + step.follows())
         .containsExactly("[] []", "[] [0]", "[] []", "[1] []");
+  }
+
+  @Test
+  void jobsWaitThroughViewsSchemasAndRenames() {
+    String script =
+        "CREATE SCHEMA s; CREATE TABLE s.a (n INTEGER); ALTER TABLE s.a RENAME TO b; CREATE TABLE c AS TABLE stored; INSERT INTO s.b VALUES (1)";
+    assertThat(
+            JobDependencyGraph.of(
+                ScriptJob.allIn("night.sql", script), ImmutableMultimap.of("stored", "s.b")))
+        .extracting(step -> new TreeSet<>(step.needs()) + " " + step.follows())
+        .containsExactly("[] []", "[0] []", "[0, 1] []", "[2] []", "[0, 2] [3]");
   }
 
   @Test

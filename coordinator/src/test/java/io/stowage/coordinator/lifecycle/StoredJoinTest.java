@@ -66,6 +66,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
         "UPDATE shipments SET price = 4 WHERE id < 100",
         "MERGE INTO shipments s USING (VALUES (7)) AS v(id) ON s.id = v.id WHEN MATCHED THEN UPDATE SET price = 5",
         "TRUNCATE shipments; INSERT INTO shipments VALUES (5, 9, 'only')",
+        "ALTER TABLE shipments RENAME TO old; CREATE TABLE shipments PARTITIONED BY HASH (id) AS SELECT * FROM old WHERE id > 9",
         "ALTER TABLE legs ADD COLUMN extra INTEGER; ALTER TABLE legs DROP COLUMN van",
         "ALTER TABLE shipments DROP COLUMN price; ALTER TABLE shipments ADD COLUMN price INTEGER DEFAULT 2",
         "ALTER TABLE legs RENAME cost TO x; ALTER TABLE legs RENAME shipment TO cost; ALTER TABLE legs RENAME x TO shipment",

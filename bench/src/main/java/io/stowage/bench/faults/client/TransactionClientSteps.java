@@ -36,7 +36,7 @@ final class TransactionClientSteps {
       String sql =
           """
       BEGIN; %s; CREATE TABLE credits (tag BIGINT, k BIGINT, v BIGINT) PARTITIONED BY HASH (v);
-      CREATE VIEW accounts AS SELECT * FROM debits UNION ALL SELECT * FROM credits; COMMIT"""
+      CREATE VIEW postings AS SELECT * FROM debits UNION ALL SELECT * FROM credits; COMMIT"""
               .formatted(ContendedTablesWorkload.replacing("debits", batch));
       open = analyst.write("debits", new WriteEffect.Append(batch), sql).reply().ok();
     }
@@ -63,7 +63,7 @@ final class TransactionClientSteps {
 
   void tally(ReadBackClient analyst) throws IOException, InterruptedException {
     if (open) {
-      analyst.client().tally("debits", ContendedTablesWorkload.tallyOf("accounts"));
+      analyst.client().tally("debits", ContendedTablesWorkload.tallyOf("postings"));
       analyst.client().tally("gazette", ContendedTablesWorkload.tallyOf("gazette"));
     }
   }

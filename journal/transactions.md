@@ -41,3 +41,5 @@ A third of the simulation's seeds, and every `bench faults`, have clients that w
 table by renames, while a reader checks through a view that it never sees half a transaction.
 The first 180 seeds found one fault: a session whose coordinator was declared dead just before CREATE TEMPORARY TABLE got an error that blamed the user.
 It now gets 40001. The first `bench faults` tested nothing of this, because the new workload's view had the name of another workload's table.
+The second (1,074 keyed jobs, 15 faults, a busy machine) kept every promise, but showed transactions that were cancelled when their client timed out, and
+so used their keys up. An error that no client sees now leaves the key free.

@@ -245,6 +245,7 @@ public final class ClientSession implements AutoCloseable {
    */
   @Override
   public void close() {
+    transaction.noteClientGone();
     openStatements.close();
     transaction.abandon();
     names.shutDown();

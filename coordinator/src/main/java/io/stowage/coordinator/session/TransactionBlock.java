@@ -59,6 +59,8 @@ final class TransactionBlock {
   /** Whether the key has been committed before, so that the writes are only acknowledged. */
   private boolean isRepeat;
 
+  private volatile boolean isClientGone;
+
   TransactionBlock(UserIdentity user, StatementExecutor executor, SessionSettings settings) {
     this.user = user;
     this.executor = executor;
@@ -172,7 +174,7 @@ final class TransactionBlock {
    * One that a savepoint can recover from is no outcome.
    */
   private boolean settlesKey(StowageException error) {
-    if (key.isEmpty() || error.state().leavesOutcomeUnknown()) {
+    if (key.isEmpty() || isClientGone || error.state().leavesOutcomeUnknown()) {
       return false;
     }
     if (!changes.hasSavepoints()) {
@@ -221,6 +223,13 @@ final class TransactionBlock {
     }
     changes.apply(statement);
     state = State.OPEN;
+  }
+
+  /**
+   * From now on no client sees an error, so none is the outcome of a key. Any thread may call this.
+   */
+  void noteClientGone() {
+    isClientGone = true;
   }
 
   /** Rolls back because the client has gone. Any thread may call this. */

@@ -292,6 +292,16 @@ class TransactionsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aLostConnectionLeavesTheKeyOfItsTransactionFree() {
+    String transaction = "SET job_key = 'k'; BEGIN; INSERT INTO t VALUES (0, 0); COMMIT";
+    cluster.first().before(JobCatalogCommand.Commit.class, client.session()::close);
+    assertThat(client.error(transaction)).doesNotStartWith("no error");
+
+    assertThat(other.run(transaction)).isEqualTo("COMMIT");
+    assertThat(other.run(COUNT)).isEqualTo("1001");
+  }
+
+  @Test
   void changesOfRowsAndColumnsAreRolledBackOrPublishedTogether() {
     String changes =
         """

@@ -1,5 +1,8 @@
 package io.stowage.bench.arrivals;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.bench.runner.BenchmarkJobOutcome.Verdict;
 import io.stowage.bench.runner.ParallelTableLoader;
@@ -13,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -125,8 +130,9 @@ public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
       ClusterHealthSample health = ClusterHealthSample.sample(submitter.now(), admin, OUTPUTS);
       samples.add(health);
       List<JobArrivalOutcome> over = submitter.outcomes();
-      long right = over.stream().filter(outcome -> outcome.verdict() == Verdict.RIGHT).count();
-      command.commandLine().getErr().printf("%d right of %d; %s%n", right, over.size(), health);
+      Map<Verdict, Long> verdicts =
+          over.stream().collect(groupingBy(JobArrivalOutcome::verdict, TreeMap::new, counting()));
+      command.commandLine().getErr().printf("%s; %s%n", verdicts, health);
     } catch (SQLException e) {
       command.commandLine().getErr().println("The cluster's health is unknown: " + e.getMessage());
     }

@@ -98,6 +98,7 @@ terms. The entries also use these:
 - [The control plane's cost](control-plane.md). A job costs the catalog one read and two commands, and coordinators do not cache tables.
 - [The first runs on many machines](many-workers.md). Compilers, calls and speculative tasks limited a hundred small workers, and each of them was reduced.
 - [A rack outage](rack-outage.md). A worker that returns gets its former places back, and a connection that was cut is closed even if nobody waits on it.
+- [Partial partitions](partial-partitions.md). A live worker that two attempts could not reach is left out of later attempts for a while.
 - [The launcher](launcher.md). `./stowage` builds into immutable folders, and a cluster can be bootstrapped only by a permission that expires.
 
 ### Clients

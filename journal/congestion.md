@@ -39,7 +39,7 @@ worker.
 A call whose connection times out is sent again if it is idempotent, or if it never left. A refusal or a reset still fails at once, since
 the kernel only says that of a process that is gone. A heartbeat that is not answered in 2 s is followed by one on a new connection.
 
-Abandoning a worker affects only one attempt of one job. Only the membership service declares a worker dead.
+Abandoning a worker affects only one attempt of one job, [unless it happens again](partial-partitions.md). Only the membership service declares a worker dead.
 
 ## Speculative tasks
 Heartbeats carry each worker's *pressure*: the share of the last ten seconds in which it had more to move than its

@@ -138,6 +138,13 @@ terms. The entries also use these:
 - `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
   for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.
 
+### Many machines
+- **[The run on 1,000 machines failed](../docs/scale.md#one-thousand-machines)**, on a network with many broken links. Of 54 jobs, 41 failed or did not pass their check, and the reasons were not
+  recorded, so a wrong answer is not ruled out. It must be run again.
+- A rack's cut and [a partial partition](partial-partitions.md#what-is-left) raise the 99th percentile by more than three times. The hour's samples of the coordinators' and the catalog's load were lost.
+- Under heavy overload, healthy workers are declared dead for some seconds: a dozen times in the blind run on 600 workers, and hundreds of times with 600 on one machine.
+- A table keeps its number of slices when workers are added, until it is rewritten.
+
 ### The night on a saturated network
 - On 97 capped machines the links are under half full, and aware does 1.47 times blind's jobs, not 2; with second layouts 1.8 to 2.4, not 3. Half of blind's exchange
   bytes never leave their worker. [The figures](../docs/scale.md#a-saturated-network), and [what we know of the causes](flow-control.md#what-we-learned-about-the-targets).
@@ -170,7 +177,7 @@ terms. The entries also use these:
 - The night after 30 days of MERGEs has been measured only on a busy machine, with short nights.
 
 ### Not started
-The whole hour on 600 workers.
+The Spark engine, and the last check of every promise from the outside.
 
 ### The console and the job API
 - A coordinator's restart loses its recent plans and its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.
@@ -239,6 +246,7 @@ The whole hour on 600 workers.
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 
 ### Tests
+- `./mvnw clean verify` can fail, because cleaning races with the build of `./stowage`. Run `clean` by itself first.
 - The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
 - Two clusters that are started at the same moment with `--port 0` can choose the same port, and one then fails to start.
 - Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.

@@ -55,6 +55,12 @@ final class WorkspaceSlot {
   void closeBy(Runnable commit) {
     Optional<WorkspaceHandle> taken = take();
     try {
+      if (taken.isEmpty() && isShutDown) {
+        // The COMMIT could only fail, and would use its key up before the client sends it again.
+        throw new StowageException(
+            SqlState.QUERY_CANCELED,
+            "the transaction was rolled back because its client went away");
+      }
       commit.run();
     } catch (RuntimeException e) {
       taken.ifPresent(workspace -> workspaces().close(workspace));

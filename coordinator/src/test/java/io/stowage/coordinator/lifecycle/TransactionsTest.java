@@ -296,6 +296,10 @@ class TransactionsTest extends InMemoryClusterTestBase {
     String transaction = "SET job_key = 'k'; BEGIN; INSERT INTO t VALUES (0, 0); COMMIT";
     cluster.first().before(JobCatalogCommand.Commit.class, client.session()::close);
     assertThat(client.error(transaction)).doesNotStartWith("no error");
+    SessionTestClient late = elsewhere();
+    late.run(transaction.replace("; COMMIT", ""));
+    late.session().close();
+    assertThat(late.error("COMMIT")).startsWith("57014");
 
     assertThat(other.run(transaction)).isEqualTo("COMMIT");
     assertThat(other.run(COUNT)).isEqualTo("1001");

@@ -8,6 +8,7 @@ import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataType;
@@ -58,16 +59,28 @@ final class PgCatalogQueries implements CatalogSession {
   }
 
   /**
-   * A table that was named like a relation of pg_catalog could never be read. It can be dropped.
+   * A table or view that was named like a relation of pg_catalog could never be read. It can be
+   * dropped.
    */
   static void rejectWriteToCatalogs(SqlStatement statement) {
-    Optional<String> target = statement.writes().filter(PgCatalogDatabase::hasRelation);
+    Optional<String> target =
+        Stream.concat(statement.writes().stream(), newName(statement).stream())
+            .filter(PgCatalogDatabase::hasRelation)
+            .findFirst();
     if (target.isPresent() && !(statement instanceof SqlStatement.DropTable)) {
       throw new StowageException(
           SqlState.RESERVED_NAME,
           "\"%s\" is the name of a table of pg_catalog, which can only be read"
               .formatted(target.get()));
     }
+  }
+
+  /** The name that RENAME TO or SET SCHEMA gives. */
+  private static Optional<String> newName(SqlStatement statement) {
+    return statement instanceof SqlStatement.ChangeSchema change
+            && change.command() instanceof SchemaCommand.RenameObject rename
+        ? Optional.of(rename.newName())
+        : Optional.empty();
   }
 
   void join(SessionDirectory sessions) {

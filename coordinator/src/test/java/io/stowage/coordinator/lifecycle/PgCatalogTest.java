@@ -157,6 +157,27 @@ class PgCatalogTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void nothingCanTakeTheNameOfARelationOfTheCatalogs() {
+    client.run(
+        """
+        CREATE TABLE kept AS SELECT 1 AS n; CREATE VIEW shown AS SELECT n FROM kept;
+        CREATE SCHEMA other; CREATE TABLE other.pg_tables AS SELECT 2 AS n""");
+
+    for (String refused :
+        List.of(
+            "ALTER TABLE kept RENAME TO pg_tables",
+            "ALTER VIEW shown RENAME TO pg_views",
+            "ALTER TABLE other.pg_tables SET SCHEMA public",
+            "ALTER TABLE kept SET SCHEMA pg_catalog",
+            "ALTER TABLE kept SET SCHEMA information_schema",
+            "CREATE VIEW pg_tables AS SELECT 1",
+            "CREATE OR REPLACE VIEW public.pg_class AS SELECT 1")) {
+      assertThat(client.error(refused)).as(refused).startsWith("42939");
+    }
+    assertThat(client.run("SELECT * FROM kept, shown, other.pg_tables")).isEqualTo("1|1|2");
+  }
+
+  @Test
   void everyRelationCanBeRead() {
     client.run("CREATE TABLE defaults (n INTEGER DEFAULT 1)");
     String names =

@@ -22,4 +22,9 @@ The price is that an error's position in such a statement counts from the statem
 - **The text, and beside it what each name and column stood for.** A rename updates that list. Whether a view uses a column is read off its
   normalized plan, so unlike PostgreSQL we let a column be dropped that a view mentions and never needs.
 
+At first the text was bound wholly in the reader's time zone, so `t >= '2024-01-01'` chose different rows for different readers. PostgreSQL fixes
+the literal at CREATE VIEW, and leaves casts such as `t::date` to the reader. *Binding the whole view in the creator's zone* would get those casts wrong,
+and *refusing literals without an offset* would refuse ordinary filters. So **a view stores its creator's zone**, and each quoted string
+of its text carries that zone until its type is known.
+
 A job verifies its views' versions at Begin. Otherwise it could combine an old definition with the rows of the transaction that replaced it.

@@ -16,8 +16,17 @@ SELECT t + 1 FROM moments;
 SELECT t::bigint FROM moments;
 SET TIME ZONE 'Nowhere/Land';
 SELECT now() > '2020-01-01', now() = current_timestamp, now()::timestamp = localtimestamp, now()::date = current_date;
+SET TIME ZONE 'Asia/Tokyo';
+CREATE TEMPORARY VIEW made_in_tokyo AS
+  SELECT id, t::date AS day, local::timestamptz AS converted, coalesce(t, '2024-01-01') AS filled, t >= '2024-03-31 10:00' AS later,
+    t = ANY ('{"2024-03-31 10:00"}') AS listed, t < DATE '2024-03-31' AS earlier, '2024-01-01'::text::timestamptz AS of_text,
+    '2024-01-01' AT TIME ZONE 'UTC' AS shown, TIMESTAMPTZ '2024-03-31 01:00' + INTERVAL '1 day' AS next_day
+  FROM moments;
+CREATE TEMPORARY VIEW united_in_tokyo AS SELECT t FROM moments UNION SELECT '2024-01-01' UNION VALUES (TIMESTAMPTZ '2024-01-02'), ('2024-01-03');
 -- for each zone 'UTC' 'Europe/Berlin' 'america/new_york' 'Asia/Kathmandu' -7 'CET'
 SHOW timezone;
+SELECT * FROM made_in_tokyo ORDER BY id;
+SELECT * FROM united_in_tokyo ORDER BY t;
 SELECT id, t, t::text, t::date, t::timestamp, local::timestamptz, local::date::timestamptz, local::text::timestamptz FROM moments ORDER BY t DESC, id;
 SELECT TIMESTAMPTZ '2024-03-31 02:30', '2024-10-27 02:30'::timestamp with time zone, to_timestamp(1711846800.5), to_timestamp('2024-07-01', 'YYYY-MM-DD');
 SELECT t + INTERVAL '1 day', t + INTERVAL '24 hours', t - INTERVAL '1 month 1 day 1 hour', t + id * INTERVAL '1 week', t + INTERVAL '3 days' / 2,

@@ -62,7 +62,11 @@ record SchemaStatementRunner(
         SoftwareRelease.SCHEMAS_VERSION, CommandTag.of(request.statement(), 0).command());
     return request.statement() instanceof SqlStatement.CreateView create
         ? new SchemaCommand.CreateView(
-            new ViewDefinitionBinder(snapshot.binder()).bind(create), create.orReplace())
+            request
+                .jobSettings()
+                .timeZone()
+                .apply(() -> new ViewDefinitionBinder(snapshot.binder()).bind(create)),
+            create.orReplace())
         : ((SqlStatement.ChangeSchema) request.statement()).command();
   }
 

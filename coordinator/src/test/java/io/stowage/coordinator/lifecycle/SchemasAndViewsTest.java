@@ -127,6 +127,28 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aViewReadsLiteralsInItsCreatorsZoneAndCastsInItsReaders() {
+    client.run(
+        """
+        CREATE TABLE moments AS SELECT TIMESTAMPTZ '2024-01-01 00:00+09' AS t, TIMESTAMP '2024-01-01' AS plain;
+        SET TIME ZONE 'Asia/Tokyo';
+        CREATE VIEW tokyo AS
+          SELECT TIMESTAMPTZ '2024-01-01' AS literal, plain::timestamptz AS converted FROM moments
+          WHERE t = '2024-01-01' AND t IN ('2024-01-01', '2025-01-01') AND t = ANY ('{2024-01-01}');
+        SET TIME ZONE 'UTC';
+        CREATE VIEW nested AS SELECT *, '2024-01-01'::timestamptz AS own FROM tokyo;
+        ALTER VIEW tokyo RENAME TO renamed; ALTER TABLE moments RENAME TO instants""");
+    SessionTestClient reader = elsewhere();
+    reader.run("SET TIME ZONE 'America/New_York'");
+
+    assertThat(
+            reader.run(
+                "SELECT literal::text, converted::text, own::text, TIMESTAMPTZ '2024-01-01'::text FROM nested"))
+        .isEqualTo(
+            "2023-12-31 10:00:00-05|2024-01-01 00:00:00-05|2023-12-31 19:00:00-05|2024-01-01 00:00:00-05");
+  }
+
+  @Test
   void aViewFollowsRenamesAndKeepsItsColumns() {
     client.run(
         """

@@ -19,10 +19,17 @@ import java.util.stream.Stream;
  *
  * the view has the input "t means u, with a meaning x and b meaning b", and still has two columns.
  *
+ * @param timeZone the zone of the session that created it, in which its TIMESTAMPTZ literals are
+ *     read
  * @param version changes with any other component; never reused
  */
 public record View(
-    String name, String query, List<Field> fields, List<Input> inputs, long version) {
+    String name,
+    String query,
+    String timeZone,
+    List<Field> fields,
+    List<Input> inputs,
+    long version) {
   /**
    * A table or view that the query names.
    *
@@ -46,11 +53,11 @@ public record View(
   }
 
   public View named(String other) {
-    return new View(other, query, fields, inputs, version);
+    return new View(other, query, timeZone, fields, inputs, version);
   }
 
   public View atVersion(long other) {
-    return new View(name, query, fields, inputs, other);
+    return new View(name, query, timeZone, fields, inputs, other);
   }
 
   /** The same view after one of its inputs was renamed. */
@@ -93,6 +100,7 @@ public record View(
     return new View(
         name,
         query,
+        timeZone,
         fields,
         inputs.stream()
             .map(input -> input.relation().equals(relation) ? change.apply(input) : input)

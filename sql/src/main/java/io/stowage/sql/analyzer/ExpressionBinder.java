@@ -90,7 +90,9 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
   private BoundExpression constant(SqlToken token) {
     return switch (token.kind()) {
       case NUMBER -> BoundExpression.of(LiteralTyping.number(token.value()));
-      case STRING -> BoundExpression.Untyped.of(Optional.of(token.value()));
+      case STRING ->
+          new BoundExpression.Untyped(
+              Optional.of(token.value()), Optional.empty(), context.zoneOfView());
       case PARAMETER -> context.environment.parameter(token);
       case WORD ->
           token.is("null")

@@ -8,6 +8,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -40,6 +41,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     return new View(
         create.view(),
         query.text(),
+        SqlTimeZone.current().name(),
         IntStream.range(0, names.size())
             .mapToObj(i -> new Field(names.get(i), result.get(i).type()))
             .toList(),

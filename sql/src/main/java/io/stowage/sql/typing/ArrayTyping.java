@@ -63,7 +63,7 @@ public final class ArrayTyping {
     Optional<Consumer<PgType>> onTyped =
         array.onTyped().map(listener -> element -> listener.accept(element.array()));
     return texts.stream()
-        .<BoundExpression>map(text -> new BoundExpression.Untyped(text, onTyped))
+        .<BoundExpression>map(text -> new BoundExpression.Untyped(text, onTyped, array.writtenIn()))
         .toList();
   }
 }

@@ -33,10 +33,16 @@ public sealed interface BoundExpression {
    *
    * @param onTyped is told that type, which is how the parameters of a prepared statement are
    *     described
+   * @param writtenIn the zone in which it is read as a TIMESTAMPTZ, if that is not the session's
    */
-  record Untyped(Optional<String> text, Optional<Consumer<PgType>> onTyped)
+  record Untyped(
+      Optional<String> text, Optional<Consumer<PgType>> onTyped, Optional<SqlTimeZone> writtenIn)
       implements BoundExpression {
     public static final Untyped NULL = of(Optional.empty());
+
+    public Untyped(Optional<String> text, Optional<Consumer<PgType>> onTyped) {
+      this(text, onTyped, Optional.empty());
+    }
 
     public static Untyped of(Optional<String> text) {
       return new Untyped(text, Optional.empty());
@@ -44,7 +50,9 @@ public sealed interface BoundExpression {
 
     Literal as(DataType type) {
       onTyped.ifPresent(listener -> listener.accept(PgType.of(type)));
-      return new Literal(text.map(t -> ValueTextFormat.parse(type, t)).orElse(Value.NULL), type);
+      SqlTimeZone zone = writtenIn.orElseGet(SqlTimeZone::current);
+      return new Literal(
+          text.map(t -> zone.apply(() -> ValueTextFormat.parse(type, t))).orElse(Value.NULL), type);
     }
   }
 

@@ -212,12 +212,14 @@ The Spark engine, and the last check of every promise from the outside.
 - Planning lists all files under a URL, and reads every footer unless all columns are declared. For very many files that [takes longer than three seconds](external-files.md#which-files-decide-the-columns).
 - Nothing has been run against Amazon's S3, or measured against any remote store. A task does not fetch its next file or row group ahead.
 - Each core gets a fixed share of the files, so a slow worker delays a load until its tasks are run again elsewhere.
-- A COPY to a URL without a job key can [end as failed although its files are complete](external-output.md#publishing). It writes no `name=value` folders, and EXPLAIN ANALYZE refuses it.
+- A COPY to a URL or an Iceberg write can [end with 40003 for good](external-output.md#a-failure-after-publishing), and nothing then looks for its output. `stowage run` sends it again
+  until its retries run out. A store that refuses the very last step, deleting `_INCOMPLETE`, gives 42501 although the files and `_SUCCESS` exist.
+- A COPY to a URL writes no `name=value` folders, and EXPLAIN ANALYZE refuses it.
 - The fuzzers, the simulation and `bench faults` use no external files. A view cannot read them.
 
 ### Iceberg
 - [Verified files are not remembered](iceberg-buckets.md#what-is-left), so no file is skipped for its bucket, and a table that lies costs every job an attempt.
-- Tables can only be read, created and appended to. A cancelled job's snapshot may exist. [The other limits](../docs/iceberg.md#limits).
+- Tables can only be read, created and appended to. [The other limits](../docs/iceberg.md#limits).
 - Not tested: OAuth2 logins, any REST catalog but Iceberg's own test server,  tables of very many files, and writes under `bench faults`.
   A JDBC catalog in PostgreSQL was tried only by hand.
 

@@ -19,8 +19,20 @@ that it listed while the marker was its own, and only after all its own files ha
 twice and a failure while publishing. They do not pause a coordinator between those steps.
 
 The catalog records the job as done after the files have appeared, so the two can disagree if the coordinator dies in between. The markers
-therefore name a job that has a key, and whoever takes it over may replace its output. Recording the list of files in the catalog first would
-close the gap for all jobs, at the cost of a new command and a megabyte in the log for a large export. We did not build it.
+therefore name their job, and whoever takes it over may replace its output.
+
+## A failure after publishing
+At first a job could be reported as cancelled or failed although its files or its Iceberg snapshot existed. That broke the promise that
+any error but an unknown outcome means that nothing was published.
+
+| Option | Outcome (all reasoned) |
+|---|---|
+| A new command marks the job as publishing, and `CANCEL JOB` is then refused | More jobs get a definite answer. But a job whose store stays down cannot be cancelled, and one that fails after a takeover still needs 40003. |
+| Change only the client's reply | `system.jobs` and the key would still claim that nothing was published. |
+| **Record 40003, unless whoever ends the job knows that it has not published** | It needs no new command. The user must sometimes look for output that does not exist. |
+
+Only a coordinator that ran all attempts knows. Anyone else ends a job that has begun with 40003, and never as refused, which would free its key.
+The work uncovered one more case: a cancellation replaced the 40003 of an Iceberg commit in doubt by 57014.
 
 ## Locations
 A user who could name any URL could read the cluster's secrets file, or use a node's instance role. So every URL must lie under a location.

@@ -11,6 +11,11 @@ public enum JobState {
   REFUSED,
   CANCELLED;
 
+  /** The state to end in if output may exist. A refusal would free the key for a second run. */
+  public JobState withOutputInDoubt() {
+    return this == REFUSED ? FAILED : this;
+  }
+
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);

@@ -41,6 +41,9 @@ public record JobSubmission(
   /** How much of a text {@code system.jobs} shows. */
   public static final int SHOWN_CHARS = 4096;
 
+  /** A setting that only the jobs have for which {@link #writesOutside} is true. */
+  public static final String WRITES_OUTSIDE = "writes_outside";
+
   public JobSubmission {
     parameters = List.copyOf(parameters);
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
@@ -49,6 +52,11 @@ public record JobSubmission(
   /** The number of the transaction that the job is part of, if it is part of one. */
   public Optional<Long> transaction() {
     return scope.map(SessionScope::transaction).filter(number -> number != 0);
+  }
+
+  /** Whether it publishes files or an Iceberg snapshot, which the catalog cannot prevent. */
+  public boolean writesOutside() {
+    return settings.containsKey(WRITES_OUTSIDE);
   }
 
   public UserIdentity principal() {

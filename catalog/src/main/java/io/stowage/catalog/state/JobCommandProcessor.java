@@ -186,7 +186,7 @@ final class JobCommandProcessor {
             accessControl,
             jobStore::get,
             (other, reason) ->
-                end(other, JobState.CANCELLED, Optional.of(reason), JobMetrics.NONE, now));
+                endFromAfar(other, JobState.CANCELLED, reason, JobMetrics.NONE, now));
 
     editorFor(job).onKeys(accessCommand).ifPresent(command -> executor.execute(command, job));
   }
@@ -477,9 +477,12 @@ final class JobCommandProcessor {
     }
     JobRecord job = jobStore.get(command.job());
     boolean entitled = command.owner().map(job.owner()::equals).orElse(true);
-    return entitled
+    if (!entitled) {
+      return job;
+    }
+    return command.owner().isPresent() && !job.wasTakenOver()
         ? end(job, command.state(), Optional.of(command.failure()), command.metrics(), now)
-        : job;
+        : endFromAfar(job, command.state(), command.failure(), command.metrics(), now);
   }
 
   private List<JobRecord> takeOver(JobCatalogCommand.TakeOver command, CatalogTime now) {
@@ -523,16 +526,24 @@ final class JobCommandProcessor {
 
   private JobRecord noteDeath(JobRecord job, CatalogTime now) {
     if (job.crashHistory().isOnLastTry()) {
-      return end(
-          job,
-          JobState.FAILED,
-          Optional.of(JobCrashHistory.TOO_MANY_CRASHES),
-          JobMetrics.NONE,
-          now);
+      return endFromAfar(
+          job, JobState.FAILED, JobCrashHistory.TOO_MANY_CRASHES, JobMetrics.NONE, now);
     }
     JobRecord suspect = job.withCrashHistory(job.crashHistory().afterDeath(now.millis()));
     jobStore.update(suspect);
     return suspect;
+  }
+
+  /**
+   * Ends a job for anyone but the coordinator that ran all its attempts. Only that one knows
+   * whether the job has published outside the cluster.
+   */
+  private JobRecord endFromAfar(
+      JobRecord job, JobState state, JobFailure failure, JobMetrics metrics, CatalogTime now) {
+    return job.submission().writesOutside() && job.attempt().isPresent()
+        ? end(
+            job, state.withOutputInDoubt(), Optional.of(failure.withOutputInDoubt()), metrics, now)
+        : end(job, state, Optional.of(failure), metrics, now);
   }
 
   /** Ends the job, unless it has ended already. */

@@ -44,6 +44,7 @@ public final class JobCatalogClient {
   private int turn;
   private boolean suspect;
   private boolean isolated;
+  private boolean mayHavePublishedOutside;
 
   public JobCatalogClient(
       JobSubmission submission,
@@ -92,6 +93,16 @@ public final class JobCatalogClient {
   /** Whether this coordinator, or one before it, has tried to begin the job. */
   public boolean hasBegun() {
     return turn > 0;
+  }
+
+  /** From now on, no failure of the job may claim that nothing was published. */
+  public void notePublishingOutside() {
+    mayHavePublishedOutside = true;
+  }
+
+  /** Whether an attempt on this coordinator may have published files or an Iceberg snapshot. */
+  public boolean mayHavePublishedOutside() {
+    return mayHavePublishedOutside;
   }
 
   /**
@@ -192,6 +203,12 @@ public final class JobCatalogClient {
   public JobRecord abort(StowageException reason, JobMetrics jobMetrics) {
     JobFailure failure = JobFailure.of(reason);
     JobState state = stateAfter(reason.state());
+    return mayHavePublishedOutside
+        ? abort(state.withOutputInDoubt(), failure.withOutputInDoubt(), jobMetrics)
+        : abort(state, failure, jobMetrics);
+  }
+
+  private JobRecord abort(JobState state, JobFailure failure, JobMetrics jobMetrics) {
     if (state == JobState.REFUSED && !sent) {
       return jobWithOutcome(
               send(own -> new JobCatalogCommand.Refuse(own, failure), batchedRequests::record))

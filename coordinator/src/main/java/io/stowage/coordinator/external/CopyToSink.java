@@ -36,8 +36,8 @@ import java.util.stream.Stream;
  * </pre>
  *
  * Stowage refuses to read a folder with {@code _INCOMPLETE}, and other systems wait for {@code
- * _SUCCESS}. Both markers name their job if it has a key, so that a coordinator which takes the job
- * over may replace what an earlier attempt left.
+ * _SUCCESS}. Both markers name their job, so that a coordinator which takes the job over may
+ * replace what an earlier attempt left.
  */
 public final class CopyToSink implements ExternalSink {
   private static final String SUCCESS = "_SUCCESS";
@@ -47,7 +47,7 @@ public final class CopyToSink implements ExternalSink {
   private final SqlStatement.CopyToLocation copy;
   private final ExternalSource target;
   private final String firstLine;
-  private final Optional<String> job;
+  private final String job;
   private final ObjectStore store;
   private final String url;
 
@@ -58,13 +58,10 @@ public final class CopyToSink implements ExternalSink {
    * Fails at once if the folder is taken.
    *
    * @param firstLine the header of CSV files, or nothing
-   * @param job a text that all attempts of a job with a key share
+   * @param job a text that all attempts of the job share
    */
   public CopyToSink(
-      SqlStatement.CopyToLocation copy,
-      ExternalSource target,
-      String firstLine,
-      Optional<String> job) {
+      SqlStatement.CopyToLocation copy, ExternalSource target, String firstLine, String job) {
     this.copy = copy;
     this.target = target;
     this.firstLine = firstLine;
@@ -208,11 +205,11 @@ public final class CopyToSink implements ExternalSink {
   }
 
   private boolean mayReplace(String marker) {
-    return copy.overwrite() || job.filter(own -> marker.lines().anyMatch(own::equals)).isPresent();
+    return copy.overwrite() || marker.lines().anyMatch(job::equals);
   }
 
   private String markerText() {
-    return id + "\n" + job.orElse("");
+    return id + "\n" + job;
   }
 
   private Optional<String> marker(String name) {

@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
@@ -108,16 +109,27 @@ final class JobLifecycle {
    * Records the error and throws it. If the job already has another outcome, returns that instead.
    */
   AttemptOutcome.Final fail(StowageException error) {
-    StowageException definite = asDefiniteFailure(error);
+    StowageException definite =
+        jobClient.mayHavePublishedOutside() ? error : asDefiniteFailure(error);
     JobRecord job = end(() -> jobClient.abort(definite, metrics.total(0, 0)));
     count(job);
-    if (job.failure().equals(Optional.of(JobFailure.of(definite)))) {
+    if (job.failure().equals(Optional.of(JobFailure.of(definite)))
+        || wasCancelledBeforePublishing(job)) {
       monitor.log(
           "ended as %s (%s): %s"
               .formatted(job.state(), definite.state().code(), definite.getMessage()));
       throw definite;
     }
     return new AttemptOutcome.Recorded(job);
+  }
+
+  /** The catalog must assume that a write outside the cluster was cancelled too late. */
+  private boolean wasCancelledBeforePublishing(JobRecord job) {
+    return request.statement().writesOutside()
+        && job.state() == JobState.CANCELLED
+        && jobClient.id().isPresent()
+        && !job.wasTakenOver()
+        && !jobClient.mayHavePublishedOutside();
   }
 
   /**
@@ -227,6 +239,9 @@ final class JobLifecycle {
       }
       throw e;
     } finally {
+      if (attemptContext.mayHavePublishedOutside()) {
+        jobClient.notePublishingOutside();
+      }
       context.replicaReporter().damaged(attemptContext);
       if (!delivering) {
         attemptContext.close();

@@ -171,10 +171,7 @@ final class JobRecovery implements AutoCloseable {
   }
 
   private static Optional<StatementRequest> selfContained(JobSubmission submission) {
-    // A COPY to a URL is a write too, though it has no table for a target.
-    boolean mayWrite =
-        submission.target().isPresent()
-            || submission.text().regionMatches(true, 0, "copy", 0, "copy".length());
+    boolean mayWrite = submission.target().isPresent() || submission.writesOutside();
     return Optional.of(submission)
         .filter(_ -> mayWrite && !submission.abridged())
         .map(JobSubmissionCodec::requestOf)

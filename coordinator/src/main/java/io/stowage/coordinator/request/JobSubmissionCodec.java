@@ -66,13 +66,14 @@ public final class JobSubmissionCodec {
         request.statement() instanceof SqlStatement.WriteToIceberg iceberg
             ? iceberg.write().writes()
             : request.statement().writes(),
+        request.statement().writesOutside(),
         coordinator);
   }
 
   /** The submission of a text that could not be parsed or bound. */
   public static JobSubmission of(JobSettings jobSettings, String text, CoordinatorId coordinator) {
     return submission(
-        jobSettings, text, List.of(), Optional.empty(), Optional.empty(), coordinator);
+        jobSettings, text, List.of(), Optional.empty(), Optional.empty(), false, coordinator);
   }
 
   /** A short text that is the same for two requests with the same text and parameters. */
@@ -147,6 +148,7 @@ public final class JobSubmissionCodec {
       List<String> parameters,
       Optional<HashCode> input,
       Optional<String> target,
+      boolean writesOutside,
       CoordinatorId coordinator) {
     return new JobSubmission(
             UUID.randomUUID().toString(),
@@ -160,7 +162,7 @@ public final class JobSubmissionCodec {
             text,
             parameters,
             false,
-            settings(jobSettings),
+            settings(jobSettings, writesOutside),
             target,
             Optional.of(jobSettings.scope()).filter(scope -> !scope.equals(SessionScope.NONE)))
         .within(JobSubmission.MAX_CHARS);
@@ -192,7 +194,7 @@ public final class JobSubmissionCodec {
     return BaseEncoding.base64().encode(digest.asBytes(), 0, 12);
   }
 
-  private static Map<String, String> settings(JobSettings jobSettings) {
+  private static Map<String, String> settings(JobSettings jobSettings, boolean writesOutside) {
     Map<String, String> settings =
         new HashMap<>(
             Map.of(
@@ -208,6 +210,9 @@ public final class JobSubmissionCodec {
                 jobSettings.engine()));
     if (!jobSettings.timeZone().equals(SqlTimeZone.UTC)) {
       settings.put(TIME_ZONE, jobSettings.timeZone().name());
+    }
+    if (writesOutside) {
+      settings.put(JobSubmission.WRITES_OUTSIDE, "true");
     }
     NameResolution resolution = jobSettings.resolution();
     if (!resolution.equals(NameResolution.PUBLIC)) {

@@ -57,6 +57,7 @@ public final class AttemptContext implements AutoCloseable {
   private final ClusterTopology topologyAtStart;
   private final JobMetricsCollector metrics;
   private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
+  private boolean mayHavePublishedOutside;
 
   public AttemptContext(
       long attempt,
@@ -221,7 +222,7 @@ public final class AttemptContext implements AutoCloseable {
       metrics.ran(executed.metrics());
       if (executed.output()
           instanceof ExecutedPlanOutput.ExternalFiles(List<WrittenObject> objects)) {
-        plan.external().sink().orElseThrow().commit(objects);
+        publishOutside(plan.external().sink().orElseThrow(), objects);
       }
       return executed;
     } catch (WorkersUnavailableException e) {
@@ -236,6 +237,22 @@ public final class AttemptContext implements AutoCloseable {
       plan.external().sink().ifPresent(ExternalSink::discardPending);
       damaged.addAll(data.damaged());
     }
+  }
+
+  /** A refusal shows that nothing was published. An answer that was lost does not. */
+  private void publishOutside(ExternalSink sink, List<WrittenObject> objects) {
+    mayHavePublishedOutside = true;
+    try {
+      sink.commit(objects);
+    } catch (StowageException e) {
+      mayHavePublishedOutside = e.state() == SqlState.IO_ERROR || e.state().leavesOutcomeUnknown();
+      throw e;
+    }
+  }
+
+  /** Whether this attempt's files or Iceberg snapshot may exist, however the job ends. */
+  public boolean mayHavePublishedOutside() {
+    return mayHavePublishedOutside;
   }
 
   @Override

@@ -27,6 +27,7 @@ final class CopyToLocationPlanner {
       SqlStatement.CopyToLocation copy,
       List<Field> fields,
       StatementRequest request,
+      JobIdentity job,
       ExternalTableResolver resolver) {
     Location location = resolver.location(copy.url(), Privilege.INSERT);
     CopyOptions options = copy.options();
@@ -46,7 +47,11 @@ final class CopyToLocationPlanner {
         copy,
         new ExternalSource(location, format, columns),
         isCsv ? firstLine(copy, fields) : "",
-        request.jobSettings().key().map(key -> digest(request.jobSettings().user(), key, copy)));
+        request
+            .jobSettings()
+            .key()
+            .map(key -> digest(request.jobSettings().user(), key, copy))
+            .orElse(job.token()));
   }
 
   private static String firstLine(SqlStatement.CopyToLocation copy, List<Field> fields) {

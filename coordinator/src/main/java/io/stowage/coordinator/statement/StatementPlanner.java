@@ -79,7 +79,7 @@ public final class StatementPlanner {
           when explain.statement() instanceof SqlStatement.ChangeRows change ->
           explain(explain, changePlanner(change, request));
       case SqlStatement.Truncate truncate -> RowChangePlanner.truncate(snapshot, truncate);
-      case SqlStatement.CopyToLocation copy -> export(copy, request);
+      case SqlStatement.CopyToLocation copy -> export(copy, request, job);
       case SqlStatement.WriteToIceberg write ->
           new IcebergWritePlanner(snapshot, write).plan(() -> bind(write, request), settings, job);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
@@ -167,10 +167,11 @@ public final class StatementPlanner {
                             : StatementRows.NONE));
   }
 
-  private PlannedStatement export(SqlStatement.CopyToLocation copy, StatementRequest request) {
+  private PlannedStatement export(
+      SqlStatement.CopyToLocation copy, StatementRequest request, JobIdentity job) {
     LogicalQuery query = bind(copy, request);
     List<Field> fields = ((LogicalWrite) query.root().operator()).fields();
-    ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, request, snapshot.external());
+    ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, request, job, snapshot.external());
     snapshot.requireWorker();
     return run(
         copy, query, snapshot.plan(query, settings).writingTo(sink), (_, _) -> StatementRows.NONE);

@@ -178,6 +178,69 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aJobWithoutAKeyIsFinishedByTheCoordinatorThatTakesItOver() {
+    takeOverOncePublished(() -> {});
+    assertThat(run(EXPORT)).isEqualTo("COPY 1000");
+    assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @Test
+  void aJobThatFailsAfterATakeoverSaysThatItsFilesMayExist() {
+    takeOverOncePublished(() -> admin.run("REVOKE INSERT ON LOCATION lake FROM ann"));
+    assertThat(error(EXPORT)).startsWith("40003").contains("may exist", "42501");
+    assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  private void takeOverOncePublished(Runnable meanwhile) {
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Finish.class,
+            () -> {
+              meanwhile.run();
+              cluster
+                  .catalog()
+                  .call(
+                      new MembershipCatalogCommand.DeclareCoordinatorDead(
+                          cluster.first().view.self()));
+              other.tick();
+            });
+  }
+
+  @Test
+  void aJobThatIsCancelledTooLateSaysThatItsFilesMayExist() {
+    cluster.first().before(JobCatalogCommand.Finish.class, this::cancelRunningJob);
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(error("SET job_key = 'k'; " + EXPORT)).startsWith("40003").contains("may exist");
+    }
+    assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @Test
+  void aJobThatIsCancelledInTimePublishesNothing() {
+    InMemoryTestCluster.PausePoint running = new InMemoryTestCluster.PausePoint();
+    beforeEachTask(_ -> running.stay());
+    try (running) {
+      var reply = client.start(at(EXPORT));
+      running.awaitArrival();
+      cancelRunningJob();
+      InMemoryTestCluster.eventually(
+          () -> {
+            cluster.first().tick();
+            return reply.isDone();
+          });
+      assertThat(SessionTestClient.errorOf(reply)).startsWith("57014");
+    }
+    assertThat(lake.resolve("out/_SUCCESS")).doesNotExist();
+  }
+
+  private void cancelRunningJob() {
+    admin.run("CANCEL JOB " + admin.run("SELECT id FROM system.jobs WHERE state = 'running'"));
+  }
+
+  @Test
   void aJobWithAKeyIsFinishedByTheCoordinatorThatTakesItOver() throws IOException {
     InMemoryTestCluster.TestCoordinator other =
         cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);

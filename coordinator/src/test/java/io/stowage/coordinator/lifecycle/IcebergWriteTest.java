@@ -127,6 +127,50 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void aClientsCancellationDuringTheCommitComesTooLate() throws IOException {
+    onNextCommit(
+        commit -> {
+          client.session().cancel();
+          commit.run();
+        });
+    assertThat(client.run(CREATE)).isEqualTo("SELECT 100");
+    assertTableHas(100, 1);
+  }
+
+  @Test
+  void aJobThatIsCancelledInTheCatalogDuringItsCommitSaysThatItsSnapshotMayExist()
+      throws IOException {
+    onNextCommit(
+        commit -> {
+          admin.run(
+              "CANCEL JOB " + admin.run("SELECT id FROM system.jobs WHERE state = 'running'"));
+          commit.run();
+        });
+    assertThat(client.error(CREATE)).startsWith("40003").contains("may exist");
+    assertTableHas(100, 1);
+  }
+
+  /** The job has no key, so it ends whether or not its client cancels it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobThatEndsWithItsCommitInDoubtIsRecordedSo(boolean isCancelled) throws IOException {
+    client.run(CREATE);
+    onNextCommit(
+        commit -> {
+          commit.run();
+          lake.down = true;
+          if (isCancelled) {
+            client.session().cancel();
+          }
+          throw new IllegalStateException("the answer is lost");
+        });
+    assertThat(client.error(APPEND)).startsWith("40003");
+    InMemoryTestCluster.eventually(() -> client.lastJob("error").contains("may exist"));
+    lake.down = false;
+    assertTableHas(150, 2);
+  }
+
+  @Test
   void aRollbackDoesNotPretendToUndoACommit() {
     client.run("BEGIN");
     client.run("CREATE TABLE staged AS SELECT 1 AS k");

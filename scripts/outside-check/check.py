@@ -9,6 +9,7 @@ import threading
 import time
 from pathlib import Path
 
+from changes import SUBJECTS, ChangeClient
 from clients import Client, Record
 from cluster import CATALOGS, COORDINATORS, NODES, RACKS, WORKERS, Cluster, Network
 from layouts import AUTOMATIC, TABLES, LayoutClient
@@ -28,6 +29,7 @@ class Check:
         self.record = Record(options.folder / "record.jsonl")
         self.client = Client(self.record, self.cluster.password)
         self.layout_client = LayoutClient(self.client)
+        self.change_client = ChangeClient(self.client, options.folder.resolve() / "lake")
 
     def run(self, scenario):
         try:
@@ -145,6 +147,23 @@ class Check:
         self.client.read_everything()
         for table in TABLES:
             layouts.rank(table)
+
+    def changes(self):
+        changes = self.change_client
+        changes.create_tables()
+        self.await_recovery("setup")
+        actions = [(changes.transfer, 0.5), (changes.merge, 0.5), (changes.read, 0.1)] * 2
+        actions += [(changes.swap, 0.5), (changes.export_and_load, 1), (changes.extend_join, 1), (changes.alter, 3)]
+        episodes = [(fault, role) for fault in (self.crash, self.pause, self.empty_disk) for role in (WORKERS, COORDINATORS, CATALOGS)]
+        with self.repeating(actions + [(changes.look_at_stored_join, 5)]):
+            self.inject(episodes + [(self.old_disk, WORKERS)])
+            self.blackout()
+        self.await_recovery("writes")
+        self.look_at_jobs()
+        self.lose_two_disks()
+        self.client.read_everything()
+        for subject in SUBJECTS:
+            changes.read(subject)
 
     def inject(self, episodes):
         """Applies each fault to one node of its role, in a random order, and waits for the recovery from each."""
@@ -276,7 +295,7 @@ class Check:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=["congestion", "faults", "layouts"])
+    parser.add_argument("scenario", choices=["congestion", "faults", "layouts", "changes"])
     parser.add_argument("folder", type=Path, help="a new folder, for the nodes' data and logs and the record")
     parser.add_argument("--seed", type=int, default=1, help="draws the faults")
     parser.add_argument("--mbit", type=int, default=30, help="the capped link's rate")

@@ -79,7 +79,7 @@ class Client:
                 f"password={self.password} connect_timeout=20 tcp_user_timeout=30000 keepalives_idle=10")
 
     def send(self, sql, key=None, data=None):
-        """Sends a statement once, to any coordinator. Returns its SQLSTATE or "ok", and its rows or its error."""
+        """Sends a statement, or a list of them, once, to any coordinator. Returns its SQLSTATE or "ok", and its rows or its error."""
         connection = None
         try:
             connection = psycopg2.connect(self.address())
@@ -90,7 +90,8 @@ class Client:
             if data:
                 cursor.copy_expert(sql, io.StringIO(data))
             else:
-                cursor.execute(sql)
+                for statement in sql if isinstance(sql, list) else [sql]:
+                    cursor.execute(statement)
             return "ok", cursor.fetchall() if cursor.description else None
         except psycopg2.Error as error:
             return error.pgcode or "08006", str(error).strip()[:300]

@@ -5,6 +5,7 @@ import json
 import math
 import sys
 
+from changes import SUBJECTS, right_answer
 from clients import BATCH_ROWS, digest, is_unknown, joined_rows, joined_summary
 from cluster import CATALOGS, COPY_DEADLINE_SECONDS, RACKS
 from layouts import BY_HAND, SKEWED, TABLES, ranking
@@ -63,13 +64,13 @@ def batches_appear_whole_and_once_and_stay(events):
 def the_last_reading_succeeds(events):
     """A read may fail under a fault, so without this a table that was lost altogether would go unnoticed."""
     for last in of(events, "last reading"):
-        for read in of(events, "ledger", "counter", "ranking"):
+        for read in of(events, "ledger", "counter", "ranking", "changed"):
             if read["sent"] >= last["at"]:
                 yield read["code"] == "ok", read
 
 
 def no_read_is_told_that_a_confirmed_table_is_missing(events):
-    for read in of(events, "summary", "ledger", "counter", "ranking"):
+    for read in of(events, "summary", "ledger", "counter", "ranking", "changed"):
         yield read["code"] != "42P01", read
 
 
@@ -138,6 +139,36 @@ def the_scenario_met_what_it_is_about(events):
     if of(events, "layout jobs"):
         for what, count in layout_coverage(events).items():
             yield count > 0, what
+    if of(events, "change"):
+        for what, count in change_coverage(events).items():
+            yield count > 0, what
+
+
+def changes_appear_whole_and_once_and_stay(events):
+    for subject in SUBJECTS:
+        changes = [change for change in of(events, "change") if change["subject"] == subject]
+        reads = [read for read in of(events, "changed", code="ok") if read["subject"] == subject]
+        for read, missing, forbidden in batches_seen(changes, reads):
+            missing, forbidden = ({batch for batch in batches if batch > 0} for batches in (missing, forbidden))
+            right = right_answer(subject, {batch for batch, *_ in read["rows"] if batch > 0})
+            wrong = [row for row in read["rows"] if row not in right]
+            yield read["rows"] == right and not (missing or forbidden), (subject, read["at"], missing, forbidden, wrong)
+
+
+def changes_fail_only_for_a_conflict_or_a_fault(events):
+    """Such errors as a missing file or a name that is taken would show that an earlier statement had left something half done."""
+    for statement in of(events, "change", "changed", "export", "rollback"):
+        yield statement["code"] in ("ok", "40001", "58030"), statement
+
+
+def change_coverage(events):
+    """What the scenario `changes` must have met for its verdicts to mean anything."""
+    counts = {subject: sum(change["subject"] == subject for change in of(events, "change", code="ok")) for subject in SUBJECTS}
+    counts["rollbacks"] = len(of(events, "rollback", code="ok"))
+    counts["changes sent again after an unknown outcome"] = sum(
+        any(is_unknown(code) for _, code, _ in change["errors"]) for change in of(events, "change"))
+    counts["reads of the stored join"] = max(reads for look in of(events, "stored join reads", code="ok") for [reads] in look["rows"])
+    return counts
 
 
 def no_update_is_lost(events):
@@ -258,6 +289,8 @@ PROMISES = [
     nobody_can_create_the_user_system,
     jobs_go_on_without_a_rack,
     a_rack_gets_its_former_places_back,
+    changes_appear_whole_and_once_and_stay,
+    changes_fail_only_for_a_conflict_or_a_fault,
     the_scenario_met_what_it_is_about,
 ]
 
@@ -280,6 +313,8 @@ def judge(events):
         print(period)
     if of(events, "layout jobs"):
         print(layout_coverage(events))
+    if of(events, "change"):
+        print(change_coverage(events))
     for kind in ("load", "join"):
         if waits := sorted(third_copy_waits(events, kind).values()):
             print(f"third copies of {len(waits)} {kind}s: median {waits[len(waits) // 2]:.1f} s, longest {waits[-1]:.1f} s")

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConcurrentWritesTest extends InMemoryClusterTestBase {
   private static final String INSERT =
@@ -111,22 +114,23 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     assertThat(rowsInPlace("t")).isEqualTo("3000");
   }
 
-  @Test
-  void readersSeeWholeOutputsOnlyAndNoConfirmedWriteIsLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readersSeeWholeOutputsOnlyAndNoConfirmedWriteIsLost(boolean asOneMessage) {
     makeT("PARTITIONED BY HASH (k)");
+    Function<String, CompletableFuture<String>> writer =
+        sql -> asOneMessage ? elsewhere().startMessage(sql) : elsewhere().start(sql);
     List<CompletableFuture<String>> writers = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
-      writers.add(elsewhere().start((INSERT + ";").repeat(5)));
+      writers.add(writer.apply((INSERT + ";").repeat(5)));
     }
     writers.add(
-        elsewhere()
-            .start(
-                "ALTER TABLE t SPLIT PARTITION 0; ALTER TABLE t SET PARTITIONED BY HASH (k) PARTITIONS 3;"
-                    .repeat(2)));
+        writer.apply(
+            "ALTER TABLE t SPLIT PARTITION 0; ALTER TABLE t SET PARTITIONED BY HASH (k) PARTITIONS 3;"
+                .repeat(2)));
     writers.add(
-        elsewhere()
-            .start(
-                "CREATE OR REPLACE TABLE t PARTITIONED BY HASH (k) AS SELECT * FROM t;".repeat(2)));
+        writer.apply(
+            "CREATE OR REPLACE TABLE t PARTITIONED BY HASH (k) AS SELECT * FROM t;".repeat(2)));
     do {
       assertThat(client.run("SELECT count(*) % 1000, count(*) FILTER (WHERE k <= 1000) FROM t"))
           .isEqualTo("0|1000");

@@ -28,6 +28,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobFaultToleranceTest extends InMemoryClusterTestBase {
   private static final String INSERT = "INSERT INTO t SELECT * FROM t";
@@ -36,8 +38,9 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     return new StowageException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "no answer");
   }
 
-  @Test
-  void everyAnswerMayBeLostOnce() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyAnswerMayBeLostOnce(boolean asOneMessage) {
     makeT("");
     Set<CatalogRequest<?>> seen =
         Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
@@ -49,8 +52,11 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
           }
           return answer;
         };
-    assertThat(client.run(INSERT + "; SELECT count(*) FROM t")).isEqualTo("2000");
-    assertThat(client.run("SELECT count(*) FROM system.jobs")).isEqualTo("3");
+    String sql = INSERT + "; SELECT count(*) FROM t";
+    assertThat(asOneMessage ? client.message(sql) : client.run(sql)).isEqualTo("2000");
+    // One message is one transaction, whose COMMIT is a job too.
+    assertThat(client.run("SELECT count(*) FROM system.jobs")).isEqualTo(asOneMessage ? "4" : "3");
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("2000");
   }
 
   @Test

@@ -71,6 +71,10 @@ public record SessionTestClient(ClientSession session) {
     return CompletableFuture.supplyAsync(() -> run(sql), Thread::startVirtualThread);
   }
 
+  CompletableFuture<String> startMessage(String sql) {
+    return CompletableFuture.supplyAsync(() -> message(sql), Thread::startVirtualThread);
+  }
+
   /** The SQLSTATE and message that the statements must end in. */
   String error(String sql) {
     return errorOf(start(sql));

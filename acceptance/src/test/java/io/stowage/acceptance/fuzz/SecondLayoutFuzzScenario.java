@@ -32,10 +32,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Runs one seed of random jobs over tables whose second layouts and files keep changing. Before
@@ -62,6 +64,7 @@ final class SecondLayoutFuzzScenario {
   /** For each table, the present names of the columns in those lines. */
   private final Map<String, List<String>> lineColumns = new HashMap<>();
 
+  private final Set<String> withChangedRows = new HashSet<>();
   private final List<String> statements = new ArrayList<>();
 
   private SecondLayoutFuzzScenario(
@@ -224,6 +227,7 @@ final class SecondLayoutFuzzScenario {
   private void changeRows(String name) {
     String sql = RandomRowChanges.draw(random, table(name), random.among(TABLES));
     oracle.change(sql);
+    withChangedRows.add(name);
     write(name, sql);
     coverage.add(
         FuzzCoverageCounts.DELETION_VECTORS,
@@ -312,7 +316,12 @@ final class SecondLayoutFuzzScenario {
   private void verify(String name) {
     TableManifest manifest = testbed.manifest(name);
     List<Field> fields = manifest.table().fields();
-    verifyRows(name, fields, TableManifestVerifier.verifiedRows(manifest, testbed));
+    verifyRows(
+        name,
+        fields,
+        withChangedRows.contains(name)
+            ? TableManifestVerifier.verifiedRowsAfterDeleting(manifest, testbed)
+            : TableManifestVerifier.verifiedRows(manifest, testbed));
     NamedStoredJoin.allOf(manifest.table()).forEach(storedJoins::verify);
     for (SecondLayout layout : ordinaryLayoutsOf(name)) {
       verifyRows(

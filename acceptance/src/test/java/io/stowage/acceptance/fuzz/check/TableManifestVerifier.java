@@ -33,6 +33,15 @@ public final class TableManifestVerifier {
 
   /** Verifies the manifest, and returns the table's rows, file after file. */
   public static List<List<Value>> verifiedRows(TableManifest manifest, FuzzClusterTestbed testbed) {
+    assertThat(manifest.table().statistics().fields())
+        .as("the statistics of a table from which nothing was deleted")
+        .noneMatch(FieldStatistics::estimated);
+    return verifiedRowsAfterDeleting(manifest, testbed);
+  }
+
+  /** The same for a table that may have lost rows, and whose statistics may so be estimates. */
+  public static List<List<Value>> verifiedRowsAfterDeleting(
+      TableManifest manifest, FuzzClusterTestbed testbed) {
     Table table = manifest.table();
     List<List<Value>> all = new ArrayList<>();
     for (DataFile file : manifest.files()) {

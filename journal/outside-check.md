@@ -239,3 +239,59 @@ that have been idle for half an hour; and what the second check left out, apart 
 | `bench faults` with layouts (0cf6acfb) | Yes. It gains a client and two assertions. Its one new excuse covers only 42P01, and only for the statement that races a DROP. |
 | `SqlStatementExecutionTest` (48ce164d) | Yes. It ignores the same command as before the renaming. |
 | `PoisonJobsTest` (3620b460) | Yes. Its fake death could not be told from a broken connection, and now also misses a ping. No assertion moved. Nothing tests a death that is confirmed by a new incarnation. |
+
+## The fourth check: changes of rows, transactions, files and stored joins
+This one too was made by someone who had written none of the code. The client has a fourth scenario, `changes`. The machine's load
+average was 60 to 90 on 32 cores, so times say little, and the runs are short.
+
+### The promises
+Every write is a numbered batch, and every answer must be exactly what Python computes for the batches that it shows. Those must include
+every batch that was confirmed or seen before, and none that failed or was rolled back.
+
+| Promise | Check |
+|---|---|
+| A transaction is published whole or not at all | Two clients move money between two tables by UPDATE, and insert a receipt into a third. A fifth roll back. One query reads all three tables, and each balance must match the receipts. |
+| No update is lost; a deletion vector is as durable as any file | Two clients MERGE into one table. Each statement adds to a counter, deletes a row and inserts one. |
+| A swap by renames leaves no gap | One client replaces a table as dbt does. No reader may be told that it is missing. |
+| A key has one outcome, also for a whole transaction | Every write is sent again under its key until its outcome is known, and a fifth once more after that. |
+| COPY TO and `read_parquet` give each row once | Each batch is exported to a folder, and loaded from there into a subpartitioned table. |
+| Changes of columns and subpartitions change no other row | Columns of three of those tables are added, renamed and dropped, the tables are compacted, and a subpartition is replaced by itself. |
+| A stale stored join is never read | Either table gets a batch, and the join is read before and after its refresh. |
+| Nothing is left half done | No write or read of these may end in any error but 40001 or 58030. |
+
+A worker, a coordinator and a member are each killed, paused and emptied, a worker comes back on an old disk, all nodes are killed at once, and
+last two disks are emptied. A run also fails unless each kind of write has succeeded, one was sent again after an unknown outcome, and the stored
+join was read. Twelve deliberately falsified records, such as half a transfer, a stale join and a deleted row that came back, were each caught.
+
+### Runs
+| Commit | Scenario | Faults | Statements, or transactions | Answers compared | Changes sent again after an unknown outcome | Breaches |
+|---|---|--:|--:|--:|--:|---|
+| fdbec1d7 | Faults, seed 7 | 20 | 3,359 | 1,095 | | none |
+| fdbec1d7 | Changes, seed 1 | 12 | 822 | 267 | 37 | none |
+| **4e8c25d9** | Changes, seed 2 | 12 | 1,470 | 560 | 37 | none |
+
+### Findings
+No run gave a wrong answer, lost a confirmed write, showed half a transaction, or gave a key two outcomes.
+
+1. **Open, and documented: two clients that update one table in transactions often fail with 40001,** even if they update different rows. In the first
+   run 32 transfers were committed, and 21 lost a conflict, to each other or to a change of columns. PostgreSQL would have made them wait.
+2. **Open: whether the simulation catches a member that trusts its disk is a matter of luck.** At fdbec1d7 its 100 seeds missed that planted bug. At 4e8c25d9, where
+   a third of the seeds draw other events, seeds 37 and 43 catch it. Only [two or three seeds in a hundred](simulation.md) ever did, so any new workload may lose it again.
+   A fault that is aimed at it would cure that. The other nine planted bugs of the simulation were run only at fdbec1d7, and were caught.
+
+**Not checked:** Iceberg, S3 and CSV files; a reader of a folder while it is written, and OVERWRITE; views, schemas, temporary tables and savepoints; TRUNCATE
+and a plain DELETE; the values of an added column; growing ranges; rights on any of these; cut or full links in this scenario; and the scenarios `congestion` and
+`layouts`, which were not run again.
+
+### Fault tests that were changed since 4a22d839
+| | Is it as strict as before? |
+|---|---|
+| `ConcurrentWritesTest` and `JobFaultToleranceTest` (ef1ccb72) | **No.** Both failed once a message of several statements had become one transaction. The system now runs such a message again after a conflict. But their client was also changed back to sending one statement at a time, so neither reached the path on which it had failed. Both now run both ways, and pass. As one message there is one more job, the COMMIT. |
+| The fuzzer's check of exact statistics (087d66b7) | **Nearly.** It excused any statistics that the system itself marked as estimated. Now only those of a table whose rows the fuzzer has changed. |
+| The fuzzer's mix of statements | No check moved. But it draws from 30 cases for 20, so the old kinds other than splits are a third rarer. |
+| The lost deletion vector (e01d2b3e) | Yes. The test was wrong, since a third replica could arrive after it had deleted the others. It now deletes until a read fails, and allows only the right answer before that. |
+| The rolling upgrade sends a statement of version 4 (e4192224) | Yes. But it tries one of that version's many statements, and the coordinator refuses it by itself, as before. |
+| The simulation | No check, rate or limit moved, though each seed now draws other events. It gains three workloads, and checks of deletion vectors and stored joins. Its planted bugs are finding 2. |
+| `bench faults` | Yes. It gains eight clients and no excuse. A transaction that it rolls back is not recorded, so only its rows can give it away. |
+| The two planted bugs in Begin | Yes. They remove the same check from the new code. |
+| `JdbcDriverTest.cancelsFromAnotherConnection` (38adccb6) | **Nearly.** It now repeats its cancellation every second, since one may arrive before its statement. So it would pass if the first were always lost. This was left as it is. |

@@ -75,6 +75,9 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
   void theFilesOfAnUnpartitionedTableAreMergedWhereTheyAreAndKeepTheirPartitions() {
     makeT("UNPARTITIONED PARTITIONS 3");
     insert(client, 20);
+    // Third copies are reported after their jobs have ended.
+    InMemoryTestCluster.eventually(
+        () -> client.run("SELECT min_copies FROM system.tables").equals("3"));
     List<String> answers = List.of(client.run(TOTALS), client.run(PARTITIONS));
     client.run("ALTER TABLE t COMPACT");
     assertThat(client.lastJob("shuffled_bytes")).isEqualTo("0");

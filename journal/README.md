@@ -164,7 +164,8 @@ terms. The entries also use these:
 - The cost of a scan assumes that a table's rows are stored in the order of their dates. No statistic confirms it.
 
 ### Choosing layouts
-- With 60% more disk, a first night of 9,000 jobs [comes to 17.4% of the old bytes by arithmetic](stored-joins.md#figures), against a target of 17%.
+- [A first night of 9,000 jobs](../docs/performance.md#a-night-of-9000-jobs) sorts 69% of the old rows and takes 91% of the old CPU, against targets of 65% and 80%.
+  With 60% more disk it moves 20.4% of the old bytes, against 17%.
 - A second layout can lead the search to [a join order that moves more](stored-joins.md#why-tpc-h-sorts-more), as in TPC-H query 7.
 - A coordinator that starts knows only the latest 20,000 jobs, so `system.layouts.reads` can differ between coordinators.
 - [Background jobs](background-jobs.md#what-is-left) have the same network priority as users' jobs.
@@ -174,7 +175,7 @@ terms. The entries also use these:
 - Any two changes of one table conflict, even of different rows, and the loser runs again. Beyond 64 at once, some may fail with 40001.
 - RETURNING, and TRUNCATE of several tables, are refused. A scattered change reads every page of the columns that it needs.
 - Only subpartitions prove that a DELETE takes a whole file. A range partition's file is read first, and then dropped.
-- The night after 30 days of MERGEs has been measured only on a busy machine, with short nights.
+- [The night after 30 days of MERGEs](../docs/performance.md#daily-merges) was no slower in one run of 2,000 jobs, but it was warmer and had a quieter machine than the night before. It sorts 26% more rows.
 
 ### Not started
 The Spark engine, and the last check of every promise from the outside.
@@ -211,6 +212,7 @@ The Spark engine, and the last check of every promise from the outside.
 ### External files
 - Planning lists all files under a URL, and reads every footer unless all columns are declared. For very many files that [takes longer than three seconds](external-files.md#which-files-decide-the-columns).
 - Nothing has been run against Amazon's S3, or measured against any remote store. A task does not fetch its next file or row group ahead.
+- Sixteen workers [load an unpartitioned table 9.1 times as fast as one](../docs/performance.md#loading), against a target of 12.
 - Each core gets a fixed share of the files, so a slow worker delays a load until its tasks are run again elsewhere.
 - A COPY to a URL or an Iceberg write can [end with 40003 for good](external-output.md#a-failure-after-publishing), and nothing then looks for its output. `stowage run` sends it again
   until its retries run out. A store that refuses the very last step, deleting `_INCOMPLETE`, gives 42501 although the files and `_SUCCESS` exist.

@@ -268,7 +268,8 @@ join was read. Twelve deliberately falsified records, such as half a transfer, a
 |---|---|--:|--:|--:|--:|---|
 | fdbec1d7 | Faults, seed 7 | 20 | 3,359 | 1,095 | | none |
 | fdbec1d7 | Changes, seed 1 | 12 | 822 | 267 | 37 | none |
-| **4e8c25d9** | Changes, seed 2 | 12 | 1,470 | 560 | 37 | none |
+| 4e8c25d9 | Changes, seed 2 | 12 | 1,470 | 560 | 37 | none |
+| **79e2f867** | Changes, seed 3 | 12 | 2,233 | 948 | 27 | none |
 
 ### Findings
 No run gave a wrong answer, lost a confirmed write, showed half a transaction, or gave a key two outcomes.

@@ -295,4 +295,4 @@ and a plain DELETE; the values of an added column; growing ranges; rights on any
 | The simulation | No check, rate or limit moved, though each seed now draws other events. It gains three workloads, and checks of deletion vectors and stored joins. Its planted bugs are finding 2. |
 | `bench faults` | Yes. It gains eight clients and no excuse. A transaction that it rolls back is not recorded, so only its rows can give it away. |
 | The two planted bugs in Begin | Yes. They remove the same check from the new code. |
-| `JdbcDriverTest.cancelsFromAnotherConnection` (38adccb6) | **Nearly.** It now repeats its cancellation every second, since one may arrive before its statement. So it would pass if the first were always lost. This was left as it is. |
+| `JdbcDriverTest.cancelsFromAnotherConnection` (38adccb6) | **Nearly.** It now repeats its cancellation every second, since one may arrive before its statement. So it would have passed if the first were always lost. It has since been changed to cancel once, after the statement has started. |

@@ -27,8 +27,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -204,15 +202,16 @@ final class JdbcDriverTest {
 
   @Test
   void cancelsFromAnotherConnection() throws SQLException {
-    // A cancellation that arrives before its statement has no effect, as in PostgreSQL.
-    try (ScheduledExecutorService canceller = Executors.newSingleThreadScheduledExecutor()) {
-      var _ = canceller.scheduleWithFixedDelay(this::cancelQuery, 1, 1, TimeUnit.SECONDS);
+    try (ExecutorService canceller = Executors.newSingleThreadExecutor()) {
+      var _ = canceller.submit(this::cancelOnceStarted);
       assertFails("57014", () -> statement.execute("SELECT n FROM slow"));
     }
     assertThat(connection.isValid(10)).isTrue();
   }
 
-  private void cancelQuery() {
+  /** A cancellation that arrives before its statement has no effect, as in PostgreSQL. */
+  private void cancelOnceStarted() {
+    server.started.acquireUninterruptibly();
     try {
       connection.unwrap(PGConnection.class).cancelQuery();
     } catch (SQLException e) {

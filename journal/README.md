@@ -154,7 +154,7 @@ terms. The entries also use these:
 - A receiver does not download until the sending stage has ended, and a running task is never preempted. One job with many long tasks
   has occupied every core for over 30 s.
 - On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).
-  [The targets on one machine](../docs/performance.md) for speed are mostly missed. The night at scale 10 against Spark is not measured, because its run filled the disk.
+  [The targets on one machine](../docs/performance.md) for speed are mostly missed. The night at scale 10 against Spark has only two rounds.
 - Whole nights miss their target for CPU.
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
 

@@ -134,3 +134,6 @@ for the naive plan, or the byte bound would depend on which stage ended first.
 - That a fault seen once in 100,000 queries is one fault. The overflow had four paths, and each run found another.
 - That random filters over random outer joins would find the fault in nested outer joins. In 40,000 queries they did not: it takes a
   `coalesce` of a padded column, and above a second outer join a filter on just that value. The generator now knows which columns are padded.
+
+**A run after DELETE, UPDATE, MERGE and the new types had landed** (`scripts/fuzz-sql 430000 30000 24` at 6a436a1e, on a quiet machine) passed. Of 29,816 judged
+queries none was wrong, refused or failed, and the longest planning took 1.4 s.

@@ -134,6 +134,13 @@ terms. The entries also use these:
 ## Open problems
 
 ### First
+- **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
+- `NetworkFaultsTest` failed once, at 5a7aedfd: a keyed transaction got 40001 after its client had timed out. 4e8c25d9 closes such a race, and the test has passed once since.
+  The failed run's record was not kept, so we have not confirmed that this was its cause.
+- Planning reads the footer of every external file unless all columns are declared, so very many files break the promise of 3 s.
+- Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
+  the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
+- To be tidied: `JobCommandProcessor` (575 lines) and `ExpressionAstBuilder` (495) should be split, and `Draft`, `Uninterrupted`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's recorded run ended as failed, because of the five timeouts below. Four of them remain.
 - `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
   for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.

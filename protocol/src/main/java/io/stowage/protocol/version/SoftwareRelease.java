@@ -30,7 +30,7 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   public static final int STORED_JOINS_VERSION = 4;
 
   private static final int OLDEST_VERSION = 1;
-  private static final int NEWEST_VERSION = 4;
+  private static final int NEWEST_VERSION = 5;
 
   /**
    * This process's. Tests of upgrades lower {@code stowage.version.newest}, which makes a node

@@ -39,8 +39,8 @@ A user who could name any URL could read the cluster's secrets file, or use a no
 
 - URLs are made canonical once, and `..` is refused and not resolved. "Under" is then a comparison of texts at a slash.
 - A glob is matched against a listing of the location. It is never expanded into paths, so it cannot lead outside.
-- Coordinators and workers both resolve symbolic links, and refuse those that leave the location. Someone who can swap a folder for a link
-  between that check and the opening could still win the race. Opening each folder relative to the last would prevent it.
+- Coordinators and workers both resolve symbolic links, and refuse those that leave the location. The resolved path is then opened one folder
+  at a time, so swapping a folder for a link [wins nothing](bugs/access-symlink-race.md).
 - All option values are masked, and not only those known to be secret. A text that does not parse is cut before its options. A store's own
   error message is dropped, because some quote the request's key.
 

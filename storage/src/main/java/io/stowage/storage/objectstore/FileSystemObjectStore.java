@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -29,9 +30,13 @@ import java.util.stream.Stream;
  * A location in a file system that all nodes have mounted at the same path. A symbolic link is
  * followed only if its target is under the location too. A file's version is its time of
  * modification.
+ *
+ * <p>Others may change the folders at any moment. So a URL is first resolved to a path without
+ * links, that path is checked, and whatever is then done goes through a {@link PathHandle} of it.
  */
 final class FileSystemObjectStore implements ObjectStore {
   private static final String PENDING = ".pending";
+  private static final int MOST_LINKS = 40;
 
   private final Location location;
 
@@ -44,7 +49,10 @@ final class FileSystemObjectStore implements ObjectStore {
     return perform(
         "read",
         url,
-        path -> Files.isRegularFile(path) ? Optional.of(describe(url, path)) : Optional.empty());
+        path ->
+            attributesOf(path)
+                .filter(BasicFileAttributes::isRegularFile)
+                .map(attributes -> describe(url, attributes)));
   }
 
   @Override
@@ -57,26 +65,21 @@ final class FileSystemObjectStore implements ObjectStore {
   private void listFolder(
       String folder, String start, List<Path> ancestors, Consumer<StoredObject> found) {
     Path real = perform("list", folder, path -> path);
-    if (!Files.isDirectory(real) || ancestors.contains(real)) {
+    if (ancestors.contains(real)) {
       return;
     }
     List<Path> chain = Stream.concat(ancestors.stream(), Stream.of(real)).toList();
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(real)) {
-      for (Path entry : entries) {
-        String name = entry.getFileName().toString();
-        String url = folder + "/" + name;
-        if (!name.startsWith(start)) {
-          continue;
-        }
-        if (ExternalUrls.isHidden(name)) {
-          found.accept(new StoredObject(url, 0, ""));
-        } else if (Files.isSymbolicLink(entry) && !leadsInside(entry)) {
-          // Nothing is told of its target. A job fails only if it goes on to open the link.
-          found.accept(new StoredObject(url, 1, ""));
-        } else if (Files.isDirectory(entry)) {
-          listFolder(url, "", chain, found);
-        } else {
-          found.accept(describe(url, entry));
+    try {
+      if (attributesOf(real).filter(BasicFileAttributes::isDirectory).isEmpty()) {
+        return;
+      }
+      try (PathHandle opened = PathHandle.open(real);
+          DirectoryStream<Path> entries = Files.newDirectoryStream(opened.path())) {
+        for (Path entry : entries) {
+          String name = entry.getFileName().toString();
+          if (name.startsWith(start)) {
+            listEntry(folder + "/" + name, entry, chain, found);
+          }
         }
       }
     } catch (IOException e) {
@@ -84,25 +87,49 @@ final class FileSystemObjectStore implements ObjectStore {
     }
   }
 
+  private void listEntry(String url, Path entry, List<Path> ancestors, Consumer<StoredObject> found)
+      throws IOException {
+    if (ExternalUrls.isHidden(ExternalUrls.nameOf(url))) {
+      found.accept(new StoredObject(url, 0, ""));
+      return;
+    }
+    BasicFileAttributes own =
+        Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    Optional<BasicFileAttributes> attributes =
+        own.isSymbolicLink() ? targetInside(pathOf(url)) : Optional.of(own);
+    if (attributes.isEmpty()) {
+      // Nothing is told of its target. A job fails only if it goes on to open the link.
+      found.accept(new StoredObject(url, 1, ""));
+    } else if (attributes.get().isDirectory()) {
+      listFolder(url, "", ancestors, found);
+    } else {
+      found.accept(describe(url, attributes.get()));
+    }
+  }
+
   @Override
   public ObjectReader open(StoredObject object) {
-    return perform("read", object.url(), path -> new FileReader(object, path));
+    return perform(
+        "read",
+        object.url(),
+        path -> {
+          try (PathHandle file = PathHandle.open(path)) {
+            return new FileReader(object, file);
+          }
+        });
   }
 
   @Override
   public PendingObject create(String url) {
     String token = "." + ExternalUrls.nameOf(url) + "." + UUID.randomUUID() + PENDING;
-    return perform(
-        "write",
-        folderOf(url),
-        folder -> new FileWriter(url, Files.createDirectories(folder).resolve(token)));
+    return inCreatedFolderOf(url, folder -> new FileWriter(url, folder.resolve(token)));
   }
 
   @Override
   public void publish(String url, String token) {
-    perform(
+    inFolderOf(
         "write",
-        folderOf(url),
+        url,
         folder -> {
           Files.move(
               folder.resolve(token),
@@ -121,11 +148,10 @@ final class FileSystemObjectStore implements ObjectStore {
 
   @Override
   public boolean putIfAbsent(String url, byte[] contents) {
-    return perform(
-        "write",
-        folderOf(url),
+    return inCreatedFolderOf(
+        url,
         folder -> {
-          Path file = Files.createDirectories(folder).resolve(ExternalUrls.nameOf(url));
+          Path file = folder.resolve(ExternalUrls.nameOf(url));
           try {
             Files.write(file, contents, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
           } catch (FileAlreadyExistsException _) {
@@ -141,14 +167,47 @@ final class FileSystemObjectStore implements ObjectStore {
     perform(
         "delete from",
         folderOf(url),
-        folder -> Files.deleteIfExists(folder.resolve(ExternalUrls.nameOf(url))));
+        path -> {
+          try (PathHandle folder = PathHandle.open(path)) {
+            return Files.deleteIfExists(folder.path().resolve(ExternalUrls.nameOf(url)));
+          } catch (NoSuchFileException _) {
+            return false;
+          }
+        });
   }
 
   private interface PathAction<T> {
     T apply(Path path) throws IOException;
   }
 
-  /** Performs an action on the real path of a URL, if that lies under the location. */
+  /** The action gets a path that stands for the open folder, and must follow no link in it. */
+  private <T> T inFolderOf(String verb, String url, PathAction<T> action) {
+    return perform(
+        verb,
+        folderOf(url),
+        path -> {
+          try (PathHandle folder = PathHandle.open(path)) {
+            return action.apply(folder.path());
+          }
+        });
+  }
+
+  /** As {@link #inFolderOf}, but creates the folders that are missing. */
+  private <T> T inCreatedFolderOf(String url, PathAction<T> action) {
+    return perform(
+        "write",
+        folderOf(url),
+        path -> {
+          try (PathHandle folder = PathHandle.createFolders(path)) {
+            return action.apply(folder.path());
+          }
+        });
+  }
+
+  /**
+   * Gives an action the real path of a URL, if that lies under the location. The action may only
+   * open it as a {@link PathHandle}.
+   */
   private <T> T perform(String verb, String url, PathAction<T> action) {
     ObjectStoreErrors.requireUnder(location, url.equals("file://") ? "/" : url);
     try {
@@ -164,12 +223,51 @@ final class FileSystemObjectStore implements ObjectStore {
     }
   }
 
-  private boolean leadsInside(Path link) throws IOException {
-    return Files.exists(link) && link.toRealPath().startsWith(root());
+  private Optional<BasicFileAttributes> targetInside(Path link) throws IOException {
+    if (!Files.exists(link)) {
+      return Optional.empty();
+    }
+    Path target = link.toRealPath();
+    return target.startsWith(root()) ? attributesOf(target) : Optional.empty();
   }
 
+  private static Optional<BasicFileAttributes> attributesOf(Path real) throws IOException {
+    try (PathHandle file = PathHandle.open(real)) {
+      return Optional.of(file.attributes());
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * The real path of the location. Whoever can write to a folder above it could put a link in its
+   * place, so only the links of root and of this node's account are followed.
+   */
   private Path root() throws IOException {
-    return realPath(pathOf(location.url()));
+    Path root = pathOf(location.url());
+    for (int followed = 0; followed <= MOST_LINKS; followed++) {
+      Path link = root.getRoot();
+      int names = 0;
+      while (names < root.getNameCount() && !Files.isSymbolicLink(link)) {
+        link = link.resolve(root.getName(names++));
+      }
+      if (!Files.isSymbolicLink(link)) {
+        return root.normalize();
+      }
+      Object owner = Files.getAttribute(link, "unix:uid", LinkOption.NOFOLLOW_LINKS);
+      if (!owner.equals(0)
+          && !owner.equals(Files.getAttribute(Path.of("/proc/self"), "unix:uid"))) {
+        throw ObjectStoreErrors.foreignLink(link, location);
+      }
+      root = link.resolveSibling(Files.readSymbolicLink(link)).resolve(rest(root, names));
+    }
+    throw new FileSystemLoopException(location.url());
+  }
+
+  private static Path rest(Path path, int skipped) {
+    return skipped == path.getNameCount()
+        ? Path.of("")
+        : path.subpath(skipped, path.getNameCount());
   }
 
   /** Resolves the links in as much of a path as exists. A link to nothing is an error. */
@@ -195,8 +293,7 @@ final class FileSystemObjectStore implements ObjectStore {
     return url.substring(0, url.lastIndexOf('/'));
   }
 
-  private static StoredObject describe(String url, Path path) throws IOException {
-    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+  private static StoredObject describe(String url, BasicFileAttributes attributes) {
     return new StoredObject(url, attributes.size(), attributes.lastModifiedTime().toString());
   }
 
@@ -211,10 +308,14 @@ final class FileSystemObjectStore implements ObjectStore {
     private final StoredObject object;
     private final FileChannel channel;
 
-    FileReader(StoredObject object, Path path) throws IOException {
+    FileReader(StoredObject object, PathHandle file) throws IOException {
       this.object = object;
-      requireUnchanged();
-      this.channel = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+      BasicFileAttributes attributes = file.attributes();
+      if (!attributes.isRegularFile()) {
+        throw ObjectStoreErrors.missing(object.url());
+      }
+      requireSame(describe(object.url(), attributes));
+      this.channel = FileChannel.open(file.path(), StandardOpenOption.READ);
     }
 
     @Override
@@ -240,8 +341,10 @@ final class FileSystemObjectStore implements ObjectStore {
     }
 
     private void requireUnchanged() {
-      StoredObject now =
-          find(object.url()).orElseThrow(() -> ObjectStoreErrors.missing(object.url()));
+      requireSame(find(object.url()).orElseThrow(() -> ObjectStoreErrors.missing(object.url())));
+    }
+
+    private void requireSame(StoredObject now) {
       if (now.size() != object.size()
           || !(object.version().isEmpty() || object.version().equals(now.version()))) {
         throw ObjectStoreErrors.changed(object.url());
@@ -259,15 +362,15 @@ final class FileSystemObjectStore implements ObjectStore {
   }
 
   /** Writes a hidden file, which publishing renames. */
-  private static final class FileWriter implements PendingObject {
+  private final class FileWriter implements PendingObject {
     private final String url;
-    private final Path hidden;
+    private final String token;
     private final FileChannel channel;
     private boolean finished;
 
     FileWriter(String url, Path hidden) throws IOException {
       this.url = url;
-      this.hidden = hidden;
+      this.token = hidden.getFileName().toString();
       this.channel =
           FileChannel.open(hidden, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     }
@@ -291,14 +394,14 @@ final class FileSystemObjectStore implements ObjectStore {
         throw DiskErrors.of("write " + url, e);
       }
       finished = true;
-      return hidden.getFileName().toString();
+      return token;
     }
 
     @Override
     public void close() {
       try (channel) {
         if (!finished) {
-          Files.deleteIfExists(hidden);
+          delete(folderOf(url) + "/" + token);
         }
       } catch (IOException e) {
         throw DiskErrors.of("write " + url, e);

@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
+import java.nio.file.Path;
 
 /** The errors that all stores have in common. */
 final class ObjectStoreErrors {
@@ -23,6 +24,14 @@ final class ObjectStoreErrors {
     return new StowageException(
         SqlState.INSUFFICIENT_PRIVILEGE,
         "permission denied: %s leads outside %s".formatted(url, location));
+  }
+
+  static StowageException foreignLink(Path link, Location location) {
+    return new StowageException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        ("permission denied: the path of %s leads through %s, a link that belongs neither to root"
+                + " nor to the nodes' account; change its owner, or give the location the real path")
+            .formatted(location, link));
   }
 
   /** A URL may come from a file's metadata and not from the parser, so it is checked again. */

@@ -1,4 +1,7 @@
 package io.stowage.iceberg;
+import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Type;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -30,12 +33,19 @@ import org.apache.iceberg.Table;
 
 /** Describes Iceberg's data files and their delete files in the terms that workers understand. */
 final class DataFileConverter {
+  /** Each task is sent the delete files of each of its data files. */
+  private static final long MOST_DELETE_LIST_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private final IcebergTableName name;
   private final Table table;
   private final IcebergColumns columns;
 
-  /** One file of keys may apply to every data file. */
-  private final Map<String, IcebergDeleteFile> keyFiles = new HashMap<>();
+  /** A delete file may apply to every data file, so each is described once. */
+  private final Map<String, StoredObject> deleteFiles = new HashMap<>();
+
+  private final Map<IcebergDeleteFile, IcebergDeleteFile> keyFiles = new HashMap<>();
+  private final Map<Integer, Types.NestedField> keyFields = new HashMap<>();
+private long deleteListBytes;
 
   DataFileConverter(IcebergTableName name, Table table, IcebergColumns columns) {
     this.name = name;
@@ -47,12 +57,14 @@ final class DataFileConverter {
     DataFile data = task.file();
     PartitionSpec spec = task.spec();
     Map<Integer, Value> constants = new HashMap<>();
-    List<FileBucket> buckets = new ArrayList<>();
+    Map<Integer, @Nullable Object> partitionValues = new HashMap<>();
+List<FileBucket> buckets = new ArrayList<>();
     for (int i = 0; i < spec.fields().size(); i++) {
       PartitionField field = spec.fields().get(i);
       Object value = data.partition().get(i, Object.class);
       OptionalInt count = IcebergColumns.bucketsOf(field);
       if (field.transform().isIdentity()) {
+partitionValues.put(field.sourceId(), value);
         columns
             .positionOf(field.sourceId())
             .ifPresent(
@@ -73,40 +85,56 @@ final class DataFileConverter {
             constants,
             true,
             Optional.empty(),
-            task.deletes().stream().map(deletes -> convert(deletes, data)).toList()),
+            task.deletes().stream().map(deletes -> convert(deletes, data, partitionValues)).toList()),
         buckets,
         order == null ? List.of() : columns.orderWithinFiles(order, spec));
   }
 
-  private IcebergDeleteFile convert(DeleteFile deletes, DataFile data) {
-    if (deletes.content() == FileContent.EQUALITY_DELETES) {
-      return keyFiles.computeIfAbsent(
-          deletes.location(),
-          _ ->
-              new IcebergDeleteFile.Keys(
-                  objectOf(deletes, FileFormat.PARQUET),
-                  deletes.equalityFieldIds().stream().map(this::deleteKey).toList()));
+  private IcebergDeleteFile convert(
+      DeleteFile deletes, DataFile data, Map<Integer, @Nullable Object> partitionValues) {
+    deleteListBytes += deletes.location().length() + data.location().length();
+    if (deleteListBytes > MOST_DELETE_LIST_BYTES) {
+      throw name.error(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "has too many delete files that may apply to each data file; filter it by its partitions, or rewrite its data files with another engine");
     }
-    return deletes.format() == FileFormat.PUFFIN
+    boolean isBitmap = deletes.format() == FileFormat.PUFFIN;
+    StoredObject object =
+        deleteFiles.computeIfAbsent(
+            deletes.location(),
+            _ -> objectOf(deletes, isBitmap ? FileFormat.PUFFIN : FileFormat.PARQUET));
+    if (deletes.content() == FileContent.EQUALITY_DELETES) {
+      List<ExternalColumn> keys =
+          deletes.equalityFieldIds().stream().map(id -> deleteKey(id, partitionValues)).toList();
+      return keyFiles.computeIfAbsent(new IcebergDeleteFile.Keys(object, keys), first -> first);
+    }
+    return isBitmap
         ? new IcebergDeleteFile.PositionBitmap(
-            objectOf(deletes, FileFormat.PUFFIN),
-            deletes.contentOffset(),
-            Math.toIntExact(deletes.contentSizeInBytes()))
-        : new IcebergDeleteFile.Positions(objectOf(deletes, FileFormat.PARQUET), data.location());
+            object, deletes.contentOffset(), Math.toIntExact(deletes.contentSizeInBytes()))
+        : new IcebergDeleteFile.Positions(object, data.location());
   }
 
-  /** The key may have been dropped since. Its newest type is the widest that it has had. */
-  private ExternalColumn deleteKey(int fieldId) {
+  /** A data file need not store a key that its partition gives. */
+  private ExternalColumn deleteKey(int fieldId, Map<Integer, @Nullable Object> partitionValues) {
+    Types.NestedField key = keyFields.computeIfAbsent(fieldId, this::keyField);
+    return columns.external(key, partitionValues.getOrDefault(fieldId, key.initialDefault()));
+  }
+
+  /**
+   * The key may have been dropped since. Its newest type is the widest that it has had. Nanoseconds
+   * are cut off here, which would make different keys equal.
+   */
+  private Types.NestedField keyField(int fieldId) {
     return new TreeMap<>(table.schemas())
         .descendingMap().values().stream()
             .flatMap(schema -> Stream.ofNullable(schema.asStruct().field(fieldId)))
             .findFirst()
             .filter(column -> IcebergTypes.toSql(column.type()).isPresent())
-            .map(columns::external)
+            .filter(column -> column.type().typeId() != Type.TypeID.TIMESTAMP_NANO)
             .orElseThrow(
                 () ->
                     unsupported(
-                        "has rows that were deleted by field %d, which is nested or has no type here"
+                        "has rows that were deleted by field %d, which is nested, is in nanoseconds or has no type here"
                             .formatted(fieldId)));
   }
 

@@ -1,4 +1,5 @@
 package io.stowage.iceberg;
+import org.jspecify.annotations.Nullable;
 
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.SortField;
@@ -45,11 +46,11 @@ final class IcebergColumns {
   }
 
   List<ExternalColumn> external() {
-    return columns.stream().map(this::external).toList();
+    return columns.stream().map(column -> external(column, column.initialDefault())).toList();
   }
 
   /** A column of a type that we lack is described as TEXT, and must not be read. */
-  ExternalColumn external(Types.NestedField column) {
+  ExternalColumn external(Types.NestedField column, @Nullable Object whereMissing) {
     MappedField mapped = namesInFilesWithoutIds.find(column.fieldId());
     Optional<DataType> type = IcebergTypes.toSql(column.type());
     return new ExternalColumn(
@@ -60,7 +61,7 @@ final class IcebergColumns {
         new ExternalColumn.IcebergDetails(
             mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
             type.isPresent()
-                ? IcebergTypes.toSql(column.type(), column.initialDefault())
+                ? IcebergTypes.toSql(column.type(), whereMissing)
                 : Value.NULL,
             column.type().equals(Types.TimestampType.withZone())));
   }

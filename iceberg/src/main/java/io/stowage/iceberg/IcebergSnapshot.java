@@ -129,7 +129,7 @@ public final class IcebergSnapshot {
   }
 
   private Expression filterOf(Scan scan) {
-    return new PruningFilterTranslator(scan, columns.all(), bucketKeys).translate();
+    return new PruningFilterTranslator(scan, columns.all(), bucketKeys, snapshot.table().schema()).translate();
   }
 
   /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */

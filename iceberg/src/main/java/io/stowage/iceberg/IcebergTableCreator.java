@@ -1,4 +1,6 @@
 package io.stowage.iceberg;
+import io.stowage.model.error.SqlState;
+import org.apache.iceberg.types.Type;
 
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
@@ -44,9 +46,16 @@ record IcebergTableCreator(IcebergTableName name, LogicalWrite write) {
   private Schema schema() {
     List<Types.NestedField> columns = new ArrayList<>();
     for (Field field : write.fields()) {
+      Type type = IcebergTypes.toIceberg(field.type());
+      if (!IcebergTypes.isExact(type)) {
+        throw name.error(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "would have the column \"%s\" of type %s, which cannot be written; cast it to TEXT"
+                .formatted(field.name(), type));
+      }
       columns.add(
           Types.NestedField.optional(
-              columns.size() + 1, field.name(), IcebergTypes.toIceberg(field.type())));
+              columns.size() + 1, field.name(), type));
     }
     return new Schema(columns);
   }

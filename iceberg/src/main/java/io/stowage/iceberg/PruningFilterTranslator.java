@@ -1,4 +1,5 @@
 package io.stowage.iceberg;
+import org.apache.iceberg.Schema;
 
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
@@ -29,8 +30,10 @@ import org.apache.iceberg.types.Types;
  *
  * @param fields the Iceberg field of each of the table's columns
  * @param bucketKeys the ids of the fields that any of the table's partition specs buckets
+ * @param newest the table's newest schema. The library binds names to it or to the snapshot's, so
+ *     only a name that means the same field in both is used.
  */
-record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<Integer> bucketKeys) {
+record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<Integer> bucketKeys, Schema newest) {
   /** Iceberg evaluates expressions by recursion, so longer lists are reduced to their range. */
   private static final int MOST_TERMS = 200;
 
@@ -120,6 +123,11 @@ record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<In
     return column < 0 || operand.type().isFloatingPoint()
         ? Optional.empty()
         : Optional.of(fields.get(scan.fields().get(column)))
-            .filter(field -> IcebergTypes.isExact(field.type()));
+            .filter(field -> IcebergTypes.isExact(field.type()))
+            .filter(
+                field ->
+                    Optional.ofNullable(newest.findField(field.name()))
+                        .filter(namesake -> namesake.fieldId() == field.fieldId())
+                        .isPresent());
   }
 }

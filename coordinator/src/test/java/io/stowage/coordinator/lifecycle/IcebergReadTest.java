@@ -1,0 +1,66 @@
+package io.stowage.coordinator.lifecycle;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.Test;
+import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+
+import java.time.format.DateTimeFormatter;
+import org.apache.iceberg.types.Types;
+
+/** Reads tables whose columns have changed, at earlier times, and with delete files. */
+class IcebergReadTest extends IcebergClusterTestBase {
+  @Test
+  void aTimeKeepsItsOffset() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 1 AS k");
+    Instant then = Instant.ofEpochMilli(lake.table("db.t").currentSnapshot().timestampMillis());
+    InMemoryTestCluster.eventually(() -> Instant.now().isAfter(then.plusMillis(1)));
+    client.run("INSERT INTO lake.db.t VALUES (2); SET TIME ZONE 'Europe/Berlin'");
+    DateTimeFormatter local = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss.SSS");
+    for (String time :
+        List.of(
+            "'%s'".formatted(local.format(then.atOffset(ZoneOffset.UTC))),
+            "'%s+02:00'".formatted(local.format(then.atOffset(ZoneOffset.ofHours(2)))),
+            "TIMESTAMPTZ '%s'".formatted(then))) {
+      assertThat(client.run("SELECT k FROM read_iceberg('lake', 'db.t', as_of => %s)".formatted(time))).as(time).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void filesOfAnOlderSchemaAreNotSkippedByANamesake() {
+    client.run("CREATE TABLE lake.db.t AS SELECT g AS id, g AS price, g + 1000 AS euros FROM generate_series(1, 10) g");
+    String query =
+        "SELECT id FROM read_iceberg('lake', 'db.t', snapshot_id => %d) WHERE price = 3"
+            .formatted(lake.table("db.t").currentSnapshot().snapshotId());
+    lake.table("db.t").updateSchema().deleteColumn("price").commit();
+    assertThat(client.run(query)).isEqualTo("3");
+    lake.table("db.t").updateSchema().renameColumn("euros", "price").commit();
+    assertThat(client.run(query)).isEqualTo("3");
+  }
+
+  @Test
+  void aDeleteKeyThatOnlyThePartitionGivesIsCompared() {
+    client.run(
+        """
+        CREATE TABLE lake.db.t AS SELECT 0 AS id, 0 AS region WHERE false;
+        CREATE TABLE lake.db.ids AS SELECT g::int AS id FROM generate_series(1, 3) g;
+        CREATE TABLE lake.db.keys AS SELECT 0 AS id, 0 AS region WHERE false""");
+    for (String table : List.of("db.t", "db.keys")) {
+      lake.table(table).updateSpec().addField("region").commit();
+    }
+    client.run("INSERT INTO lake.db.keys VALUES (2, 7)");
+    lake.borrowFiles("db.t", "db.ids", file -> file.withPartitionPath("region=7"));
+    lake.deleteByKeysOf("db.t", "db.keys", 1, 2);
+    assertThat(client.run("SELECT id FROM read_iceberg('lake', 'db.t', exclude => 'region') ORDER BY id")).isEqualTo("1\n3");
+  }
+
+  @Test
+  void aDeleteKeyInNanosecondsIsRefused() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id");
+    lake.table("db.t").updateProperties().set("format-version", "3").commit();
+    lake.table("db.t").updateSchema().addColumn("at", Types.TimestampNanoType.withoutZone()).commit();
+    client.run("CREATE TABLE lake.db.keys AS SELECT 1 AS id, TIMESTAMP '2024-01-01' AS at");
+    lake.deleteByKeysOf("db.t", "db.keys", 2);
+    assertThat(client.error("SELECT id FROM lake.db.t")).startsWith("0A000").contains("nanoseconds");
+  }
+}

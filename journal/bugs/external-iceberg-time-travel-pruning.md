@@ -1,0 +1,13 @@
+# Time travel skipped files by the bounds of another column
+
+**Scripts.** `external-iceberg-time-travel-pruning`
+
+**How it showed.** After a column had been given the name of a dropped one, a filter on the older snapshot returned no rows.
+
+**Cause.** Iceberg's library binds the names of a filter to the newest schema when the chosen snapshot is also the current one.
+
+**Fix.** `PruningFilterTranslator` prunes only by a name that means the same field in both schemas.
+
+**Test.** `IcebergReadTest.filesOfAnOlderSchemaAreNotSkippedByANamesake`
+
+**Cost.** Time travel skips no files by a column that was renamed or dropped since.

@@ -137,7 +137,6 @@ terms. The entries also use these:
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
 - `NetworkFaultsTest` failed once, at 5a7aedfd: a keyed transaction got 40001 after its client had timed out. 4e8c25d9 closes such a race, and the test has passed once since.
   The failed run's record was not kept, so we have not confirmed that this was its cause.
-- Planning reads the footer of every external file unless all columns are declared, so very many files break the promise of 3 s.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
 - To be tidied: `JobCommandProcessor` (575 lines) and `ExpressionAstBuilder` (495) should be split, and `Draft`, `Uninterrupted`, `Namespace` and `Workspace` need fuller names.
@@ -217,7 +216,7 @@ The Spark engine, and the last check of every promise from the outside.
 - The cost of a transaction was not measured. dbt itself was not run.
 
 ### External files
-- Planning lists all files under a URL, and reads every footer unless all columns are declared. For very many files that [takes longer than three seconds](external-files.md#which-files-decide-the-columns).
+- Planning lists all files under a URL, whatever the WHERE clause says.
 - Nothing has been run against Amazon's S3, or measured against any remote store. A task does not fetch its next file or row group ahead.
 - Sixteen workers [load an unpartitioned table 9.1 times as fast as one](../docs/performance.md#loading), against a target of 12.
 - Each core gets a fixed share of the files, so a slow worker delays a load until its tasks are run again elsewhere.

@@ -1,7 +1,4 @@
 package io.stowage.iceberg;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.types.Types;
-import org.apache.iceberg.types.Type;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -30,6 +27,9 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Describes Iceberg's data files and their delete files in the terms that workers understand. */
 final class DataFileConverter {
@@ -45,7 +45,7 @@ final class DataFileConverter {
 
   private final Map<IcebergDeleteFile, IcebergDeleteFile> keyFiles = new HashMap<>();
   private final Map<Integer, Types.NestedField> keyFields = new HashMap<>();
-private long deleteListBytes;
+  private long deleteListBytes;
 
   DataFileConverter(IcebergTableName name, Table table, IcebergColumns columns) {
     this.name = name;
@@ -58,13 +58,13 @@ private long deleteListBytes;
     PartitionSpec spec = task.spec();
     Map<Integer, Value> constants = new HashMap<>();
     Map<Integer, @Nullable Object> partitionValues = new HashMap<>();
-List<FileBucket> buckets = new ArrayList<>();
+    List<FileBucket> buckets = new ArrayList<>();
     for (int i = 0; i < spec.fields().size(); i++) {
       PartitionField field = spec.fields().get(i);
       Object value = data.partition().get(i, Object.class);
       OptionalInt count = IcebergColumns.bucketsOf(field);
       if (field.transform().isIdentity()) {
-partitionValues.put(field.sourceId(), value);
+        partitionValues.put(field.sourceId(), value);
         columns
             .positionOf(field.sourceId())
             .ifPresent(
@@ -85,7 +85,9 @@ partitionValues.put(field.sourceId(), value);
             constants,
             true,
             Optional.empty(),
-            task.deletes().stream().map(deletes -> convert(deletes, data, partitionValues)).toList()),
+            task.deletes().stream()
+                .map(deletes -> convert(deletes, data, partitionValues))
+                .toList()),
         buckets,
         order == null ? List.of() : columns.orderWithinFiles(order, spec));
   }

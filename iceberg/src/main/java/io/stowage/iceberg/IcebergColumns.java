@@ -1,5 +1,4 @@
 package io.stowage.iceberg;
-import org.jspecify.annotations.Nullable;
 
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.SortField;
@@ -24,6 +23,7 @@ import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Some top-level columns of an Iceberg table, whose positions are those of our table's fields. */
 final class IcebergColumns {
@@ -60,9 +60,7 @@ final class IcebergColumns {
         false,
         new ExternalColumn.IcebergDetails(
             mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
-            type.isPresent()
-                ? IcebergTypes.toSql(column.type(), whereMissing)
-                : Value.NULL,
+            type.isPresent() ? IcebergTypes.toSql(column.type(), whereMissing) : Value.NULL,
             column.type().equals(Types.TimestampType.withZone())));
   }
 

@@ -129,7 +129,8 @@ public final class IcebergSnapshot {
   }
 
   private Expression filterOf(Scan scan) {
-    return new PruningFilterTranslator(scan, columns.all(), bucketKeys, snapshot.table().schema()).translate();
+    return new PruningFilterTranslator(scan, columns.all(), bucketKeys, snapshot.table().schema())
+        .translate();
   }
 
   /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */

@@ -1,7 +1,6 @@
 package io.stowage.iceberg;
-import io.stowage.model.error.SqlState;
-import org.apache.iceberg.types.Type;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
@@ -17,6 +16,7 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Stages a new Iceberg table, which nobody sees until its transaction is committed. */
@@ -53,9 +53,7 @@ record IcebergTableCreator(IcebergTableName name, LogicalWrite write) {
             "would have the column \"%s\" of type %s, which cannot be written; cast it to TEXT"
                 .formatted(field.name(), type));
       }
-      columns.add(
-          Types.NestedField.optional(
-              columns.size() + 1, field.name(), type));
+      columns.add(Types.NestedField.optional(columns.size() + 1, field.name(), type));
     }
     return new Schema(columns);
   }

@@ -1,5 +1,4 @@
 package io.stowage.iceberg;
-import org.apache.iceberg.Schema;
 
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
@@ -33,7 +33,8 @@ import org.apache.iceberg.types.Types;
  * @param newest the table's newest schema. The library binds names to it or to the snapshot's, so
  *     only a name that means the same field in both is used.
  */
-record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<Integer> bucketKeys, Schema newest) {
+record PruningFilterTranslator(
+    Scan scan, List<Types.NestedField> fields, Set<Integer> bucketKeys, Schema newest) {
   /** Iceberg evaluates expressions by recursion, so longer lists are reduced to their range. */
   private static final int MOST_TERMS = 200;
 

@@ -7,8 +7,8 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.external.ParquetExportWriter;
+import io.stowage.storage.objectstore.DurableFolders;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -31,7 +31,7 @@ public final class TableExporter {
       throws SQLException, IOException {
     String query = "SELECT * FROM " + table;
     List<Field> fields = fieldsOf(connection, query);
-    Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    DurableFolders.create(file.toAbsolutePath().resolveSibling(""));
     CopyOut copy =
         connection
             .unwrap(PGConnection.class)

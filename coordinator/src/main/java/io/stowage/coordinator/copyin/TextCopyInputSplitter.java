@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DelimiterFinder;
 import io.stowage.sql.statement.CopyOptions;
+import io.stowage.storage.external.LineEndings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,7 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
   private final int rangeBytes;
   private final List<InputRange> ranges = new ArrayList<>();
 
+  private final LineEndings endings = new LineEndings();
   private boolean inHeader;
   private boolean inQuotes;
   private boolean escaped;
@@ -54,7 +56,7 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
       }
       if (afterReturn && bytes[i] != '\n') {
         line++;
-        endRecord();
+        endRecord(false);
       } else if (i < bytes.length) {
         take(bytes[i++]);
       }
@@ -74,7 +76,7 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
     boolean shielded = inQuotes || escaped;
     afterReturn = b == '\r' && !shielded;
     if (b == '\n' && !shielded) {
-      endRecord();
+      endRecord(true);
     }
     // A quote shields everything up to the next one, and an escape just one byte. CSV has
     // escapes only within quotes, and a doubled quote needs no rule of its own.
@@ -90,7 +92,12 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
     return List.copyOf(ranges);
   }
 
-  private void endRecord() {
+  private void endRecord(boolean hasLineFeed) {
+    try {
+      endings.add(hasLineFeed);
+    } catch (StowageException e) {
+      throw new StowageException(e.state(), "line %d: %s".formatted(recordLine, e.getMessage()), e);
+    }
     long length = offset - recordStart;
     ended =
         (length == END_MARK_BYTES + 1 && (lastBytes >> 8 & 0xFFFF) == END_MARK)

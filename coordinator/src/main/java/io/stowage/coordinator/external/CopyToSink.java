@@ -12,6 +12,7 @@ import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.storage.external.ExternalFileWriter;
+import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
 import io.stowage.storage.objectstore.PendingObject;
@@ -69,10 +70,10 @@ public final class CopyToSink implements ExternalSink {
     this.store = ObjectStore.of(target.location());
     this.url = copy.url();
     if (!copy.isSingleFile()) {
-      if (marker(ExternalFileLister.INCOMPLETE).filter(text -> !mayReplace(text)).isPresent()) {
+      if (marker(FolderMarkers.INCOMPLETE).filter(text -> !mayReplace(text)).isPresent()) {
         throw unfinished();
       }
-      var _ = filesToReplace(marker(ExternalFileLister.INCOMPLETE));
+      var _ = filesToReplace(marker(FolderMarkers.INCOMPLETE));
     }
   }
 
@@ -129,13 +130,13 @@ public final class CopyToSink implements ExternalSink {
     }
     ConcurrentFileActions.forEach(replaced, store::delete);
     store.putIfAbsent(url + "/" + SUCCESS, markerText().getBytes(UTF_8));
-    store.delete(url + "/" + ExternalFileLister.INCOMPLETE);
+    store.delete(url + "/" + FolderMarkers.INCOMPLETE);
   }
 
   /** Creates the marker, and returns the text of the one that it replaces. */
   private Optional<String> claimFolder() {
-    String marker = url + "/" + ExternalFileLister.INCOMPLETE;
-    Optional<String> earlier = marker(ExternalFileLister.INCOMPLETE).filter(this::mayReplace);
+    String marker = url + "/" + FolderMarkers.INCOMPLETE;
+    Optional<String> earlier = marker(FolderMarkers.INCOMPLETE).filter(this::mayReplace);
     if (earlier.isPresent()) {
       store.discardPending(
           partPrefix(earlier.get().lines().findFirst().orElse("").replace("/", "")));
@@ -151,7 +152,7 @@ public final class CopyToSink implements ExternalSink {
   }
 
   private boolean holdsClaim() {
-    return marker(ExternalFileLister.INCOMPLETE).equals(Optional.of(markerText()));
+    return marker(FolderMarkers.INCOMPLETE).equals(Optional.of(markerText()));
   }
 
   private void requireClaim() {
@@ -166,7 +167,7 @@ public final class CopyToSink implements ExternalSink {
     ConcurrentFileActions.forEach(objects, object -> store.delete(object.url()));
     if (wasSound && holdsClaim()) {
       success.ifPresent(text -> store.putIfAbsent(url + "/" + SUCCESS, text.getBytes(UTF_8)));
-      store.delete(url + "/" + ExternalFileLister.INCOMPLETE);
+      store.delete(url + "/" + FolderMarkers.INCOMPLETE);
     }
   }
 

@@ -6,7 +6,7 @@ import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
-import io.stowage.storage.external.ImportFileList;
+import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +26,6 @@ import java.util.stream.Stream;
  * whole. Hidden files and folders are passed over.
  */
 final class ExternalFileLister {
-  /** The marker of a folder whose files a COPY is publishing, or died while publishing. */
-  static final String INCOMPLETE = "_INCOMPLETE";
 
   /** Each takes several hundred bytes of the coordinator's memory while its job runs. */
   private static final int MOST_FILES = 500_000;
@@ -44,10 +43,51 @@ final class ExternalFileLister {
 
   /** The files of each URL in the order of their names. One that two URLs name is listed twice. */
   static List<StoredObject> list(Location location, List<String> urls) {
+    ObjectStore store = ObjectStore.of(location);
+    int globFrom = location.url().length();
+    List<StoredObject> files =
+        FolderMarkers.listWhole(
+            () -> listOnce(store, urls, globFrom),
+            StoredObject::url,
+            folders ->
+                ConcurrentFileActions.forEach(folders, folder -> requireComplete(store, folder)));
+    ConcurrentFileActions.forEach(
+        urls.stream().flatMap(url -> logsAbove(url, globFrom)).distinct().toList(),
+        log -> {
+          if (store.isFolder(log)) {
+            throw refusalFor(log);
+          }
+        });
+    return files;
+  }
+
+  private static void requireComplete(ObjectStore store, String folder) {
+    if (store.find(folder + "/" + FolderMarkers.INCOMPLETE).isPresent()) {
+      throw FolderMarkers.refusal(folder, FolderMarkers.INCOMPLETE);
+    }
+  }
+
+  /**
+   * Where the log of a table would be, within the location, that a listing of a URL does not see.
+   */
+  private static Stream<String> logsAbove(String url, int globFrom) {
+    Matcher wildcard = GLOB_TOKEN.matcher(url);
+    String fixed = wildcard.find(globFrom) ? url.substring(0, wildcard.start()) : url;
+    return IntStream.range(globFrom, fixed.length())
+        .filter(at -> fixed.charAt(at) == '/')
+        .mapToObj(at -> fixed.substring(0, at + 1))
+        .flatMap(folder -> FolderMarkers.TABLE_LOGS.keySet().stream().map(folder::concat));
+  }
+
+  private static StowageException refusalFor(String marker) {
+    return FolderMarkers.refusal(ExternalUrls.folderOf(marker), ExternalUrls.nameOf(marker));
+  }
+
+  private static List<StoredObject> listOnce(ObjectStore store, List<String> urls, int globFrom) {
     List<StoredObject> files = new ArrayList<>();
     for (String url : urls) {
-      ExternalFileLister lister = new ExternalFileLister(ObjectStore.of(location));
-      lister.list(url, location.url().length());
+      ExternalFileLister lister = new ExternalFileLister(store);
+      lister.list(url, globFrom);
       if (lister.found.isEmpty()) {
         throw new StowageException(
             SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
@@ -86,31 +126,25 @@ final class ExternalFileLister {
           }
         });
     if (!prefix.equals(folder)) {
-      store.find(folder + INCOMPLETE).ifPresent(hidden::add);
+      store.find(folder + FolderMarkers.INCOMPLETE).ifPresent(hidden::add);
     }
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
   }
 
   /** The start of a path up to a name that keeps its folder from being read, if it has one. */
   private static Optional<String> markerIn(String path) {
-    return Stream.concat(Stream.of(INCOMPLETE), ImportFileList.TABLE_LOGS.keySet().stream())
+    return Stream.concat(
+            Stream.of(FolderMarkers.INCOMPLETE), FolderMarkers.TABLE_LOGS.keySet().stream())
         .filter(marker -> ("/" + path + "/").contains("/" + marker + "/"))
         .findFirst()
         .map(marker -> path.substring(0, ("/" + path + "/").indexOf("/" + marker + "/")) + marker);
   }
 
   private void requireNoFilesBeside(String marker) {
-    String name = ExternalUrls.nameOf(marker);
-    String folder = marker.substring(0, marker.length() - name.length());
-    if (found.subMap(folder, folder + Character.MAX_VALUE).isEmpty()) {
-      return;
+    String folder = ExternalUrls.folderOf(marker) + "/";
+    if (!found.subMap(folder, folder + Character.MAX_VALUE).isEmpty()) {
+      throw refusalFor(marker);
     }
-    throw name.equals(INCOMPLETE)
-        ? new StowageException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "%s shows that a COPY into its folder has not finished; wait for it, or run it again"
-                .formatted(marker))
-        : ImportFileList.tableFormatError(folder, name);
   }
 
   private static Pattern patternOf(String glob) {

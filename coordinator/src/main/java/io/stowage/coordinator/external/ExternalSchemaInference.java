@@ -2,6 +2,8 @@ package io.stowage.coordinator.external;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
@@ -9,13 +11,18 @@ import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.external.ExternalFileSummary;
 import io.stowage.storage.external.ExternalFileSummary.FoundColumn;
+import io.stowage.storage.external.LocalFiles;
 import io.stowage.storage.objectstore.ObjectStore;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -25,11 +32,20 @@ import java.util.stream.IntStream;
  * weight DOUBLE}.
  *
  * <p>Every file is looked at, since a column that only a few have would otherwise be lost without a
- * word. Where the user has declared all columns, a sample is enough for the estimates.
+ * word. Where the user has declared all columns, a sample is enough if it has them all.
  */
 final class ExternalSchemaInference {
   private static final int SAMPLED_FILES = 32;
   private static final int FILES_AT_ONCE = 32;
+  private static final Duration PLANNING_TIME = Duration.ofSeconds(3);
+
+  /** After this time, the pace so far shows whether all files can be opened in time. */
+  private static final Duration TIME_TO_JUDGE = Duration.ofSeconds(2);
+
+  /**
+   * If so few are slow to open, that is the fault of the store or the machine, and not the query's.
+   */
+  private static final int ALWAYS_OPENED_FILES = 900;
 
   /** The text of all CSV files together from which types are inferred, besides a batch of each. */
   private static final long SAMPLE_BYTES = 16 << 20;
@@ -69,6 +85,9 @@ final class ExternalSchemaInference {
     }
   }
 
+  private final Location location;
+  private final List<StoredObject> all;
+  private final ExternalReadOptions options;
   private final boolean isText;
   private final Map<String, InferredColumn> columns = new LinkedHashMap<>();
   private final Set<StoredObject> unsplittable = new HashSet<>();
@@ -77,35 +96,67 @@ final class ExternalSchemaInference {
   private long bytes;
   private boolean sawAllRows = true;
 
-  private ExternalSchemaInference(boolean isText) {
-    this.isText = isText;
+  ExternalSchemaInference(Location location, List<StoredObject> all, ExternalReadOptions options) {
+    this.location = location;
+    this.all = all;
+    this.options = options;
+    this.isText = options.format() instanceof ExternalFileFormat.Csv;
   }
 
-  static ExternalSchemaInference of(
-      Location location, List<StoredObject> all, ExternalReadOptions options) {
-    ExternalFileFormat format = options.format();
-    boolean isText = format instanceof ExternalFileFormat.Csv;
-    int count = options.declaresAllColumns() ? Math.min(SAMPLED_FILES, all.size()) : all.size();
-    List<StoredObject> chosen =
-        IntStream.range(0, count)
-            .mapToObj(i -> all.get((int) ((long) i * all.size() / count)))
-            .toList();
-    boolean sampled =
-        options.declaresAllColumns()
-            || all.stream().mapToLong(StoredObject::size).sum() > SAMPLE_BYTES;
-    long sampleBytes =
-        !isText || options.declaresAllColumns() ? 0 : sampled ? SAMPLE_BYTES / count : SAMPLE_BYTES;
+  /** Looks at all files, or at as few as it takes to find the columns that were declared. */
+  void readUntil(BooleanSupplier foundDeclaredColumns) {
+    boolean declared = options.declaresAllColumns();
+    int least = declared ? Math.min(SAMPLED_FILES, all.size()) : all.size();
+    boolean sampled = all.stream().mapToLong(StoredObject::size).sum() > SAMPLE_BYTES;
+    long sampleBytes = !isText || declared ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
+    SequencedSet<Integer> positions = new LinkedHashSet<>();
+    IntStream.range(0, least).forEach(i -> positions.add((int) ((long) i * all.size() / least)));
+    read(List.copyOf(positions), sampleBytes, () -> false);
+    if (!foundDeclaredColumns.getAsBoolean()) {
+      // A column that only some files have is most often a new one.
+      List<Integer> others =
+          IntStream.range(0, all.size()).filter(i -> !positions.contains(i)).boxed().toList();
+      read(others.reversed(), sampleBytes, foundDeclaredColumns);
+    }
+  }
+
+  private void read(List<Integer> positions, long sampleBytes, BooleanSupplier isEnough) {
     ObjectStore store = ObjectStore.of(location);
-    ExternalSchemaInference schema = new ExternalSchemaInference(isText);
-    chosen.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                FILES_AT_ONCE,
-                file ->
-                    Map.entry(
-                        file, summary(store, new CacheKey(location, file, format, sampleBytes)))))
-        .forEachOrdered(each -> schema.add(each.getKey(), each.getValue()));
-    return schema;
+    long start = System.nanoTime();
+    var _ =
+        positions.stream()
+            .map(
+                position ->
+                    new CacheKey(location, all.get(position), options.format(), sampleBytes))
+            .gather(
+                Gatherers.mapConcurrent(
+                    FILES_AT_ONCE, key -> Map.entry(key.file(), summary(store, key))))
+            .anyMatch(
+                each -> {
+                  requireInTime(Duration.ofNanos(System.nanoTime() - start), positions.size());
+                  add(each.getKey(), each.getValue());
+                  return isEnough.getAsBoolean();
+                });
+  }
+
+  /** A client that reads its own files plans no job, and may take its time. */
+  private void requireInTime(Duration spent, int wanted) {
+    if (wanted > ALWAYS_OPENED_FILES
+        && files > SAMPLED_FILES
+        && spent.compareTo(TIME_TO_JUDGE) > 0
+        && spent.multipliedBy(wanted).dividedBy(files).compareTo(PLANNING_TIME) > 0
+        && !location.equals(LocalFiles.LOCATION)) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "looking for columns in the %,d files from %s on would take more than %d s; %s, or name fewer files with a glob or a subfolder"
+              .formatted(
+                  all.size(),
+                  all.getFirst().url(),
+                  PLANNING_TIME.toSeconds(),
+                  options.declaresAllColumns()
+                      ? "check the declared names against " + columns.keySet()
+                      : "declare them all, as in columns => 'id BIGINT, name TEXT'"));
+    }
   }
 
   private static ExternalFileSummary summary(ObjectStore store, CacheKey key) {

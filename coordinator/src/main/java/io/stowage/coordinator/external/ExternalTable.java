@@ -3,14 +3,12 @@ package io.stowage.coordinator.external;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalTableName;
-import io.stowage.model.external.ExternalUrls;
-import io.stowage.model.external.Location;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Table;
+import io.stowage.storage.external.LocalFiles;
 import java.util.List;
-import java.util.Map;
 
 /**
  * External files that one attempt reads as a table. They are listed once, and pinned by size and
@@ -26,6 +24,12 @@ public interface ExternalTable {
   ExternalSource source();
 
   /**
+   * Whether a plan may rely on something that only reading the files proves: their buckets, their
+   * order, or where their rows start.
+   */
+  boolean makesClaims();
+
+  /**
    * The files that may have rows which pass a scan's filter, always in the same order. It throws if
    * a field of the scan cannot be read.
    */
@@ -33,12 +37,14 @@ public interface ExternalTable {
 
   /** Opens files of this machine for a client, which needs no location to read its own. */
   static ExternalTable ofLocalFiles(ExternalTableName call) {
-    return ListedFilesTable.open(
-        call, call.urls(), new Location("local", ExternalUrls.canonical("/"), Map.of()), false);
+    return ListedFilesTable.open(call, call.urls(), LocalFiles.LOCATION, false);
   }
 
   /** The least input that is worth a task of its own. */
   long BYTES_PER_TASK = 4 << 20;
+
+  /** No file is cut nearer to its ends than this. */
+  long SMALLEST_PIECE = BYTES_PER_TASK / 4;
 
   /** The layout of files that claim none. A small input is read by a single task. */
   static Layout unclaimedLayout(long bytes) {

@@ -92,10 +92,10 @@ public final class ExternalTableResolver {
   public IcebergAppendTarget appendTarget(SqlStatement.WriteToIceberg append) {
     boolean listsColumns =
         append.write() instanceof SqlStatement.Insert insert && !insert.columns().isEmpty();
+    IcebergTableName name = icebergTable(append.table(), Privilege.INSERT);
     return appendTargets.computeIfAbsent(
         append.table().toString(),
-        _ ->
-            IcebergAppendTarget.open(icebergTable(append.table(), Privilege.INSERT), listsColumns));
+        _ -> CancellableIo.call(() -> IcebergAppendTarget.open(name, listsColumns)));
   }
 
   /** Throws unless the table's location grants the privilege. */
@@ -161,7 +161,8 @@ public final class ExternalTableResolver {
             "read_iceberg takes the names of a location and a table, as in read_iceberg('lake', 'sales.orders')");
       }
       var table = new IcebergTableReference(call.urls().getFirst(), call.urls().getLast());
-      return new IcebergExternalTable(call, icebergTable(table, Privilege.SELECT), trustsClaims);
+      IcebergTableName name = icebergTable(table, Privilege.SELECT);
+      return CancellableIo.call(() -> new IcebergExternalTable(call, name, trustsClaims));
     }
     List<String> urls = call.urls().stream().map(ExternalUrls::canonical).toList();
     Location location = location(urls.getFirst(), Privilege.SELECT);
@@ -173,6 +174,6 @@ public final class ExternalTableResolver {
                 .formatted(url, location));
       }
     }
-    return ListedFilesTable.open(call, urls, location, trustsClaims);
+    return CancellableIo.call(() -> ListedFilesTable.open(call, urls, location, trustsClaims));
   }
 }

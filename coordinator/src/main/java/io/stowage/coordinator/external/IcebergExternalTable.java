@@ -18,6 +18,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.time.Instant;
@@ -65,16 +66,15 @@ final class IcebergExternalTable implements ExternalTable {
     }
     return call.option("snapshot_id")
         .<SnapshotChoice>map(id -> new SnapshotChoice.WithId(whole(DataType.BIGINT, id)))
-        .or(
-            () ->
-                call.option("as_of")
-                    .map(
-                        time ->
-                            new SnapshotChoice.AsOf(
-                                Instant.EPOCH.plus(
-                                    whole(DataType.TIMESTAMP, time), ChronoUnit.MICROS))))
+        .or(() -> call.option("as_of").map(time -> new SnapshotChoice.AsOf(instantOf(time))))
         .or(() -> call.option("ref").map(SnapshotChoice.Named::new))
         .orElse(new SnapshotChoice.Current());
+  }
+
+  /** A time without an offset is in UTC, whatever the session's zone. */
+  private static Instant instantOf(String text) {
+    return Instant.EPOCH.plus(
+        SqlTimeZone.UTC.apply(() -> whole(DataType.TIMESTAMPTZ, text)), ChronoUnit.MICROS);
   }
 
   private static long whole(DataType type, String text) {
@@ -83,13 +83,22 @@ final class IcebergExternalTable implements ExternalTable {
 
   @Override
   public void prepareFor(List<Scan> scans) {
-    scans.forEach(snapshot::select);
-    table = describe();
+    table =
+        CancellableIo.call(
+            () -> {
+              scans.forEach(snapshot::select);
+              return describe();
+            });
   }
 
   @Override
   public Table table() {
     return table;
+  }
+
+  @Override
+  public boolean makesClaims() {
+    return trustsClaims && (snapshot.partitioning().isPresent() || !snapshot.order().isEmpty());
   }
 
   @Override

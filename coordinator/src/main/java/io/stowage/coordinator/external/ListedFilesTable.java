@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -59,13 +60,14 @@ final class ListedFilesTable implements ExternalTable {
       boolean maySplitText) {
     this.options = options;
     this.location = location;
-    this.schema = ExternalSchemaInference.of(location, objects, options);
+    this.schema = new ExternalSchemaInference(location, objects, options);
     this.folders =
         options.hivePartitioning()
             ? Optional.of(HivePartitionColumns.ofPaths(objects.stream().map(this::pathOf).toList()))
             : Optional.empty();
+    schema.readUntil(() -> unknownName().isEmpty());
     boolean sawAllFiles = schema.filesSeen() == objects.size();
-    chooseColumns(call, sawAllFiles);
+    chooseColumns(call);
     boolean maySplit = maySplitText || options.format() instanceof ExternalFileFormat.Parquet;
     this.files =
         objects.stream()
@@ -94,18 +96,29 @@ final class ListedFilesTable implements ExternalTable {
         call, options, location, ExternalFileLister.list(location, urls), maySplitText);
   }
 
-  private void chooseColumns(ExternalTableName call, boolean sawAllFiles) {
-    // The name of each column in the table, and its name in the files or folders.
+  /** The name of each column that the table may have, and its name in the files or folders. */
+  private Map<String, String> availableColumns() {
     Map<String, String> available = new LinkedHashMap<>();
     for (String stored : schema.columns().keySet()) {
       boolean renamed = options.namesByPosition() && available.size() < options.columns().size();
       available.put(renamed ? options.columns().get(available.size()) : stored, stored);
     }
     folderFields().forEach(field -> available.putIfAbsent(field.name(), field.name()));
-    Stream.of(options.columns(), options.types().keySet(), options.excluded())
+    return available;
+  }
+
+  /** A name in the options that no file which has been looked at has. */
+  private Optional<String> unknownName() {
+    Map<String, String> available = availableColumns();
+    return Stream.of(options.columns(), options.types().keySet(), options.excluded())
         .flatMap(Collection::stream)
-        .filter(name -> sawAllFiles && !available.containsKey(name))
-        .findFirst()
+        .filter(name -> !available.containsKey(name))
+        .findFirst();
+  }
+
+  private void chooseColumns(ExternalTableName call) {
+    Map<String, String> available = availableColumns();
+    unknownName()
         .ifPresent(
             name -> {
               throw new StowageException(
@@ -115,7 +128,7 @@ final class ListedFilesTable implements ExternalTable {
             });
     for (String name : options.columns().isEmpty() ? available.keySet() : options.columns()) {
       if (!options.excluded().contains(name)) {
-        addColumn(name, available.getOrDefault(name, name));
+        addColumn(name, Objects.requireNonNull(available.get(name)));
       }
     }
     if (fields.isEmpty()) {
@@ -192,6 +205,13 @@ final class ListedFilesTable implements ExternalTable {
   @Override
   public Table table() {
     return table;
+  }
+
+  @Override
+  public boolean makesClaims() {
+    return options.format() instanceof ExternalFileFormat.Csv
+        && files.stream()
+            .anyMatch(file -> file.splittable() && file.object().size() > SMALLEST_PIECE);
   }
 
   @Override

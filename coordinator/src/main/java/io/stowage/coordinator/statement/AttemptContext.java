@@ -229,10 +229,11 @@ public final class AttemptContext implements AutoCloseable {
       metrics.wasted(data.shuffledBytes());
       throw e;
     } catch (StowageException e) {
-      if (e.state() == SqlState.FALSE_FILE_CLAIM) {
+      StowageException error = plan.external().meaningOf(e);
+      if (error.state() == SqlState.FALSE_FILE_CLAIM) {
         metrics.wasted(data.shuffledBytes());
       }
-      throw e;
+      throw error;
     } finally {
       plan.external().sink().ifPresent(ExternalSink::discardPending);
       damaged.addAll(data.damaged());

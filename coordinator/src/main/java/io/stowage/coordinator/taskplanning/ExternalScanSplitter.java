@@ -1,5 +1,7 @@
 package io.stowage.coordinator.taskplanning;
 
+import static io.stowage.coordinator.external.ExternalTable.SMALLEST_PIECE;
+
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalFileFormat;
@@ -31,8 +33,6 @@ import java.util.List;
 final class ExternalScanSplitter {
   /** Opening a file costs about as much as reading this many bytes. */
   private static final long OPENING_BYTES = 64 << 10;
-
-  private static final long SMALLEST_PIECE = ExternalTable.BYTES_PER_TASK / 4;
 
   private ExternalScanSplitter() {}
 

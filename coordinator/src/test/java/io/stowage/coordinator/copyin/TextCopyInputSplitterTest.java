@@ -1,6 +1,7 @@
 package io.stowage.coordinator.copyin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -54,13 +55,20 @@ class TextCopyInputSplitterTest {
     assertThat(
             cut(
                 "(FORMAT csv)",
-                "a long first record\r\"and a long\rsecond\"\r\nthird\\.\r\\.\rno more"))
+                "a long first record\r\"and a long\rsecond\"\rthird\\.\r\\.\rno more"))
         .containsExactly(
-            "1:a long first record\r", "2:\"and a long\rsecond\"\r\n", "3:third\\.\r", "4:\\.\r");
+            "1:a long first record\r", "2:\"and a long\rsecond\"\r", "3:third\\.\r", "4:\\.\r");
   }
 
   @Test
   void aHeaderAloneIsNoRecord() {
     assertThat(cut("(FORMAT csv, HEADER)", "h")).isEmpty();
+  }
+
+  @Test
+  void aStrayCarriageReturnAmongLineFeedsIsRefused() {
+    for (String input : List.of("one\ntwo\rand a half\n", "one\rand a half\ntwo\n")) {
+      assertThatThrownBy(() -> cut("", input)).hasMessageContaining("line 2: a carriage return");
+    }
   }
 }

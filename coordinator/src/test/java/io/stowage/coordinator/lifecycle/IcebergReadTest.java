@@ -1,12 +1,13 @@
 package io.stowage.coordinator.lifecycle;
-import java.time.ZoneOffset;
-import org.junit.jupiter.api.Test;
-import java.time.Instant;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
 
 /** Reads tables whose columns have changed, at earlier times, and with delete files. */
 class IcebergReadTest extends IcebergClusterTestBase {
@@ -22,13 +23,17 @@ class IcebergReadTest extends IcebergClusterTestBase {
             "'%s'".formatted(local.format(then.atOffset(ZoneOffset.UTC))),
             "'%s+02:00'".formatted(local.format(then.atOffset(ZoneOffset.ofHours(2)))),
             "TIMESTAMPTZ '%s'".formatted(then))) {
-      assertThat(client.run("SELECT k FROM read_iceberg('lake', 'db.t', as_of => %s)".formatted(time))).as(time).isEqualTo("1");
+      assertThat(
+              client.run("SELECT k FROM read_iceberg('lake', 'db.t', as_of => %s)".formatted(time)))
+          .as(time)
+          .isEqualTo("1");
     }
   }
 
   @Test
   void filesOfAnOlderSchemaAreNotSkippedByANamesake() {
-    client.run("CREATE TABLE lake.db.t AS SELECT g AS id, g AS price, g + 1000 AS euros FROM generate_series(1, 10) g");
+    client.run(
+        "CREATE TABLE lake.db.t AS SELECT g AS id, g AS price, g + 1000 AS euros FROM generate_series(1, 10) g");
     String query =
         "SELECT id FROM read_iceberg('lake', 'db.t', snapshot_id => %d) WHERE price = 3"
             .formatted(lake.table("db.t").currentSnapshot().snapshotId());
@@ -51,16 +56,24 @@ class IcebergReadTest extends IcebergClusterTestBase {
     client.run("INSERT INTO lake.db.keys VALUES (2, 7)");
     lake.borrowFiles("db.t", "db.ids", file -> file.withPartitionPath("region=7"));
     lake.deleteByKeysOf("db.t", "db.keys", 1, 2);
-    assertThat(client.run("SELECT id FROM read_iceberg('lake', 'db.t', exclude => 'region') ORDER BY id")).isEqualTo("1\n3");
+    assertThat(
+            client.run(
+                "SELECT id FROM read_iceberg('lake', 'db.t', exclude => 'region') ORDER BY id"))
+        .isEqualTo("1\n3");
   }
 
   @Test
   void aDeleteKeyInNanosecondsIsRefused() {
     client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id");
     lake.table("db.t").updateProperties().set("format-version", "3").commit();
-    lake.table("db.t").updateSchema().addColumn("at", Types.TimestampNanoType.withoutZone()).commit();
+    lake.table("db.t")
+        .updateSchema()
+        .addColumn("at", Types.TimestampNanoType.withoutZone())
+        .commit();
     client.run("CREATE TABLE lake.db.keys AS SELECT 1 AS id, TIMESTAMP '2024-01-01' AS at");
     lake.deleteByKeysOf("db.t", "db.keys", 2);
-    assertThat(client.error("SELECT id FROM lake.db.t")).startsWith("0A000").contains("nanoseconds");
+    assertThat(client.error("SELECT id FROM lake.db.t"))
+        .startsWith("0A000")
+        .contains("nanoseconds");
   }
 }

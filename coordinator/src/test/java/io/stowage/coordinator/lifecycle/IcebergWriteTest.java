@@ -280,10 +280,11 @@ class IcebergWriteTest extends IcebergClusterTestBase {
         .doesNotContain("secret");
   }
 
-
   @Test
   void noTableIsCreatedWithAColumnThatCannotBeWritten() {
-    assertThat(client.error("CREATE TABLE lake.db.t AS SELECT 1 AS k, md5('x')::uuid AS token")).startsWith("0A000").contains("token");
+    assertThat(client.error("CREATE TABLE lake.db.t AS SELECT 1 AS k, md5('x')::uuid AS token"))
+        .startsWith("0A000")
+        .contains("token");
     assertThat(client.error(COUNT)).startsWith("42P01");
   }
 }

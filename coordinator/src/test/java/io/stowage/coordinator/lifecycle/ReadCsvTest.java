@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -113,6 +114,67 @@ class ReadCsvTest extends ExternalFilesTestBase {
       assertThat(error("SELECT count(*) FROM read_csv('@/" + name + "', columns => 'code TEXT')"))
           .startsWith("22P04")
           .contains(name);
+    }
+  }
+
+  @Test
+  void aDeclaredColumnThatNoSampledFileHasIsLookedFor() throws IOException {
+    for (int day = 0; day < 100; day++) {
+      write("grown/%03d.csv".formatted(day), day + (day < 98 ? ",x\n" : ",x,7\n"));
+      write("upper/%03d.csv".formatted(day), "ID\n" + day + "\n");
+    }
+    assertThat(
+            run(
+                "SELECT sum(weight) FROM read_csv('@/grown', header => false, columns => 'id INTEGER, note TEXT, weight INTEGER')"))
+        .isEqualTo("14");
+    assertThat(error("SELECT sum(id) FROM read_csv('@/upper', columns => 'id INTEGER')"))
+        .startsWith("42703");
+  }
+
+  @Test
+  void aStrayCarriageReturnMakesNoRow() throws IOException {
+    write("stray.csv", "note\none\ntwo\rand a half\n");
+    assertThat(error("SELECT * FROM read_csv('@/stray.csv')"))
+        .startsWith("22P04")
+        .contains("stray.csv, line 3");
+    write("old.csv", "note\rone\rtwo\r");
+    assertThat(run("SELECT * FROM read_csv('@/old.csv')")).isEqualTo("one\ntwo");
+  }
+
+  @Test
+  void noInferredTypeDropsDigits() throws IOException {
+    write(
+        "n.csv",
+        "id,x\n9007199254740992,0.30000000000000004\n9007199254740993,0.10000000000000001\n0.5,1\n");
+    assertThat(run("SELECT count(DISTINCT id), max(x * 2) FROM read_csv('@/n.csv')"))
+        .isEqualTo("3|2");
+  }
+
+  @Test
+  void anErrorOnRowsFromAWrongCutDoesNotFailTheJob() throws IOException {
+    write(
+        "notes.csv",
+        "id,note\n"
+            + "1,plain\n".repeat(500_000)
+            + "1,\"a pasted table:\n"
+            + "0,quoted\n".repeat(500_000)
+            + "0,end\"\n"
+            + "1,plain\n".repeat(500_000));
+    // The task that would find the wrong cut does not get to it in the first attempt.
+    AtomicBoolean first = new AtomicBoolean(true);
+    try (InMemoryTestCluster.PausePoint held = new InMemoryTestCluster.PausePoint()) {
+      beforeEachTask(
+          task -> {
+            if (splitsOf(List.of(task)).stream()
+                    .anyMatch(split -> split.offset() == 0 && !split.isWhole())
+                && first.getAndSet(false)) {
+              held.stay();
+            }
+          });
+      assertThat(
+              run(
+                  "SELECT sum(1 / id) FROM read_csv('@/notes.csv', columns => 'id INTEGER, note TEXT')"))
+          .isEqualTo("1000001");
     }
   }
 }

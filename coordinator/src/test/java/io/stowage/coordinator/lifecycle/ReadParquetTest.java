@@ -6,12 +6,18 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.table.WorkerId;
 import io.stowage.sql.bind.ParameterValue;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ReadParquetTest extends ExternalFilesTestBase {
@@ -233,5 +239,59 @@ class ReadParquetTest extends ExternalFilesTestBase {
     }
     assertThat(load.join()).isEqualTo("SELECT 491520");
     assertThat(run("SELECT count(DISTINCT id), min(id) FROM t")).isEqualTo("491520|0");
+  }
+
+  @Test
+  void aDeltaTableIsRefusedByAnySpelling() throws IOException {
+    writeWithDuckDb("sales/day=1/part-0.parquet", "SELECT 7 AS id", "");
+    write("sales/_delta_log/0.json", "{}");
+    for (String url : List.of("day=*", "day=1", "day=1/part-*", "day=1/part-0.parquet")) {
+      assertThat(error("SELECT * FROM read_parquet('@/sales/%s')".formatted(url)))
+          .as(url)
+          .startsWith("0A000");
+    }
+  }
+
+  @Test
+  void infiniteDatesAndTimesAreRefused() throws IOException {
+    for (String value :
+        List.of(
+            "DATE '-infinity'",
+            "DATE 'infinity'",
+            "TIMESTAMP '-infinity'",
+            "TIMESTAMP 'infinity'")) {
+      writeWithDuckDb("far.parquet", "SELECT %s AS day".formatted(value), "");
+      assertThat(error("SELECT * FROM read_parquet('@/far.parquet')"))
+          .startsWith("22008")
+          .contains("far.parquet");
+    }
+  }
+
+  @Test
+  void twoColumnsOfOneNameAreRefused() throws IOException {
+    writeWithDuckDb("twice.parquet", "SELECT 1 AS first, 2 AS other", "");
+    Path file = lake.resolve("twice.parquet");
+    Files.writeString(
+        file,
+        Files.readString(file, StandardCharsets.ISO_8859_1).replace("other", "first"),
+        StandardCharsets.ISO_8859_1);
+    assertThat(error("SELECT * FROM read_parquet('@/twice.parquet')")).startsWith("42701");
+  }
+
+  @Test
+  void aCancellationEndsTheWaitForASilentStoreOrCatalog() throws IOException {
+    try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      admin.run(
+          "CREATE LOCATION s3 's3://b' WITH (endpoint '%s', access_key_id 'a', secret_access_key 'b', catalog 'rest', catalog_uri '%<s')"
+              .formatted("http://127.0.0.1:" + silent.getLocalPort()));
+      for (String table : List.of("read_parquet('s3://b/day')", "s3.db.t")) {
+        CompletableFuture<String> reply = admin.start("SELECT * FROM " + table);
+        try (Socket _ = silent.accept()) {
+          admin.session().cancel();
+          assertThat(SessionTestClient.errorOf(reply.orTimeout(30, TimeUnit.SECONDS)))
+              .startsWith("57014");
+        }
+      }
+    }
   }
 }

@@ -64,6 +64,11 @@ public final class ExternalUrls {
     return url.equals(FILE) ? "/" : url.substring(isS3(url) ? S3.length() : FILE.length());
   }
 
+  /** All but the last segment. */
+  public static String folderOf(String url) {
+    return url.substring(0, url.lastIndexOf('/'));
+  }
+
   /** The last segment. */
   public static String nameOf(String url) {
     return url.substring(url.lastIndexOf('/') + 1);

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** Reads COPY's options, in parentheses or in the syntax from before PostgreSQL 9. */
 final class CopyOptionsParser {
-  private static final Set<String> TRUTHS = Set.of("true", "on", "1", "match");
+  private static final Set<String> TRUTHS = Set.of("true", "on", "1");
   private static final Set<String> FALSEHOODS = Set.of("false", "off", "0");
 
   private final TokenCursor tokens;
@@ -102,6 +102,9 @@ final class CopyOptionsParser {
     }
     SqlToken token = tokens.take();
     String value = token.value().toLowerCase(Locale.ROOT);
+    if (value.equals("match")) {
+      throw token.unsupported("HEADER MATCH", "check the header first, and use HEADER");
+    }
     if (!TRUTHS.contains(value) && !FALSEHOODS.contains(value)) {
       throw token.syntaxError("TRUE or FALSE");
     }

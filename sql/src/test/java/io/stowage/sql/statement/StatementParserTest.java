@@ -3,6 +3,7 @@ package io.stowage.sql.statement;
 import static io.stowage.sql.statement.StatementParser.parse;
 import static io.stowage.sql.statement.StatementParser.parseOne;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
@@ -104,5 +105,11 @@ class StatementParserTest {
 
   private static CopyOptions options(String text) {
     return ((SqlStatement.CopyIn) parseOne("COPY t FROM STDIN " + text)).options();
+  }
+
+  @Test
+  void aHeaderThatMustMatchIsNotTakenForAnyHeader() {
+    assertThatThrownBy(() -> options("(FORMAT csv, HEADER MATCH)"))
+        .hasMessageContaining("HEADER MATCH");
   }
 }

@@ -11,11 +11,10 @@ import java.io.PushbackInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
-import java.util.zip.GZIPInputStream;
 
 /** The text of an external CSV file, which may be compressed with gzip or zstd. */
 final class CsvObjectText {
-  private static final int BUFFER_BYTES = 1 << 16;
+
   private static final String GZIP_MAGIC = "\u001F\u008B";
   private static final String ZSTD_MAGIC = "(\u00B5/\u00FD";
   private static final String BYTE_ORDER_MARK = "\u00EF\u00BB\u00BF";
@@ -77,7 +76,9 @@ final class CsvObjectText {
   /** The rows in a range of bytes that starts and ends with a line. A header is not a row. */
   DelimitedLineReader rows(long from, long to, List<String> names) {
     DelimitedLineReader lines = new DelimitedLineReader(url(), textOf(from, to), dialect, names);
-    if (from == 0 && dialect.header()) {
+    if (from > 0) {
+      lines.startAfterLineFeed();
+    } else if (dialect.header()) {
       lines.header();
     }
     return lines;
@@ -128,7 +129,7 @@ final class CsvObjectText {
 
   private InputStream decompressed(InputStream stored) throws IOException {
     if (head.startsWith(GZIP_MAGIC)) {
-      return new GZIPInputStream(stored, BUFFER_BYTES);
+      return new StrictGzipInputStream(stored);
     }
     return head.startsWith(ZSTD_MAGIC) ? new ZstdInputStream(stored) : stored;
   }

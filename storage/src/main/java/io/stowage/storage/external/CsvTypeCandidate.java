@@ -4,6 +4,9 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +28,9 @@ enum CsvTypeCandidate {
 
   /** Digits with a leading zero are a code, not a number. */
   private static final String WHOLE = "[+-]?(?:0|[1-9]\\d*+)";
+
+  /** A DOUBLE tells apart all numbers of so many digits. */
+  private static final int SAFE_DIGITS = 15;
 
   private static final String DAY = "\\d{4}-\\d\\d-\\d\\d";
 
@@ -54,8 +60,11 @@ enum CsvTypeCandidate {
     CsvTypeCandidate narrowest = null;
     for (int cell = column; cell < cells.rows() * width; cell += width) {
       // After one value, each remaining type accepts all that the narrower ones do, so it is enough
-      // to test the narrowest.
-      if (!cells.isNull(cell) && (narrowest == null || !narrowest.matchesOnFastPath(cells, cell))) {
+      // to test the narrowest. But a DOUBLE does not hold every long whole number.
+      if (!cells.isNull(cell)
+          && (narrowest == null
+              || !narrowest.matchesOnFastPath(cells, cell)
+              || (left.contains(DOUBLE) && isLong(cells, cell)))) {
         String text = cells.string(cell);
         left.removeIf(candidate -> !candidate.matches(text));
         if (left.isEmpty()) {
@@ -92,7 +101,14 @@ enum CsvTypeCandidate {
     return -1;
   }
 
+  private static boolean isLong(UnparsedCells cells, int cell) {
+    return cells.end(cell) - cells.start(cell) > SAFE_DIGITS;
+  }
+
   private boolean matchesOnFastPath(UnparsedCells cells, int cell) {
+    if (this == DOUBLE && isLong(cells, cell)) {
+      return false;
+    }
     byte[] bytes = cells.bytes();
     int to = cells.end(cell);
     if (FastValueParser.read(type, bytes, cells.start(cell), to) == FastValueParser.NOT_PARSED) {
@@ -104,9 +120,26 @@ enum CsvTypeCandidate {
 
   private boolean matches(String cell) {
     try {
-      return shape.matcher(cell).matches() && !ValueTextFormat.parse(type, cell).equals(Value.NULL);
-    } catch (StowageException _) {
+      return shape.matcher(cell).matches()
+          && switch (ValueTextFormat.parse(type, cell)) {
+            case Value.Real(double real) -> keepsDigits(real, cell.strip());
+            case Value other -> !other.equals(Value.NULL);
+          };
+    } catch (StowageException | NumberFormatException _) {
       return false;
     }
+  }
+
+  /** Whether a text is a way to print the DOUBLE nearest to it, so that no digit is lost. */
+  private static boolean keepsDigits(double nearest, String text) {
+    if (text.length() <= SAFE_DIGITS || !Double.isFinite(nearest)) {
+      return true;
+    }
+    BigDecimal written = new BigDecimal(text).stripTrailingZeros();
+    return written.compareTo(BigDecimal.valueOf(nearest)) == 0
+        || written.compareTo(
+                new BigDecimal(nearest)
+                    .round(new MathContext(written.precision(), RoundingMode.HALF_EVEN)))
+            == 0;
   }
 }

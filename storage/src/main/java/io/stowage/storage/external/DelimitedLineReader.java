@@ -35,6 +35,10 @@ final class DelimitedLineReader implements AutoCloseable {
     this.splitter = LineTokenizer.of(bytes, dialect, names);
   }
 
+  void startAfterLineFeed() {
+    bytes.startAfterLineFeed();
+  }
+
   void startAt(long firstLine) {
     linesBefore = firstLine - 1;
   }

@@ -160,7 +160,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
         return new BufferedOutputStream(new GZIPOutputStream(stored, BUFFER_BYTES), BUFFER_BYTES);
       }
       return url.endsWith(".zst")
-          ? new BufferedOutputStream(new ZstdOutputStream(stored), BUFFER_BYTES)
+          ? new BufferedOutputStream(new ZstdOutputStream(stored).setChecksum(true), BUFFER_BYTES)
           : stored;
     }
 

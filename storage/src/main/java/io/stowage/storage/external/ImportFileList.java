@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -19,11 +19,6 @@ import java.util.stream.Stream;
  *     names.
  */
 public record ImportFileList(ImportFileFormat format, List<Path> paths) {
-  /**
-   * Table formats in which a log says which files are current. Their other files hold deleted rows.
-   */
-  public static final Map<String, String> TABLE_LOGS =
-      Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
 
   public ImportFileList {
     paths = List.copyOf(paths);
@@ -31,8 +26,18 @@ public record ImportFileList(ImportFileFormat format, List<Path> paths) {
 
   /** Searches folders to any depth. Refuses files that are neither Parquet nor text. */
   public static ImportFileList under(List<Path> filesAndFolders) {
-    List<Path> paths = new ArrayList<>();
-    filesAndFolders.forEach(path -> collect(path, paths));
+    filesAndFolders.forEach(ImportFileList::requireNoTableAbove);
+    List<Path> paths =
+        FolderMarkers.listWhole(
+            () -> {
+              List<Path> found = new ArrayList<>();
+              filesAndFolders.forEach(path -> collect(path, found));
+              return found;
+            },
+            path -> path.toAbsolutePath().toString(),
+            folders ->
+                folders.forEach(
+                    folder -> requireNone(Path.of(folder), Set.of(FolderMarkers.INCOMPLETE))));
     if (paths.isEmpty()) {
       throw new StowageException(
           SqlState.BAD_COPY_FILE_FORMAT,
@@ -72,11 +77,8 @@ public record ImportFileList(ImportFileFormat format, List<Path> paths) {
   }
 
   private static List<Path> entriesOf(Path folder) throws IOException {
-    for (String log : TABLE_LOGS.keySet()) {
-      if (Files.exists(folder.resolve(log))) {
-        throw tableFormatError(folder.toString(), log);
-      }
-    }
+    requireNone(folder, FolderMarkers.TABLE_LOGS.keySet());
+    requireNone(folder, Set.of(FolderMarkers.INCOMPLETE));
     try (Stream<Path> entries = Files.list(folder)) {
       return entries
           .filter(entry -> !ExternalUrls.isHidden(entry.getFileName().toString()))
@@ -85,11 +87,19 @@ public record ImportFileList(ImportFileFormat format, List<Path> paths) {
     }
   }
 
-  /** The error for a folder that has one of the {@link #TABLE_LOGS}. */
-  public static StowageException tableFormatError(String folder, String log) {
-    return new StowageException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "%s is a %s table, whose files may hold deleted rows; export it as plain Parquet first"
-            .formatted(folder, TABLE_LOGS.get(log)));
+  private static void requireNoTableAbove(Path path) {
+    for (Path above = path.toAbsolutePath().normalize().getParent();
+        above != null;
+        above = above.getParent()) {
+      requireNone(above, FolderMarkers.TABLE_LOGS.keySet());
+    }
+  }
+
+  private static void requireNone(Path folder, Set<String> markers) {
+    for (String marker : markers) {
+      if (Files.exists(folder.resolve(marker))) {
+        throw FolderMarkers.refusal(folder.toString(), marker);
+      }
+    }
   }
 }

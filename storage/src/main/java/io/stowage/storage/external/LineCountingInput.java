@@ -18,6 +18,7 @@ final class LineCountingInput {
 
   private final InputStream input;
   private final byte[] buffer = new byte[1 << 16];
+  private final LineEndings endings = new LineEndings();
   private long bufferOffset;
   private int position;
   private int limit;
@@ -53,12 +54,22 @@ final class LineCountingInput {
 
   /** Whether a byte that was just taken ends a row. It takes the second half of a CR LF. */
   boolean endsRow(int taken) throws IOException {
-    if (taken == '\r' && peek() == '\n') {
-      take();
-    } else if (taken == '\r') {
-      line++;
+    if (taken != '\n' && taken != '\r') {
+      return taken == END;
     }
-    return taken == '\n' || taken == '\r' || taken == END;
+    boolean returnAlone = taken == '\r' && peek() != '\n';
+    endings.add(!returnAlone);
+    if (returnAlone) {
+      line++;
+    } else if (taken == '\r') {
+      take();
+    }
+    return true;
+  }
+
+  /** For a part of a longer text. */
+  void startAfterLineFeed() {
+    endings.add(true);
   }
 
   /**

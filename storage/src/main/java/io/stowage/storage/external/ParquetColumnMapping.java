@@ -2,7 +2,6 @@ package io.stowage.storage.external;
 
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
@@ -11,12 +10,13 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigInteger;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Maps a column of an external Parquet file to one of our types, and to a function that converts
  * its values.
  */
-record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conversion) {
+record ParquetColumnMapping(DataType type, Function<ParquetValues, Vector> conversion) {
   private static final int UNSIGNED_LONG_DIGITS = 20;
 
   static ParquetColumnMapping of(ColumnSchema column) {
@@ -24,13 +24,12 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
       case null -> unannotated(column);
       case LogicalType.NullType _ ->
           new ParquetColumnMapping(
-              DataType.TEXT, reader -> Vector.allNull(DataType.TEXT, reader.getRecordCount()));
+              DataType.TEXT, stored -> Vector.allNull(DataType.TEXT, stored.count()));
       case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
           new ParquetColumnMapping(DataType.TEXT, ParquetValueConverter::texts);
       case LogicalType.UuidType _ ->
           new ParquetColumnMapping(DataType.UUID, ParquetValueConverter::uuids);
-      case LogicalType.DateType _ ->
-          new ParquetColumnMapping(DataType.DATE, ParquetValueConverter::integers);
+      case LogicalType.DateType _ -> moments(DataType.DATE, days -> days);
       case LogicalType.IntType integer -> integer(integer);
       case LogicalType.DecimalType decimal when decimal.precision() <= DataType.MAX_PRECISION ->
           decimal(column, DataType.decimal(decimal.precision(), decimal.scale()));
@@ -77,7 +76,7 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
     return integer.isSigned()
         ? bounded(type, least, ~least)
         : new ParquetColumnMapping(
-            type, reader -> ParquetValueConverter.map(reader, value -> value & ~least));
+            type, stored -> ParquetValueConverter.map(stored, value -> value & ~least));
   }
 
   private static ParquetColumnMapping decimal(ColumnSchema column, DataType type) {
@@ -85,21 +84,27 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
       long greatest = BigInteger.TEN.pow(type.precision()).longValueExact() - 1;
       return bounded(type, -greatest, greatest);
     }
-    return new ParquetColumnMapping(type, reader -> ParquetValueConverter.decimals(reader, type));
+    return new ParquetColumnMapping(type, stored -> ParquetValueConverter.decimals(stored, type));
   }
 
   /** Nanoseconds are cut off. */
   private static ParquetColumnMapping timestamp(DataType type, LogicalType.TimeUnit unit) {
-    return new ParquetColumnMapping(
+    return moments(
         type,
         switch (unit) {
-          case MILLIS ->
-              reader ->
-                  ParquetValueConverter.map(reader, millis -> Math.multiplyExact(millis, 1000));
-          case MICROS -> ParquetValueConverter::integers;
-          case NANOS ->
-              reader -> ParquetValueConverter.map(reader, nanos -> Math.floorDiv(nanos, 1000));
+          case MILLIS -> millis -> Math.multiplyExact(millis, 1000);
+          case MICROS -> micros -> micros;
+          case NANOS -> nanos -> Math.floorDiv(nanos, 1000);
         });
+  }
+
+  private static ParquetColumnMapping moments(DataType type, LongUnaryOperator inOurUnit) {
+    return new ParquetColumnMapping(
+        type,
+        stored ->
+            ParquetValueConverter.map(
+                stored,
+                value -> ParquetValueConverter.checkedMoment(type, inOurUnit.applyAsLong(value))));
   }
 
   /**
@@ -109,9 +114,9 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
   private static ParquetColumnMapping bounded(DataType type, long least, long greatest) {
     return new ParquetColumnMapping(
         type,
-        reader ->
+        stored ->
             ParquetValueConverter.map(
-                reader,
+                stored,
                 value -> {
                   if (value < least || value > greatest) {
                     throw ParquetValueConverter.outOfRange(type);
@@ -122,6 +127,6 @@ record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conver
 
   private static ParquetColumnMapping boxed(DataType type, Function<byte[], Value> meaning) {
     return new ParquetColumnMapping(
-        type, reader -> ParquetValueConverter.binaries(reader, type, meaning));
+        type, stored -> ParquetValueConverter.binaries(stored, type, meaning));
   }
 }

@@ -1,21 +1,21 @@
 package io.stowage.storage.external;
 
+import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.thrift.PageHeaderReader;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.PageEncodingStats;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.storage.objectstore.ObjectReader;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 
 /**
  * Bounds the memory that decoding other writers' Parquet takes in this process. A page can only be
@@ -25,8 +25,8 @@ import org.apache.parquet.format.Util;
  * <p>A thread waits only while it holds nothing, so waiting cannot deadlock.
  */
 final class ParquetDecodingMemory {
-  /** The pages of a column that the library decodes ahead of the one that is being read. */
-  static final int PAGES_AHEAD = 2;
+  /** The pages of a column that are held besides the one that is being read. */
+  private static final int PAGES_AHEAD = 2;
 
   private static final long HEAP = Runtime.getRuntime().maxMemory();
 
@@ -66,14 +66,22 @@ final class ParquetDecodingMemory {
     }
   }
 
+  /** Throws if a page of so many bytes and values could not be decoded. */
+  void requireRoomForPage(long bytes, long values) {
+    if (bytes > largestPage) {
+      throw tooLarge("a page", bytes, largestPage);
+    }
+    if (Long.BYTES * values > capacity) {
+      throw tooLarge("a page", Long.BYTES * values, capacity);
+    }
+  }
+
   /** Waits until these chunks of a file can be decoded side by side. */
   Claim claim(ObjectReader file, List<ColumnMetaData> chunks) {
     long bytes = 0;
     for (ColumnMetaData chunk : chunks) {
       PageSize page = pageSizeOf(chunk, file);
-      if (page.bytes() > largestPage) {
-        throw tooLarge("a page", page.bytes(), largestPage);
-      }
+      requireRoomForPage(page.bytes(), 0);
       long decoded =
           Math.min(
               new PageSize(chunk.totalUncompressedSize(), chunk.numValues()).decodedBytes(),
@@ -98,15 +106,15 @@ final class ParquetDecodingMemory {
     long offset = chunk.dataPageOffset();
     byte[] start = file.read(offset, Math.clamp(file.object().size() - offset, 0, HEADER_BYTES));
     try {
-      PageHeader header = Util.readPageHeader(new ByteArrayInputStream(start));
-      var first = header.getData_page_header();
-      var second = header.getData_page_header_v2();
+      PageHeader header = PageHeaderReader.read(new ThriftCompactReader(ByteBuffer.wrap(start)));
+      var first = header.dataPageHeader();
+      var second = header.dataPageHeaderV2();
       long values =
           first != null
-              ? first.getNum_values()
-              : second != null ? second.getNum_values() : average.values();
-      return new PageSize(header.getUncompressed_page_size(), values);
-    } catch (IOException _) {
+              ? first.numValues()
+              : second != null ? second.numValues() : average.values();
+      return new PageSize(header.uncompressedPageSize(), values);
+    } catch (RuntimeException _) {
       return average;
     }
   }

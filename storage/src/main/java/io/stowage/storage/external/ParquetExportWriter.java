@@ -2,6 +2,7 @@ package io.stowage.storage.external;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.table.Field;
+import io.stowage.storage.objectstore.DurableFolders;
 import io.stowage.storage.store.DiskErrors;
 import io.stowage.storage.write.ParquetWriter;
 import java.io.IOException;
@@ -44,8 +45,10 @@ public final class ParquetExportWriter implements AutoCloseable {
   public void finish() {
     writer.finish();
     try {
+      channel.force(true);
       channel.close();
       Files.move(unfinished, path, StandardCopyOption.ATOMIC_MOVE);
+      DurableFolders.sync(path.toAbsolutePath().resolveSibling(""));
     } catch (IOException e) {
       throw DiskErrors.of("write " + path, e);
     }

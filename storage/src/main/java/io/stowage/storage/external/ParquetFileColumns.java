@@ -1,35 +1,43 @@
 package io.stowage.storage.external;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.StoredObject;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.Semaphore;
 
 /** The top-level columns of an external Parquet file, and the library's reader of that file. */
 final class ParquetFileColumns implements AutoCloseable {
-  /** The most that the library fetches of a column at once. Its own default is 128 MB. */
+  /** The most that is fetched of a column at once. */
   static final int REQUEST_BYTES = 4 << 20;
 
-  static {
-    System.setProperty("hardwood.internal.sequentialChunkSize", Integer.toString(REQUEST_BYTES));
-    System.setProperty(
-        "hardwood.internal.maxOutstanding", Integer.toString(ParquetDecodingMemory.PAGES_AHEAD));
-    System.setProperty("hardwood.internal.maxCoalescedBytes", Integer.toString(REQUEST_BYTES));
-  }
+  /** So much of a file's end is fetched at first, in the hope that it holds the footer. */
+  private static final int TAIL_BYTES = 64 << 10;
 
-  /** The threads that decode pages, for all files that this process reads. */
-  private static final dev.hardwood.HardwoodContext DECODERS =
-      dev.hardwood.HardwoodContext.create(ParquetDecodingMemory.DECODER_THREADS);
+  /** A parsed footer takes several times its size. */
+  private static final int MOST_FOOTER_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, TAIL_BYTES, 256 << 20);
+
+  /** The bytes of all footers that this process is parsing. */
+  private static final Semaphore FOOTER_BYTES = new Semaphore(MOST_FOOTER_BYTES, true);
 
   /**
    * A top-level column.
@@ -56,24 +64,73 @@ final class ParquetFileColumns implements AutoCloseable {
   }
 
   private final String url;
+  private final ObjectReader object;
   private final ParquetFileReader reader;
 
   /**
    * A small file is fetched in one request if {@code readsRows}, and not in one for each column.
    */
-  ParquetFileColumns(ObjectReader object, boolean readsRows) {
-    this.url = object.object().url();
-    long size = object.object().size();
+  ParquetFileColumns(ObjectReader stored, boolean readsRows) {
+    this.url = stored.object().url();
+    long size = stored.object().size();
     try {
-      this.reader =
-          ParquetFileReader.open(
-              readsRows && size <= REQUEST_BYTES
-                  ? InputFile.of(ByteBuffer.wrap(object.read(0, (int) size)))
-                  : new ObjectInputFile(object),
-              DECODERS);
-    } catch (IOException | RuntimeException e) {
+      int length = (int) Math.min(size, readsRows && size <= REQUEST_BYTES ? size : TAIL_BYTES);
+      this.object = new WithFetchedTail(stored, stored.read(size - length, length));
+      this.reader = parseFooter(new ObjectInputFile(object));
+      requireConsistent(reader.getFileMetaData(), reader.getFileSchema());
+    } catch (IOException | RuntimeException | StackOverflowError e) {
       throw failure(e);
     }
+  }
+
+  private static ParquetFileReader parseFooter(InputFile file) throws IOException {
+    int length = footerLengthOf(file);
+    if (length > MOST_FOOTER_BYTES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "its footer claims to have %d MB, and this node allows %d MB; if it is not damaged, write it with fewer row groups, or give the nodes more memory"
+              .formatted(length >> 20, MOST_FOOTER_BYTES >> 20));
+    }
+    FOOTER_BYTES.acquireUninterruptibly(length);
+    try {
+      return ParquetFileReader.open(file, ParquetChunkReader.DECODERS);
+    } finally {
+      FOOTER_BYTES.release(length);
+    }
+  }
+
+  /** Zero where the library will refuse the file without reading a footer. */
+  private static int footerLengthOf(InputFile file) throws IOException {
+    if (file.length() < Long.BYTES) {
+      return 0;
+    }
+    ByteBuffer end = file.readRange(file.length() - Long.BYTES, Long.BYTES);
+    int length = end.order(ByteOrder.LITTLE_ENDIAN).getInt();
+    return end.equals(UTF_8.encode("PAR1")) && length > 0 && length < file.length() ? length : 0;
+  }
+
+  /** No checksum covers a footer, but it says each number of rows several times. */
+  private static void requireConsistent(FileMetaData footer, FileSchema schema) {
+    long rows = 0;
+    for (RowGroup group : footer.rowGroups()) {
+      rows = Math.addExact(rows, group.numRows());
+      for (ColumnSchema column : schema.getColumns()) {
+        long values = group.columns().get(column.columnIndex()).metaData().numValues();
+        if (group.numRows() < 0
+            || (column.maxRepetitionLevel() == 0 && values != group.numRows())) {
+          throw new IllegalStateException("a column does not have its row group's number of rows");
+        }
+      }
+    }
+    // Some writers leave the total out.
+    if (rows != footer.numRows() && footer.numRows() != 0) {
+      throw new IllegalStateException("its row groups do not have its number of rows");
+    }
+  }
+
+  /** The file's bytes, of which some have been fetched already. */
+  ObjectReader object() {
+    return object;
   }
 
   ParquetFileReader reader() {
@@ -100,11 +157,14 @@ final class ParquetFileColumns implements AutoCloseable {
       descendantsLeft += Objects.requireNonNullElse(element.numChildren(), 0);
       leaves += element.isPrimitive() ? 1 : 0;
     }
+    if (columns.stream().map(TopLevelColumn::name).distinct().count() < columns.size()) {
+      throw new StowageException(SqlState.DUPLICATE_COLUMN, "it has two columns of one name");
+    }
     return columns;
   }
 
   /** The library reports damage with exceptions of many kinds, and wraps the store's own. */
-  StowageException failure(Exception failure) {
+  StowageException failure(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof StowageException ours) {
         return String.valueOf(ours.getMessage()).contains(url)
@@ -134,13 +194,40 @@ final class ParquetFileColumns implements AutoCloseable {
     }
   }
 
+  private static final class WithFetchedTail implements ObjectReader {
+    private final ObjectReader stored;
+    private final byte[] tail;
+
+    WithFetchedTail(ObjectReader stored, byte[] tail) {
+      this.stored = stored;
+      this.tail = tail;
+    }
+
+    @Override
+    public StoredObject object() {
+      return stored.object();
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      Objects.checkFromIndexSize(offset, length, object().size());
+      long from = offset - (object().size() - tail.length);
+      return from < 0
+          ? stored.read(offset, length)
+          : Arrays.copyOfRange(tail, (int) from, (int) from + length);
+    }
+
+    @Override
+    public void close() {}
+  }
+
   private record ObjectInputFile(ObjectReader object) implements InputFile {
     @Override
     public void open() {}
 
     @Override
     public ByteBuffer readRange(long offset, int length) {
-      Objects.checkFromIndexSize(offset, length, length());
+
       return ByteBuffer.wrap(object.read(offset, length));
     }
 

@@ -6,8 +6,6 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.Statistics;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnSchema;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
@@ -20,7 +18,6 @@ import io.stowage.storage.encoding.LittleEndianBytes;
 import io.stowage.storage.external.ParquetFileColumns.TopLevelColumn;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.objectstore.ObjectReader;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * wanted columns are fetched, and a row group is skipped if its statistics rule out a match.
  */
 final class ParquetSplitReader implements FileColumnReader {
+  private static final int COLUMNS_AT_ONCE = 8;
+
   private record StoredColumn(TopLevelColumn column, ParquetColumnMapping mapping) {
     ColumnMetaData chunkIn(RowGroup group) {
       return group.columns().get(column.leaf().columnIndex()).metaData();
@@ -50,7 +50,8 @@ final class ParquetSplitReader implements FileColumnReader {
   private final List<Optional<StoredColumn>> stored;
   private final List<StoredColumn> present;
   private final Deque<PositionedRowGroup> groups = new ArrayDeque<>();
-  private final List<ColumnReader> readers = new ArrayList<>();
+  private final List<ParquetChunkReader> readers = new ArrayList<>();
+  private int batchRows;
   private long position;
   private long nextPosition;
   private long groupEnd;
@@ -61,8 +62,8 @@ final class ParquetSplitReader implements FileColumnReader {
       ExternalSplit split,
       List<ExternalColumn> wanted,
       Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
-    this.object = object;
     this.file = new ParquetFileColumns(object, !wanted.isEmpty());
+    this.object = file.object();
     this.wanted = wanted;
     try {
       List<TopLevelColumn> columns = file.columns();
@@ -103,7 +104,6 @@ final class ParquetSplitReader implements FileColumnReader {
     return split.offset() <= middle && middle < split.end();
   }
 
-  /** As the library defines it for {@link RowGroupPredicate#byteRange}. */
   private static long middleOf(RowGroup group) {
     List<ColumnChunk> chunks = group.columns();
     long bytes = chunks.stream().mapToLong(chunk -> chunk.metaData().totalCompressedSize()).sum();
@@ -176,46 +176,42 @@ final class ParquetSplitReader implements FileColumnReader {
       position = nextPosition;
       nextPosition += batch.rows();
       return batch;
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       throw file.failure(e);
     }
   }
 
-  /** Columns are chosen by position, since the library takes a dot in a name for nesting. */
-  private void start(PositionedRowGroup next) throws IOException {
+  private void start(PositionedRowGroup next) {
     RowGroup group = next.group();
     nextPosition = next.firstRow();
     groupEnd = nextPosition + group.numRows();
     long bytes = present.stream().mapToLong(it -> it.chunkIn(group).totalUncompressedSize()).sum();
-    int batchRows =
+    batchRows =
         Math.clamp(Batch.TARGET_BYTES / Math.max(1, bytes / group.numRows()), 1, Batch.TARGET_ROWS);
-    long middle = middleOf(group);
     memory =
         ParquetDecodingMemory.SHARED.claim(
             object, present.stream().map(it -> it.chunkIn(group)).toList());
-    for (StoredColumn column : present) {
-
-      readers.add(
-          file.reader()
-              .buildColumnReader(column.column().leaf().columnIndex())
-              .filter(RowGroupPredicate.byteRange(middle, middle + 1))
-              .batchSize(batchRows)
-              .build());
-    }
+    present.stream()
+        .map(column -> column.column().leaf())
+        .gather(
+            Gatherers.mapConcurrent(
+                COLUMNS_AT_ONCE,
+                leaf ->
+                    new ParquetChunkReader(object, leaf, group.columns().get(leaf.columnIndex()))))
+        .forEachOrdered(readers::add);
   }
 
-  private Batch nextOfGroup() throws IOException {
-    int rows = (int) Math.min(Batch.TARGET_ROWS, groupEnd - nextPosition);
+  /** A batch ends where a page of any column does. */
+  private Batch nextOfGroup() {
+    int rows = (int) Math.min(batchRows, groupEnd - nextPosition);
+    for (ParquetChunkReader reader : readers) {
+      rows = Math.min(rows, reader.available());
+    }
     List<Vector> vectors = new ArrayList<>();
-    for (ColumnReader reader : readers) {
-      int count = reader.nextBatch() ? reader.getRecordCount() : 0;
-      if (count == 0 || count > rows || (count < rows && !vectors.isEmpty())) {
-        throw new IllegalStateException("a column does not have its row group's number of rows");
-      }
-      rows = count;
+    for (ParquetChunkReader reader : readers) {
       StoredColumn column = present.get(vectors.size());
       try {
-        vectors.add(column.mapping().conversion().apply(reader));
+        vectors.add(column.mapping().conversion().apply(reader.take(rows)));
       } catch (StowageException e) {
         throw ParquetFileColumns.inColumn(object.object().url(), column.column().name(), e);
       }
@@ -233,23 +229,15 @@ final class ParquetSplitReader implements FileColumnReader {
     return memory.bytes();
   }
 
-  private void closeReaders() throws IOException {
-    try {
-      while (!readers.isEmpty()) {
-        readers.removeLast().close();
-      }
-    } finally {
-      memory.release().run();
-      memory = ParquetDecodingMemory.Claim.NONE;
-    }
+  private void closeReaders() {
+    readers.clear();
+    memory.release().run();
+    memory = ParquetDecodingMemory.Claim.NONE;
   }
 
   @Override
   public void close() {
-    try (file) {
-      closeReaders();
-    } catch (IOException e) {
-      throw file.failure(e);
-    }
+    closeReaders();
+    file.close();
   }
 }

@@ -1,8 +1,6 @@
 package io.stowage.storage.external;
 
-import dev.hardwood.Validity;
-import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.internal.reader.Page;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
@@ -18,9 +16,9 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -28,58 +26,63 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the current batch of a Hardwood column reader into a vector. */
+/** Converts decoded values of a Parquet page into a vector. */
 final class ParquetValueConverter {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+  private static final long FIRST_DAY = -JULIAN_DAY_OF_EPOCH;
+  private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+  private static final long FIRST_MICROSECOND = TimeUnit.DAYS.toMicros(FIRST_DAY);
 
   private ParquetValueConverter() {}
 
-  static Vector booleans(ColumnReader reader) {
-    boolean[] source = reader.getBooleans();
-    long[] values = new long[reader.getRecordCount()];
-    Arrays.setAll(values, row -> source[row] ? 1 : 0);
-    return new LongVector(values, nullsOf(reader), values.length);
+  static Vector booleans(ParquetValues stored) {
+    boolean[] source = ((Page.BooleanPage) stored.page()).values();
+    long[] values = new long[stored.count()];
+    Arrays.setAll(values, row -> source[stored.from() + row] ? 1 : 0);
+    return new LongVector(values, stored.nulls(), values.length);
   }
 
-  static LongVector integers(ColumnReader reader) {
-    int rows = reader.getRecordCount();
+  static LongVector integers(ParquetValues stored) {
+    int to = stored.from() + stored.count();
     long[] values =
-        reader.getColumnSchema().type() == PhysicalType.INT64
-            ? Arrays.copyOf(reader.getLongs(), rows)
-            : Arrays.stream(reader.getInts(), 0, rows).asLongStream().toArray();
-    return new LongVector(values, nullsOf(reader), rows);
+        stored.page() instanceof Page.LongPage longs
+            ? Arrays.copyOfRange(longs.values(), stored.from(), to)
+            : Arrays.stream(((Page.IntPage) stored.page()).values(), stored.from(), to)
+                .asLongStream()
+                .toArray();
+    return new LongVector(values, stored.nulls(), values.length);
   }
 
   /** As {@link #integers}, with a change to each one that is not NULL. */
-  static Vector map(ColumnReader reader, LongUnaryOperator change) {
-    LongVector vector = integers(reader);
+  static Vector map(ParquetValues stored, LongUnaryOperator change) {
+    LongVector vector = integers(stored);
     long[] values = vector.values();
     Arrays.setAll(values, row -> vector.isNull(row) ? 0 : change.applyAsLong(values[row]));
     return vector;
   }
 
-  static Vector unsignedLongs(ColumnReader reader) {
-    LongVector low = integers(reader);
+  static Vector unsignedLongs(ParquetValues stored) {
+    LongVector low = integers(stored);
     return new Int128Vector(new long[low.size()], low.values(), low.nulls(), low.size()).narrow();
   }
 
-  static Vector reals(ColumnReader reader) {
-    double[] values = new double[reader.getRecordCount()];
-    if (reader.getColumnSchema().type() == PhysicalType.DOUBLE) {
-      System.arraycopy(reader.getDoubles(), 0, values, 0, values.length);
+  static Vector reals(ParquetValues stored) {
+    double[] values = new double[stored.count()];
+    if (stored.page() instanceof Page.DoublePage doubles) {
+      System.arraycopy(doubles.values(), stored.from(), values, 0, values.length);
     } else {
-      float[] source = reader.getFloats();
-      Arrays.setAll(values, row -> source[row]);
+      float[] source = ((Page.FloatPage) stored.page()).values();
+      Arrays.setAll(values, row -> source[stored.from() + row]);
     }
-    return new DoubleVector(values, nullsOf(reader), values.length);
+    return new DoubleVector(values, stored.nulls(), values.length);
   }
 
-  static Vector texts(ColumnReader reader) {
-    return Utf8Validator.checked(byteStrings(reader));
+  static Vector texts(ParquetValues stored) {
+    return Utf8Validator.checked(byteStrings(stored));
   }
 
-  static Vector uuids(ColumnReader reader) {
-    TextVector uuids = byteStrings(reader);
+  static Vector uuids(ParquetValues stored) {
+    TextVector uuids = byteStrings(stored);
     if (IntStream.range(0, uuids.size())
         .anyMatch(row -> !uuids.isNull(row) && uuids.length(row) != DataType.UUID_BYTES)) {
       throw outOfRange(DataType.UUID);
@@ -87,75 +90,65 @@ final class ParquetValueConverter {
     return uuids;
   }
 
-  static TextVector byteStrings(ColumnReader reader) {
-    Validity validity = reader.getLeafValidity();
-    byte[] bytes = reader.getBinaryValues();
-    int[] starts = reader.getBinaryStarts();
-    int[] ends = reader.getBinaryEnds();
+  static TextVector byteStrings(ParquetValues stored) {
     long length = 0;
-    for (int row = 0; row < reader.getRecordCount(); row++) {
-      length += validity.isNull(row) ? 0 : ends[row] - starts[row];
+    for (int row = 0; row < stored.count(); row++) {
+      length += stored.isNull(row) ? 0 : stored.bytes(row).length;
     }
-    if (length > Math.max(bytes.length, Batch.TARGET_BYTES)) {
-      return repeatedByteStrings(reader);
+    if (length > Batch.TARGET_BYTES) {
+      return repeatedByteStrings(stored);
     }
-    TextVectorBuilder builder = new TextVectorBuilder(reader.getRecordCount(), length);
-    for (int row = 0; row < reader.getRecordCount(); row++) {
-      if (validity.isNull(row)) {
-        builder.appendNull();
-      } else {
-        builder.append(bytes, starts[row], ends[row]);
-      }
+    TextVectorBuilder builder = new TextVectorBuilder(stored.count(), length);
+    for (int row = 0; row < stored.count(); row++) {
+      append(stored.isNull(row) ? null : stored.bytes(row), builder);
     }
     return builder.build();
   }
 
   /** Copies each long value of a dictionary once, and not once for each row that has it. */
-  private static TextVector repeatedByteStrings(ColumnReader reader) {
-    Validity validity = reader.getLeafValidity();
-    int[] starts = reader.getBinaryStarts();
-    int[] ends = reader.getBinaryEnds();
-    int[] codes = new int[reader.getRecordCount()];
-    Map<Long, Integer> codeOfRange = new HashMap<>();
+  private static TextVector repeatedByteStrings(ParquetValues stored) {
+    int[] codes = new int[stored.count()];
+    IdentityHashMap<byte @Nullable [], Integer> codeOfValue = new IdentityHashMap<>();
     TextVectorBuilder distinct = new TextVectorBuilder(codes.length, 0);
     for (int row = 0; row < codes.length; row++) {
-      boolean isNull = validity.isNull(row);
-      long range = isNull ? -1 : (long) starts[row] << Integer.SIZE | ends[row];
-      if (codeOfRange.putIfAbsent(range, codeOfRange.size()) == null) {
-        if (isNull) {
-          distinct.appendNull();
-        } else {
-          distinct.append(reader.getBinaryValues(), starts[row], ends[row]);
-        }
+      byte[] value = stored.isNull(row) ? null : stored.bytes(row);
+      if (codeOfValue.putIfAbsent(value, codeOfValue.size()) == null) {
+        append(value, distinct);
       }
-      codes[row] = Objects.requireNonNull(codeOfRange.get(range));
+      codes[row] = Objects.requireNonNull(codeOfValue.get(value));
     }
     return distinct.build().gather(codes, codes.length);
   }
 
+  private static void append(byte @Nullable [] value, TextVectorBuilder builder) {
+    if (value == null) {
+      builder.appendNull();
+    } else {
+      builder.append(value, 0, value.length);
+    }
+  }
+
   /** Big-endian two's complement, of any length. Those with few digits need no objects. */
-  static Vector decimals(ColumnReader reader, DataType type) {
-    Validity validity = reader.getLeafValidity();
-    byte[] bytes = reader.getBinaryValues();
-    int[] starts = reader.getBinaryStarts();
-    int[] ends = reader.getBinaryEnds();
+  static Vector decimals(ParquetValues stored, DataType type) {
+
     BigInteger beyond = BigInteger.TEN.pow(type.precision());
     long small = beyond.min(BigInteger.ONE.shiftLeft(Long.SIZE - Byte.SIZE - 1)).longValue();
-    Int128VectorBuilder builder = new Int128VectorBuilder(reader.getRecordCount());
-    for (int row = 0; row < reader.getRecordCount(); row++) {
-      if (validity.isNull(row)) {
+    Int128VectorBuilder builder = new Int128VectorBuilder(stored.count());
+    for (int row = 0; row < stored.count(); row++) {
+      if (stored.isNull(row)) {
         builder.appendNull();
         continue;
       }
-      long value = bytes[starts[row]];
-      for (int at = starts[row] + 1; at < ends[row] && Math.abs(value) < small; at++) {
+      byte[] bytes = stored.bytes(row);
+      long value = bytes[0];
+      for (int at = 1; at < bytes.length && Math.abs(value) < small; at++) {
         value = value << Byte.SIZE | (bytes[at] & 0xFF);
       }
       if (Math.abs(value) < small) {
         builder.append(value >> 63, value);
         continue;
       }
-      BigInteger large = new BigInteger(bytes, starts[row], ends[row] - starts[row]);
+      BigInteger large = new BigInteger(bytes);
       if (large.abs().compareTo(beyond) >= 0) {
         throw outOfRange(type);
       }
@@ -166,15 +159,17 @@ final class ParquetValueConverter {
 
   static StowageException outOfRange(DataType type) {
     return new StowageException(
-        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a value is out of range for its type " + type);
+        type.isDateOrTime()
+            ? SqlState.DATETIME_FIELD_OVERFLOW
+            : SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "a value is out of range for its type " + type);
   }
 
-  static Vector binaries(ColumnReader reader, DataType type, Function<byte[], Value> meaning) {
-    Validity validity = reader.getLeafValidity();
-    byte[][] values = reader.getBinaries();
-    VectorBuilder builder = VectorBuilder.of(type, reader.getRecordCount());
-    for (int row = 0; row < reader.getRecordCount(); row++) {
-      builder.append(validity.isNull(row) ? Value.NULL : meaning.apply(values[row]));
+  static Vector binaries(ParquetValues stored, DataType type, Function<byte[], Value> meaning) {
+
+    VectorBuilder builder = VectorBuilder.of(type, stored.count());
+    for (int row = 0; row < stored.count(); row++) {
+      builder.append(stored.isNull(row) ? Value.NULL : meaning.apply(stored.bytes(row)));
     }
     return builder.build();
   }
@@ -182,19 +177,26 @@ final class ParquetValueConverter {
   /** INT96, as Spark and Hive write it: the nanosecond of a Julian day. */
   static Value legacyTimestamp(byte[] bytes) {
     long day = LittleEndianBytes.getInt(bytes, Long.BYTES) - JULIAN_DAY_OF_EPOCH;
-    return new Value.Whole(
-        TimeUnit.DAYS.toMicros(day) + Math.floorDiv(LittleEndianBytes.getLong(bytes, 0), 1000));
+    try {
+      long micros =
+          Math.addExact(
+              Math.multiplyExact(day, TimeUnit.DAYS.toMicros(1)),
+              Math.floorDiv(LittleEndianBytes.getLong(bytes, 0), 1000));
+      return new Value.Whole(checkedMoment(DataType.TIMESTAMP, micros));
+    } catch (ArithmeticException _) {
+      throw outOfRange(DataType.TIMESTAMP);
+    }
   }
 
-  private static boolean @Nullable [] nullsOf(ColumnReader reader) {
-    Validity validity = reader.getLeafValidity();
-    if (!validity.hasNulls()) {
-      return null;
+  /** Refuses what no date or time can be here, such as the values that stand for infinity. */
+  static long checkedMoment(DataType type, long value) {
+    boolean fits =
+        type.equals(DataType.DATE)
+            ? FIRST_DAY <= value && value <= LAST_DAY
+            : FIRST_MICROSECOND <= value && value < Long.MAX_VALUE;
+    if (!fits) {
+      throw outOfRange(type);
     }
-    boolean[] nulls = new boolean[reader.getRecordCount()];
-    for (int row = 0; row < nulls.length; row++) {
-      nulls[row] = validity.isNull(row);
-    }
-    return nulls;
+    return value;
   }
 }

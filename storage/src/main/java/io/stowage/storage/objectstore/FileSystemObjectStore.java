@@ -1,5 +1,7 @@
 package io.stowage.storage.objectstore;
 
+import static io.stowage.model.external.ExternalUrls.folderOf;
+
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
@@ -56,6 +58,14 @@ final class FileSystemObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean isFolder(String url) {
+    return perform(
+        "list",
+        url,
+        path -> attributesOf(path).filter(BasicFileAttributes::isDirectory).isPresent());
+  }
+
+  @Override
   public void list(String prefix, Consumer<StoredObject> found) {
     String start = ExternalUrls.nameOf(prefix);
     listFolder(folderOf(prefix), start, List.of(), found);
@@ -82,6 +92,9 @@ final class FileSystemObjectStore implements ObjectStore {
           }
         }
       }
+    } catch (NoSuchFileException e) {
+      throw ObjectStoreErrors.missing(
+          folder + "/" + ExternalUrls.nameOf(String.valueOf(e.getFile())));
     } catch (IOException e) {
       throw DiskErrors.of("list " + folder, e);
     }
@@ -135,7 +148,8 @@ final class FileSystemObjectStore implements ObjectStore {
               folder.resolve(token),
               folder.resolve(ExternalUrls.nameOf(url)),
               StandardCopyOption.ATOMIC_MOVE);
-          return sync(folder);
+          DurableFolders.sync(folder);
+          return folder;
         });
   }
 
@@ -157,7 +171,7 @@ final class FileSystemObjectStore implements ObjectStore {
           } catch (FileAlreadyExistsException _) {
             return false;
           }
-          sync(folder);
+          DurableFolders.sync(folder);
           return true;
         });
   }
@@ -169,7 +183,9 @@ final class FileSystemObjectStore implements ObjectStore {
         folderOf(url),
         path -> {
           try (PathHandle folder = PathHandle.open(path)) {
-            return Files.deleteIfExists(folder.path().resolve(ExternalUrls.nameOf(url)));
+            boolean deleted = Files.deleteIfExists(folder.path().resolve(ExternalUrls.nameOf(url)));
+            DurableFolders.sync(folder.path());
+            return deleted;
           } catch (NoSuchFileException _) {
             return false;
           }
@@ -289,19 +305,8 @@ final class FileSystemObjectStore implements ObjectStore {
     }
   }
 
-  private static String folderOf(String url) {
-    return url.substring(0, url.lastIndexOf('/'));
-  }
-
   private static StoredObject describe(String url, BasicFileAttributes attributes) {
     return new StoredObject(url, attributes.size(), attributes.lastModifiedTime().toString());
-  }
-
-  private static Path sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
-    }
-    return folder;
   }
 
   private final class FileReader implements ObjectReader {

@@ -38,12 +38,6 @@ final class ObjectRangeInputStream extends InputStream {
     return count;
   }
 
-  /** A gzip reader asks this to learn whether another member follows. */
-  @Override
-  public int available() {
-    return Math.clamp(buffer.remaining() + end - fetched, 0, Integer.MAX_VALUE);
-  }
-
   private boolean fill() {
     if (!buffer.hasRemaining() && fetched < end) {
       buffer = ByteBuffer.wrap(reader.read(fetched, (int) Math.min(requestBytes, end - fetched)));

@@ -21,6 +21,9 @@ public interface ObjectStore {
   /** The current version of a file. A folder is not one. */
   Optional<StoredObject> find(String url);
 
+  /** Whether there is a folder. Some stores have one only while it holds a file. */
+  boolean isFolder(String url);
+
   /**
    * Reports, in any order, the files at any depth whose URLs start with a prefix. A {@linkplain
    * ExternalUrls#isHidden hidden} folder may be reported as an empty file in place of its contents.

@@ -135,6 +135,7 @@ final class PathHandle implements AutoCloseable {
       } catch (FileAlreadyExistsException _) {
         // Another task of the same job was first.
       }
+      DurableFolders.sync(path());
       return child(name);
     }
   }

@@ -92,6 +92,18 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean isFolder(String url) {
+    return request(
+        "list",
+        url,
+        key ->
+            !client
+                .listObjectsV2(it -> it.bucket(bucket).prefix(key + "/").maxKeys(1))
+                .contents()
+                .isEmpty());
+  }
+
+  @Override
   public ObjectReader open(StoredObject object) {
     return new ObjectReader() {
       @Override

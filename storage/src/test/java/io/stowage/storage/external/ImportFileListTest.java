@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -129,5 +130,32 @@ class ImportFileListTest {
                     ? "NULL"
                     : ValueTextFormat.format(types.get(c), row.get(c)))
         .collect(Collectors.joining("|"));
+  }
+
+  @Test
+  void aFolderThatCopyHasNotFinishedIsRefused() throws IOException {
+    String part = "part-aaaaaaaaaaaa-00000-0000.csv";
+    write(part, "id\n1\n");
+    write("_INCOMPLETE", "");
+    for (Path named : List.of(folder, folder.resolve(part))) {
+      assertThatThrownBy(() -> ImportFileList.under(List.of(named)))
+          .hasMessageContaining("has not finished");
+    }
+  }
+
+  @Test
+  void aPartitionOfADeltaTableIsRefused() throws IOException {
+    write("day=1/x.csv", "id\n1\n");
+    write("_delta_log/0.json", "{}");
+    assertThatThrownBy(() -> ImportFileList.under(List.of(folder.resolve("day=1"))))
+        .hasMessageContaining("Delta Lake");
+  }
+
+  @Test
+  void aListingThatOverlappedACopyIsRepeated() {
+    List<String> whole =
+        List.of("/out/part-aaaaaaaaaaaa-00000-0000.csv", "/out/part-aaaaaaaaaaaa-00001-0000.csv");
+    Iterator<List<String>> listings = List.of(whole.subList(0, 1), whole, whole).iterator();
+    assertThat(FolderMarkers.listWhole(listings::next, path -> path, _ -> {})).isEqualTo(whole);
   }
 }

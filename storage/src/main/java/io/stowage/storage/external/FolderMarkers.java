@@ -1,0 +1,87 @@
+package io.stowage.storage.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** The hidden names which say that the files beside and below them must not be read as they are. */
+public final class FolderMarkers {
+  /** Is in a folder while a COPY makes its files appear. */
+  public static final String INCOMPLETE = "_INCOMPLETE";
+
+  public static final String SUCCESS = "_SUCCESS";
+
+  /**
+   * Table formats in which a log says which files are current. Their other files hold deleted rows.
+   */
+  public static final Map<String, String> TABLE_LOGS =
+      Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
+
+  private static final Pattern PART = Pattern.compile("part-\\p{XDigit}{12}-\\d+-\\d+\\.[a-z.]+");
+
+  private static final int MOST_LISTINGS = 3;
+
+  private FolderMarkers() {}
+
+  /** Whether a file has a name that COPY gives to those of a folder. */
+  public static boolean isPartOfCopy(String name) {
+    return PART.matcher(name).matches();
+  }
+
+  /** The error for a folder that has {@link #INCOMPLETE} or one of the {@link #TABLE_LOGS}. */
+  public static StowageException refusal(String folder, String marker) {
+    return marker.equals(INCOMPLETE)
+        ? new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "%s/%s shows that a COPY into its folder has not finished; wait for it, or run it again"
+                .formatted(folder, marker))
+        : new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "%s is a %s table, whose files may hold deleted rows; export it as plain Parquet first"
+                .formatted(folder, TABLE_LOGS.get(marker)));
+  }
+
+  /**
+   * Lists files so that none of a COPY's is missed. A listing takes time, and so may see some files
+   * of a COPY and miss its marker too. But then, once the marker is seen to be gone, a second
+   * listing differs from the first.
+   *
+   * @param list gives the files' URLs or paths
+   * @param requireComplete throws if any of some folders has {@link #INCOMPLETE} now
+   */
+  public static <T> List<T> listWhole(
+      Supplier<List<T>> list, Function<T, String> pathOf, Consumer<List<String>> requireComplete) {
+    List<T> files = list.get();
+    for (int tries = 1; ; tries++) {
+      List<String> parts = partsIn(files, pathOf);
+      if (parts.isEmpty()) {
+        return files;
+      }
+      requireComplete.accept(parts.stream().map(ExternalUrls::folderOf).distinct().toList());
+      List<T> again = list.get();
+      if (partsIn(again, pathOf).equals(parts)) {
+        return files;
+      }
+      if (tries == MOST_LISTINGS) {
+        throw new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the files from %s on keep changing while they are listed; wait until the COPYs there have finished"
+                .formatted(parts.getFirst()));
+      }
+      files = again;
+    }
+  }
+
+  private static <T> List<String> partsIn(List<T> files, Function<T, String> pathOf) {
+    return files.stream()
+        .map(pathOf)
+        .filter(path -> isPartOfCopy(ExternalUrls.nameOf(path)))
+        .toList();
+  }
+}

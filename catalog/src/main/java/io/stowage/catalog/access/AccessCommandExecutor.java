@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,17 +28,19 @@ import java.util.stream.Stream;
  */
 public final class AccessCommandExecutor {
   private static final int MAX_USERS = 10_000;
-  private static final int MAX_GRANTS = 100_000;
 
   private final AccessControl accessControl;
+  private final ObjIntConsumer<String> requireShareOfGrants;
   private final LongFunction<JobRecord> jobs;
   private final BiConsumer<JobRecord, JobFailure> cancel;
 
   public AccessCommandExecutor(
       AccessControl accessControl,
+      ObjIntConsumer<String> requireShareOfGrants,
       LongFunction<JobRecord> jobs,
       BiConsumer<JobRecord, JobFailure> cancel) {
     this.accessControl = accessControl;
+    this.requireShareOfGrants = requireShareOfGrants;
     this.jobs = jobs;
     this.cancel = cancel;
   }
@@ -131,6 +134,7 @@ public final class AccessCommandExecutor {
             .filter(grant -> !accessControl.grants.contains(grant))
             .toList();
     requireRoom((long) accessControl.grants.size() + fresh.size());
+    requireShareOfGrants.accept(actor.name(), fresh.size());
     accessControl.grants.addAll(fresh);
   }
 
@@ -255,10 +259,11 @@ public final class AccessCommandExecutor {
   }
 
   private static void requireRoom(long grants) {
-    if (grants > MAX_GRANTS) {
+    if (grants > AccessControl.MAX_GRANTS) {
       throw error(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a cluster may have %d grants; grant to PUBLIC, or on ALL TABLES".formatted(MAX_GRANTS));
+          "a cluster may have %d grants; grant to PUBLIC, or on ALL TABLES"
+              .formatted(AccessControl.MAX_GRANTS));
     }
   }
 

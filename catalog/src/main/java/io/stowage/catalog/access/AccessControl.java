@@ -32,6 +32,8 @@ public final class AccessControl {
   /** The owner of a table. A table without such a record belongs to the admin. */
   public record TableOwnership(String table, String owner) {}
 
+  public static final int MAX_GRANTS = 100_000;
+
   private final LocationRegistry locations = new LocationRegistry();
   final NavigableMap<String, CatalogUser> users = new TreeMap<>();
   final Map<String, String> owners = new TreeMap<>();
@@ -62,6 +64,14 @@ public final class AccessControl {
 
   public List<TableGrant> grants() {
     return List.copyOf(grants);
+  }
+
+  public int countGrants() {
+    return grants.size();
+  }
+
+  public int countGrantsOn(String key) {
+    return grantsOn(key).size();
   }
 
   public LocationRegistry locations() {

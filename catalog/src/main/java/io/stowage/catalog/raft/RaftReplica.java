@@ -253,8 +253,7 @@ public final class RaftReplica implements AutoCloseable {
     if (!leads()) {
       return Optional.empty();
     }
-    var message =
-        RatisStateMachine.ENTRY.toMessage(new RatisStateMachine.CommandLogEntry(now, command));
+    var message = RatisStateMachine.ENTRY.toMessage(machine.entryFor(command, now));
     requireFinalized(message);
     byte[] entry = message.toByteArray();
 

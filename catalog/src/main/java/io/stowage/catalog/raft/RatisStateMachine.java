@@ -4,6 +4,7 @@ import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.StowageException;
@@ -38,8 +39,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private static final System.Logger LOGGER = System.getLogger(RatisStateMachine.class.getName());
 
-  /** A log entry: a command, and the time at which the leader accepted it. */
-  record CommandLogEntry(CatalogTime time, CatalogCommand<?> command) {}
+  /**
+   * A log entry: a command, the time at which the leader accepted it, and the leader's capacity.
+   */
+  record CommandLogEntry(CatalogTime time, CatalogCommand<?> command, long capacity) {}
 
   static final ProtoCodec<CommandLogEntry, RequestsProto.LogEntry> ENTRY =
       new ProtoCodec<>(CommandLogEntry.class, RequestsProto.LogEntry.getDefaultInstance());
@@ -81,6 +84,16 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
     fail(cause);
+  }
+
+  /** The log entry with which this member, as the leader, proposes a command. */
+  CommandLogEntry entryFor(CatalogCommand<?> command, CatalogTime now) {
+    return new CommandLogEntry(
+        now,
+        command,
+        state.clusterVersion().orElse(0) >= SoftwareRelease.CATALOG_CAPACITY_VERSION
+            ? CatalogMemoryLimit.capacityOf(Runtime.getRuntime().maxMemory())
+            : CatalogMemoryLimit.NONE);
   }
 
   CatalogState state() {
@@ -153,7 +166,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private CommandResult apply(CommandLogEntry entry) {
     try {
-      Object reply = state.apply(entry.command(), entry.time());
+      Object reply = state.apply(entry.command(), entry.time(), entry.capacity());
       return new CommandResult(() -> reply);
     } catch (RuntimeException rejection) {
       // A bug affects every member in the same way. Stopping for it would stop all of them, at

@@ -158,13 +158,7 @@ record CatalogTransaction(
     return !now.equals(then)
         && !(now.isPresent()
             && then.filter(now.get()::differsOnlyInRowsFrom).isPresent()
-            && isOrigin(name));
-  }
-
-  private boolean isOrigin(String name) {
-    return workspace.drafts.values().stream()
-        .flatMap(draft -> draft.origin().stream())
-        .anyMatch(origin -> origin.name().equals(name));
+            && workspace.hasOrigin(name));
   }
 
   private Optional<Long> versionOf(String name) {

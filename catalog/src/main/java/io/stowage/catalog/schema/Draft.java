@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.table.AppendStatisticsMerger;
+import io.stowage.catalog.table.MetadataSize;
 import java.util.Optional;
 
 /**
@@ -27,6 +28,15 @@ record Draft(String name, Optional<ObjectState> replaced, Optional<Origin> origi
           Optional.of(
               appended.map(first -> AppendStatisticsMerger.combine(first, rows)).orElse(rows)));
     }
+  }
+
+  long heapBytes() {
+    return 4 * MetadataSize.ENTRY
+        + MetadataSize.of(name)
+        + origin.flatMap(Origin::appended).stream()
+            .flatMap(rows -> rows.files().stream())
+            .mapToLong(MetadataSize::of)
+            .sum();
   }
 
   Draft withOrigin(Optional<Origin> other) {

@@ -8,6 +8,7 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.View;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -97,6 +98,27 @@ public final class Namespace {
     return keysAfter(definitions.all(), after).filter(definitions::has).map(definitions::of);
   }
 
+  /** Throws unless the transaction, if there is one, has room to change these objects. */
+  void requireRoomToChange(String user, Collection<String> names) {
+    memory().requireRoomToCopy(user, keysToCopy(names));
+  }
+
+  /** Likewise, for a statement that may drop them. */
+  public void requireReserveToChange(Collection<String> names) {
+    memory().requireReserveToCopy(keysToCopy(names));
+  }
+
+  private List<String> keysToCopy(Collection<String> names) {
+    return transaction.stream()
+        .flatMap(own -> names.stream().filter(name -> own.keyOf(name).isEmpty()))
+        .map(this::committedKeyOf)
+        .toList();
+  }
+
+  CatalogMemoryLimit memory() {
+    return workspaces.memory();
+  }
+
   CatalogObjects objects() {
     return objects;
   }
@@ -128,16 +150,24 @@ public final class Namespace {
 
   /** The views that name a table or a view in their own queries. */
   List<View> viewsReading(String name) {
-    return definitionsAfter("")
-        .flatMap(definition -> definition.view().stream())
-        .filter(view -> view.reads(name))
+    return objects
+        .definitions()
+        .readersOf(name)
+        .flatMap(key -> nameOf(key).stream())
+        .sorted()
+        .flatMap(reader -> view(reader).stream())
         .toList();
   }
 
   /** The names of the tables and views in a schema, which is named as an object. */
   List<String> membersOf(String schema) {
-    return Stream.concat(objects.keysStartingWith(schema).stream(), privateNames().stream())
-        .filter(name -> name.startsWith(schema) && !name.equals(schema))
+    return Stream.of(
+            schema,
+            StorageKeys.inWorkspace(scope.temporary(), schema),
+            StorageKeys.inWorkspace(scope.transaction(), schema))
+        .flatMap(prefix -> objects.keysStartingWith(prefix).stream())
+        .map(StorageKeys::nameOf)
+        .filter(name -> !name.equals(schema))
         .filter(name -> kindOf(name).isPresent())
         .distinct()
         .sorted()

@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
@@ -11,6 +12,7 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.View;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,7 +64,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     }
     AccessCommand.Privileges named = command.changedPrivileges().orElseThrow();
     boolean onSchemas = Privilege.ON_SCHEMA.containsAll(named.kinds());
-    List<String> keys =
+    List<String> changed =
         named.tables().stream()
             // Everybody may use public and create in it, so granting that changes nothing.
             .filter(name -> !name.equals(PUBLIC))
@@ -71,8 +73,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
                     ObjectNames.isSchema(name) && !onSchemas && names.kindOf(name).isPresent()
                         ? names.membersOf(name).stream()
                         : Stream.of(name))
-            .map(names::keyForChange)
             .toList();
+    names.requireRoomToChange(user.name(), changed);
+    List<String> keys = changed.stream().map(names::keyForChange).toList();
     var keyed = new AccessCommand.Privileges(named.kinds(), keys, named.grantees());
     return keys.isEmpty()
         ? Optional.empty()
@@ -138,6 +141,20 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   void drop(String name) {
     names.objects().remove(names.keyForChange(name));
     names.transaction().ifPresent(own -> own.noteDrop(name));
+  }
+
+  /** Throws unless the catalog has room for the longer names, and for a transaction's copies. */
+  void requireRoomToRename(String from, String to) {
+    List<String> renamed = new ArrayList<>(List.of(from));
+    if (ObjectNames.isSchema(from)) {
+      renamed.addAll(names.membersOf(from));
+    }
+    List<String> changed = new ArrayList<>(renamed);
+    renamed.forEach(name -> names.viewsReading(name).forEach(view -> changed.add(view.name())));
+    names
+        .memory()
+        .requireRoom(user.name(), (MetadataSize.of(to) - MetadataSize.of(from)) * changed.size());
+    names.requireRoomToChange(user.name(), Set.copyOf(changed));
   }
 
   /** The views that read the object, and the objects in a schema, follow it. */

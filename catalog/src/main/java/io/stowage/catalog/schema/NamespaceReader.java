@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /** Answers a session's questions about names, views and schemas, and checks its right to read. */
 public record NamespaceReader(Namespace names) {
-  private static final long PAGE_BYTES = 1 << 20;
+  private static final long PAGE_BYTES = 2 << 20;
 
   /** The keys of the tables that a statement needs, and the views that it needs. */
   public record RequiredObjects(List<String> tableKeys, List<View> views) {}
@@ -78,9 +78,9 @@ public record NamespaceReader(Namespace names) {
   private boolean mayRead(UserIdentity user, String name, Collection<String> views) {
     String key = names.keyOf(name);
     return accessControl().mayRead(user, key)
-        || views.stream()
-            .flatMap(view -> names.view(view).stream())
-            .anyMatch(view -> view.reads(name) && accessControl().mayRead(ownerOf(view), key));
+        || names.viewsReading(name).stream()
+            .anyMatch(
+                view -> views.contains(view.name()) && accessControl().mayRead(ownerOf(view), key));
   }
 
   /** Those of these views that are no longer at these versions, or may no longer be read. */
@@ -132,7 +132,7 @@ public record NamespaceReader(Namespace names) {
               accessControl().ownerOf(next.key()),
               next.view(),
               next.comments()));
-      bytes += next.bytes();
+      bytes += next.heapBytes();
     }
     return page;
   }

@@ -1,6 +1,7 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.table.View;
 import java.util.Collections;
 import java.util.Map;
@@ -47,7 +48,33 @@ public record ObjectDefinition(String key, Optional<View> view, Map<String, Stri
         otherKey, view.map(own -> own.named(StorageKeys.nameOf(otherKey))), comments);
   }
 
-  /** Roughly the memory that it takes. */
+  /** The heap that it takes, as {@link MetadataSize} counts it. */
+  long heapBytes() {
+    return MetadataSize.OBJECT
+        + MetadataSize.of(key)
+        + view.map(ObjectDefinition::heapBytes).orElse(0L)
+        + comments.entrySet().stream()
+            .mapToLong(each -> entryBytes(each.getKey(), each.getValue()))
+            .sum();
+  }
+
+  private static long heapBytes(View view) {
+    long bytes =
+        MetadataSize.of(view.query()) + view.fields().stream().mapToLong(MetadataSize::of).sum();
+    for (View.Input input : view.inputs()) {
+      bytes += entryBytes(input.written(), input.relation());
+      for (View.InputColumn column : input.columns()) {
+        bytes += MetadataSize.of(column.field()) + entryBytes(column.presentName().orElse(""), "");
+      }
+    }
+    return bytes;
+  }
+
+  private static long entryBytes(String name, String text) {
+    return MetadataSize.ENTRY + MetadataSize.of(name) + MetadataSize.of(text);
+  }
+
+  /** Its size as the limit on all definitions counts it. */
   long bytes() {
     int overhead = 100;
     long columns =

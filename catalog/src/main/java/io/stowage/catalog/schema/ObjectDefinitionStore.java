@@ -1,19 +1,28 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.table.View;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Stores the definitions of schemas and views, and the comments on all objects, by key. */
 public final class ObjectDefinitionStore {
-  private static final long MOST_BYTES = 128 << 20;
+  static final long MOST_BYTES = 128 << 20;
 
   private final NavigableMap<String, ObjectDefinition> definitions = new TreeMap<>();
+
+  /** The keys of the views that name each table or view. */
+  private final SetMultimap<String, String> readers = HashMultimap.create();
+
   private long bytes;
+  private long heapBytes;
 
   public ObjectDefinitionStore(List<ObjectDefinition> stored) {
     stored.forEach(this::put);
@@ -33,9 +42,30 @@ public final class ObjectDefinitionStore {
     return Objects.requireNonNullElseGet(definitions.get(key), () -> ObjectDefinition.empty(key));
   }
 
+  /** The keys of the views that name a table or a view, in any session and in no order. */
+  Stream<String> readersOf(String name) {
+    return readers.get(name).stream();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long bytesOf(String key) {
+    return has(key) ? of(key).bytes() : 0;
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  long heapBytesOf(String key) {
+    return has(key) ? of(key).heapBytes() : 0;
+  }
+
   /** Throws if storing this would make the catalog too large. */
   void requireRoomFor(ObjectDefinition definition) {
-    long growth = definition.bytes() - (has(definition.key()) ? of(definition.key()).bytes() : 0);
+    long growth = definition.bytes() - bytesOf(definition.key());
     if (growth > 0 && bytes + growth > MOST_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -47,10 +77,22 @@ public final class ObjectDefinitionStore {
     remove(definition.key());
     definitions.put(definition.key(), definition);
     bytes += definition.bytes();
+    heapBytes += definition.heapBytes();
+    inputsOf(definition).forEach(input -> readers.put(input, definition.key()));
   }
 
   void remove(String key) {
     ObjectDefinition old = definitions.remove(key);
-    bytes -= old == null ? 0 : old.bytes();
+    if (old != null) {
+      bytes -= old.bytes();
+      heapBytes -= old.heapBytes();
+      inputsOf(old).forEach(input -> readers.remove(input, key));
+    }
+  }
+
+  private static Stream<String> inputsOf(ObjectDefinition definition) {
+    return definition.view().stream()
+        .flatMap(view -> view.inputs().stream())
+        .map(View.Input::relation);
   }
 }

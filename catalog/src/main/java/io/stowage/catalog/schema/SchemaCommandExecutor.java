@@ -12,6 +12,7 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -64,7 +65,7 @@ public final class SchemaCommandExecutor {
       throw new StowageException(
           SqlState.UNDEFINED_OBJECT, "user \"%s\" does not exist".formatted(owner));
     }
-    objects.definitions().requireRoomFor(ObjectDefinition.empty(name));
+    names.memory().requireRoomFor(owner, ObjectDefinition.empty(name));
     String key = names.keyForChange(name);
     objects.definitions().put(ObjectDefinition.empty(key));
     objects.accessControl().setOwner(key, owner);
@@ -89,9 +90,9 @@ public final class SchemaCommandExecutor {
         throw ObjectKind.TABLE.missing(relation);
       }
     }
-    objects
-        .definitions()
-        .requireRoomFor(objects.definitions().of(names.keyOf(name)).withView(view));
+    names
+        .memory()
+        .requireRoomFor(actor.name(), objects.definitions().of(names.keyOf(name)).withView(view));
     String key = names.keyForChange(name);
     objects.putView(key, view);
     if (!replaces) {
@@ -118,7 +119,9 @@ public final class SchemaCommandExecutor {
             .filter(name -> !drop.ifExists() || names.kindOf(name).isPresent())
             .toList();
     named.forEach(name -> requireOwned(name, drop.kind()));
-    editor.withDependents(named, drop.cascade()).forEach(editor::drop);
+    Set<String> dropped = editor.withDependents(named, drop.cascade());
+    names.requireReserveToChange(dropped);
+    dropped.forEach(editor::drop);
   }
 
   private void rename(SchemaCommand.RenameObject rename) {
@@ -128,6 +131,7 @@ public final class SchemaCommandExecutor {
     }
     requireOwned(name, rename.kind() == ObjectKind.TABLE ? kindOfRelation(name) : rename.kind());
     editor.requireFreeName(rename.newName());
+    editor.requireRoomToRename(name, rename.newName());
     editor.rename(name, rename.newName());
   }
 
@@ -138,7 +142,8 @@ public final class SchemaCommandExecutor {
     UnaryOperator<ObjectDefinition> change =
         old -> old.withComment(comment.column().orElse(SchemaObject.ITSELF), comment.text());
     ObjectDefinitionStore definitions = objects.definitions();
-    definitions.requireRoomFor(change.apply(definitions.of(names.keyOf(name))));
+    names.requireRoomToChange(actor.name(), List.of(name));
+    names.memory().requireRoomFor(actor.name(), change.apply(definitions.of(names.keyOf(name))));
     definitions.put(change.apply(definitions.of(names.keyForChange(name))));
   }
 

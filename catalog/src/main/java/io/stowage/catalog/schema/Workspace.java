@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,6 +24,9 @@ public final class Workspace {
   /** By name. Only a transaction has any. */
   final NavigableMap<String, Draft> drafts = new TreeMap<>();
 
+  private final Multiset<String> origins = HashMultiset.create();
+  private long draftBytes;
+
   Workspace(WorkspaceImage image) {
     number = image.number();
     token = image.token();
@@ -34,6 +39,21 @@ public final class Workspace {
   }
 
   void put(Draft draft) {
-    drafts.put(draft.name(), draft);
+    Draft old = drafts.put(draft.name(), draft);
+    if (old != null) {
+      old.origin().ifPresent(origin -> origins.remove(origin.name()));
+      draftBytes -= old.heapBytes();
+    }
+    draft.origin().ifPresent(origin -> origins.add(origin.name()));
+    draftBytes += draft.heapBytes();
+  }
+
+  /** Whether one of the copies was made from this table, and has only had rows appended. */
+  boolean hasOrigin(String name) {
+    return origins.contains(name);
+  }
+
+  long draftBytes() {
+    return draftBytes;
   }
 }

@@ -20,6 +20,7 @@ public final class WorkspaceRegistry {
 
   private final CatalogObjects objects;
   private final Predicate<CoordinatorId> isAlive;
+  private final CatalogMemoryLimit memory;
   private final Map<Long, Workspace> byNumber = new TreeMap<>();
   private final Map<String, Workspace> byToken = new HashMap<>();
 
@@ -29,7 +30,15 @@ public final class WorkspaceRegistry {
       Predicate<CoordinatorId> isAlive) {
     this.objects = objects;
     this.isAlive = isAlive;
+    memory =
+        new CatalogMemoryLimit(
+            objects, () -> byNumber.values().stream().mapToLong(Workspace::draftBytes).sum());
     stored.forEach(this::add);
+  }
+
+  /** The limit on all objects, those in workspaces included. */
+  public CatalogMemoryLimit memory() {
+    return memory;
   }
 
   public List<Workspace.WorkspaceImage> image() {

@@ -21,12 +21,14 @@ import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.SessionQuery;
 import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.ObjectDefinitionStore;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.ReplicaRepairFinder;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -144,13 +146,20 @@ public final class CatalogState {
     return all;
   }
 
+  /** Applies a command without a limit on memory. */
+  public <R> R apply(CatalogCommand<R> command, CatalogTime now) {
+    return apply(command, now, CatalogMemoryLimit.NONE);
+  }
+
   /**
    * Applies a command, or rejects it with a {@link StowageException}.
    *
    * @param now the time at which it was accepted, which may be before that of the last command
+   * @param capacity how much memory the objects may take, as in {@link CatalogMemoryLimit}
    */
   @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
-  public synchronized <R> R apply(CatalogCommand<R> command, CatalogTime now) {
+  public synchronized <R> R apply(CatalogCommand<R> command, CatalogTime now, long capacity) {
+    workspaces.memory().setCapacity(capacity);
     originState.requireNoPredecessor();
 
     Object reply =
@@ -326,9 +335,10 @@ public final class CatalogState {
     ClusterTopology topology = nodes.topology();
     List<String> owners = keys.stream().map(accessControl::ownerOf).toList();
     return () ->
-        IntStream.range(0, page.size())
-            .mapToObj(i -> TableSummaryBuilder.table(page.get(i), owners.get(i), topology))
-            .toList();
+        MetadataSize.firstPage(
+            IntStream.range(0, page.size())
+                .mapToObj(i -> TableSummaryBuilder.table(page.get(i), owners.get(i), topology)),
+            summary -> MetadataSize.of(summary.table()));
   }
 
   private Supplier<List<PartitionSummary>> partitions(String name) {
@@ -352,12 +362,13 @@ public final class CatalogState {
                         && own.scheme().routing().equals(other.scheme().routing()))
             .toList();
     return () ->
-        alike.stream()
-            .sorted(Comparator.comparingLong(Table::layoutVersion))
-            .map(Table::layout)
-            .distinct()
-            .limit(CatalogQuery.MAX_PAGE)
-            .toList();
+        MetadataSize.firstPage(
+            alike.stream()
+                .sorted(Comparator.comparingLong(Table::layoutVersion))
+                .map(Table::layout)
+                .distinct()
+                .limit(CatalogQuery.MAX_PAGE),
+            MetadataSize::of);
   }
 
   private Supplier<ReplicaRepairList> repairs(int limit) {
@@ -368,7 +379,12 @@ public final class CatalogState {
     List<TableVersionSet> versionSets = List.copyOf(allVersionSets().values());
     BiPredicate<WorkerId, FileId> barred = replicas.barred();
     long asOf = sequence.last();
-    return () -> new ReplicaRepairList(asOf, current.find(versionSets, limit, barred));
+    return () ->
+        new ReplicaRepairList(
+            asOf,
+            MetadataSize.firstPage(
+                current.find(versionSets, limit, barred).stream(),
+                repair -> MetadataSize.of(repair.table()) + MetadataSize.of(repair.file())));
   }
 
   private Supplier<List<FragmentedTable>> fragmentedTables(int limit) {

@@ -32,6 +32,7 @@ import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.CommitConflictDetector;
 import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.UserIdentity;
@@ -184,6 +185,7 @@ final class JobCommandProcessor {
     AccessCommandExecutor executor =
         new AccessCommandExecutor(
             accessControl,
+            workspaces.memory()::requireRoomForGrants,
             jobStore::get,
             (other, reason) ->
                 endFromAfar(other, JobState.CANCELLED, reason, JobMetrics.NONE, now));
@@ -265,6 +267,7 @@ final class JobCommandProcessor {
     if (!stale.isEmpty()) {
       return new BeginReply.Stale(stale);
     }
+    names.requireReserveToChange(readWriteSet.target().stream().toList());
     Optional<String> target = readWriteSet.target().map(names::keyForChange);
     if (target.isPresent()) {
       nodes.fixPlacement();
@@ -392,18 +395,22 @@ final class JobCommandProcessor {
     if (!unsafe.isEmpty()) {
       return new CommitReply.TooFewReplicas(unsafe);
     }
-    Optional<TableManifest> next =
+    long version = sequence.last() + 1;
+    Optional<TableVersionSet> next =
         TableChangeApplier.next(
-            name,
-            Suppliers.memoize(() -> tables.manifest(target).orElseThrow()),
-            () -> tables.pinnedManifest(target, attempt.number()),
-            change,
-            sequence.last() + 1);
-    long version = sequence.next();
+                name,
+                Suppliers.memoize(() -> tables.manifest(target).orElseThrow()),
+                () -> tables.pinnedManifest(target, attempt.number()),
+                change,
+                version)
+            .map(manifest -> tables.withPublished(target, manifest, version));
+    next.ifPresent(
+        versions ->
+            workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));
+    var _ = sequence.next();
     nodes.fixPlacement();
     accessControl.recordChange(job.submission().user(), target, command.change());
-    next.ifPresentOrElse(
-        manifest -> tables.publish(target, manifest, version), () -> tables.drop(target));
+    next.ifPresentOrElse(versions -> tables.publish(target, versions), () -> tables.drop(target));
     updateDependents.run();
     return new CommitReply.Published(
         end(job, JobState.DONE, Optional.empty(), command.metrics(), now));

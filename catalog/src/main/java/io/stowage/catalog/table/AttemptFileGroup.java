@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -105,6 +106,13 @@ public final class AttemptFileGroup {
         edges,
         columns,
         files.stream().map(file -> MetadataInterner.holders(file.holders())).toList());
+  }
+
+  /** The heap that it takes, without its edges. */
+  long heapBytes() {
+    return MetadataSize.OBJECT / 2
+        + (long) MetadataSize.FILE * size()
+        + MetadataSize.sum(Set.copyOf(columns.subpartitions), MetadataSize::of);
   }
 
   public int size() {

@@ -51,6 +51,7 @@ public final class TableMetadataStore {
   private final Map<String, Long> sizes = new HashMap<>();
 
   private final LongConsumer onLoss;
+  private long heapBytes;
 
   /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
   public TableMetadataStore(Map<String, TableVersionSet> stored, LongConsumer onLoss) {
@@ -66,6 +67,11 @@ public final class TableMetadataStore {
   /** A view of the temporary tables and of transactions' copies, by key. */
   public NavigableMap<String, TableVersionSet> privateVersionSets() {
     return Collections.unmodifiableNavigableMap(privateVersionSets);
+  }
+
+  /** The heap that all tables take. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   public TableVersionSet versionsOf(String name) {
@@ -132,6 +138,17 @@ public final class TableMetadataStore {
    * @param number a number from the catalog's sequence that nothing else has
    */
   public void publish(String key, TableManifest manifest, long number) {
+    publish(key, withPublished(key, manifest, number));
+  }
+
+  /** Stores what {@link #withPublished} has just returned. */
+  public void publish(String key, TableVersionSet next) {
+    sizes.remove(key);
+    store(key, next);
+  }
+
+  /** What would be stored under the key if the manifest were published. It changes nothing. */
+  public TableVersionSet withPublished(String key, TableManifest manifest, long number) {
     Table table = manifest.table();
     List<AttemptFileGroup> written = new ArrayList<>(newGroups(manifest));
     for (SecondLayout layout : table.secondLayouts()) {
@@ -156,7 +173,7 @@ public final class TableMetadataStore {
             asSet.apply(manifest.files()),
             DeletionVectorIndex.of(manifest.files(), versionSet::group),
             layouts);
-    makeCurrent(key, versionSet, version, !shared.isEmpty());
+    return withCurrent(versionSet, version, !shared.isEmpty());
   }
 
   /**
@@ -168,7 +185,7 @@ public final class TableMetadataStore {
         versionsOf(from).current().orElseThrow().copiedAs(StorageKeys.nameOf(to), number);
     Stream<Long> attempts =
         version.allFiles().flatMap(files -> files.positions().keySet().stream());
-    makeCurrent(to, versionsOf(to).with(sharedGroups(to, attempts)), version, true);
+    publish(to, withCurrent(versionsOf(to).with(sharedGroups(to, attempts)), version, true));
   }
 
   /** The groups of those attempts whose files another table has too. */
@@ -180,11 +197,10 @@ public final class TableMetadataStore {
         .toList();
   }
 
-  private void makeCurrent(
-      String key, TableVersionSet versionSet, TableVersion version, boolean hasOthersFiles) {
+  private TableVersionSet withCurrent(
+      TableVersionSet versionSet, TableVersion version, boolean hasOthersFiles) {
     TableVersionSet next = versionSet.succeededBy(Optional.of(version)).pruned(this::isPinned);
-    sizes.remove(key);
-    store(key, hasOthersFiles ? next.trimmed() : next);
+    return hasOthersFiles ? next.trimmed() : next;
   }
 
   private List<AttemptFileGroup> newGroups(TableManifest manifest) {
@@ -344,6 +360,7 @@ public final class TableMetadataStore {
         changed.put(attempt, liveFiles.group(attempt));
       }
     }
+    heapBytes += next.heapBytes() - versionsOf(key).heapBytes();
     setsFor(key).compute(key, (_, _) -> next.versions().isEmpty() ? null : next);
     changed.forEach(
         (attempt, before) -> {

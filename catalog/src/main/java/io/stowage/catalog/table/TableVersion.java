@@ -55,6 +55,14 @@ public final class TableVersion {
     return new TableVersion(table.named(name), newNumber, files, deletionVectors, layouts);
   }
 
+  /** The heap that it takes, without its schemes and the groups of its files. */
+  long heapBytes() {
+    long entries =
+        deletionVectors.byDataFile().size()
+            + allFiles().mapToLong(set -> set.positions().size()).sum();
+    return MetadataSize.ofWithoutSchemes(table) + MetadataSize.ENTRY * entries;
+  }
+
   StoredFileSet files() {
     return files;
   }

@@ -2,6 +2,7 @@ package io.stowage.catalog.table;
 
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -31,6 +32,7 @@ public final class TableVersionSet {
   private final Optional<TableVersion> current;
   private final List<TableVersion> retired;
   private final Map<Long, AttemptFileGroup> groups;
+  private volatile long heapBytes = -1;
 
   TableVersionSet(
       Optional<TableVersion> current,
@@ -44,6 +46,21 @@ public final class TableVersionSet {
   /** Empty if the table was dropped. */
   public Optional<TableVersion> current() {
     return current;
+  }
+
+  /** The heap that it takes, if it shares nothing with other tables. */
+  public long heapBytes() {
+    if (heapBytes < 0) {
+      Stream<Scheme> schemes =
+          Stream.concat(
+              versions().stream().map(TableVersion::table).flatMap(MetadataSize::schemesOf),
+              groups.values().stream().flatMap(group -> group.edges.stream()));
+      heapBytes =
+          MetadataSize.sum(versions(), TableVersion::heapBytes)
+              + MetadataSize.sum(groups.values(), AttemptFileGroup::heapBytes)
+              + schemes.distinct().mapToLong(MetadataSize::of).sum();
+    }
+    return heapBytes;
   }
 
   /** Newest first. */

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 final class ReplayCheckingCatalog implements Catalog {
   CatalogState state = new CatalogState();
   long now = 1_000;
+  long capacity = 1L << 30;
 
   /** How far the members' clocks disagree. */
   long doubt;
@@ -52,7 +53,7 @@ final class ReplayCheckingCatalog implements Catalog {
   private <R> R run(CatalogState on, CatalogRequest<R> request) {
     return switch (request) {
       case CatalogCommand<R> command ->
-          on.apply(command, new CatalogTime(now, now - doubt, now + doubt));
+          on.apply(command, new CatalogTime(now, now - doubt, now + doubt), capacity);
       case CatalogRead<R> query -> on.read(query);
     };
   }

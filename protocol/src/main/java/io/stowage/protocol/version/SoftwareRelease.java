@@ -29,6 +29,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version that added stored joins. */
   public static final int STORED_JOINS_VERSION = 4;
 
+  /** The cluster version from which the catalog refuses to outgrow its members' memory. */
+  public static final int CATALOG_CAPACITY_VERSION = 5;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 5;
 

@@ -1,0 +1,221 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.table.MetadataSize;
+import io.stowage.catalog.table.TableVersion;
+import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Refuses changes that would fill the members' heaps, or leave other users no room.
+ *
+ * <p>Every member must refuse the same commands. So sizes are computed from the state and never
+ * measured, and the leader writes the capacity into the log with each command, as it does the time.
+ * Entries from before cluster version 5 have none, and are applied without these limits.
+ *
+ * <p>An ordinary user may own seven times as much as then remains free. With a capacity of 800 MB
+ * one user can get 700, which a cluster whose tables all have one owner needs. The next can still
+ * get 87, and so on. A change that frees memory is never refused.
+ */
+public final class CatalogMemoryLimit {
+  /** The capacity of a command that is applied without limits. */
+  public static final long NONE = 0;
+
+  /** The heap that is not for objects: the history of jobs, the log's cache, and requests. */
+  private static final long OTHER_BYTES = 96 << 20;
+
+  /** One object must fit in a reply, beside a page of others. */
+  private static final long MOST_OBJECT_BYTES = 16 << 20;
+
+  private static final int SHARE = 7;
+
+  private final CatalogObjects objects;
+  private final LongSupplier draftBytes;
+  private long capacity = NONE;
+
+  CatalogMemoryLimit(CatalogObjects objects, LongSupplier draftBytes) {
+    this.objects = objects;
+    this.draftBytes = draftBytes;
+  }
+
+  /** How much metadata a member with this heap can hold. */
+  public static long capacityOf(long heapBytes) {
+    return Math.max(heapBytes / 6, (heapBytes - OTHER_BYTES) / 3 * 2);
+  }
+
+  /** Sets the capacity for the command that is about to be applied. */
+  public void setCapacity(long bytes) {
+    capacity = bytes;
+  }
+
+  /** Throws unless there is room for a job's change, which turns the table into {@code next}. */
+  public void requireRoomFor(String writer, String key, TableChange change, TableVersionSet next) {
+    Optional<Table> old = objects.tables().table(key);
+    if (capacity == NONE || old.filter(table -> onlyRemoves(change, table)).isPresent()) {
+      return;
+    }
+    requireSmallEnough(
+        key,
+        old.map(CatalogMemoryLimit::definitionBytes).orElse(0L),
+        next.current()
+            .map(TableVersion::table)
+            .map(CatalogMemoryLimit::definitionBytes)
+            .orElse(0L));
+    requireRoom(
+        ownerOf(key, writer), next.heapBytes() - objects.tables().versionsOf(key).heapBytes());
+  }
+
+  /** Throws unless there is room for a schema, a view or comments, in place of any with its key. */
+  void requireRoomFor(String writer, ObjectDefinition next) {
+    ObjectDefinitionStore definitions = objects.definitions();
+    definitions.requireRoomFor(next);
+    if (capacity == NONE) {
+      return;
+    }
+    String key = next.key();
+    String owner = ownerOf(key, writer);
+    requireSmallEnough(key, definitions.heapBytesOf(key), next.heapBytes());
+    requireShare(
+        owner,
+        "the room for schemas, views and comments",
+        ObjectDefinitionStore.MOST_BYTES,
+        definitions.bytes(),
+        next.bytes() - definitions.bytesOf(key),
+        definitions::bytesOf);
+    requireRoom(owner, next.heapBytes() - definitions.heapBytesOf(key));
+  }
+
+  /** Throws if that many more grants would leave other users too few. */
+  public void requireRoomForGrants(String user, int more) {
+    AccessControl access = objects.accessControl();
+    if (capacity != NONE) {
+      requireShare(
+          user,
+          "the grants that a cluster may have",
+          AccessControl.MAX_GRANTS,
+          access.countGrants(),
+          more,
+          access::countGrantsOn);
+    }
+  }
+
+  /** Throws unless there is room for the copies that a transaction makes of these objects. */
+  void requireRoomToCopy(String user, Collection<String> keys) {
+    requireRoom(user, keys.stream().mapToLong(key -> MetadataSize.OBJECT + bytesOf(key)).sum());
+  }
+
+  /**
+   * Likewise, for a statement that may be about to drop the object. It can use a reserve, so that a
+   * full catalog can be emptied by a client that sends everything in transactions.
+   */
+  void requireReserveToCopy(Collection<String> keys) {
+    if (capacity != NONE
+        && !keys.isEmpty()
+        && usedBytes() + keys.stream().mapToLong(this::bytesOf).max().orElse(0)
+            > capacity + capacity / 8) {
+      throw full("drop some tables or views outside a transaction");
+    }
+  }
+
+  /** Throws unless the catalog and this user may grow by so many bytes. */
+  void requireRoom(String user, long growth) {
+    if (capacity == NONE || growth <= 0) {
+      return;
+    }
+    long used = usedBytes();
+    if (used + growth > capacity) {
+      throw full("drop some tables or views");
+    }
+    requireShare(user, "the catalog's memory", capacity, used, growth, this::bytesOf);
+  }
+
+  private void requireShare(
+      String user, String what, long most, long used, long growth, ToLongFunction<String> ofKey) {
+    AccessControl access = objects.accessControl();
+    long share = SHARE * (most - used - growth);
+    // Nobody owns more than is used, so the user's objects are counted only when room is short.
+    if (growth > 0
+        && used + growth > share
+        && access.find(user).filter(CatalogUser::superuser).isEmpty()
+        && access.ownedBy(user).mapToLong(ofKey).sum() + growth > share) {
+      throw new StowageException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "user \"%s\" would leave other users too little of %s; remove some of that user's objects"
+              .formatted(user, what));
+    }
+  }
+
+  private long usedBytes() {
+    return objects.tables().heapBytes()
+        + objects.definitions().heapBytes()
+        + (long) MetadataSize.ENTRY * objects.accessControl().countGrants()
+        + draftBytes.getAsLong();
+  }
+
+  private long bytesOf(String key) {
+    return objects.tables().versionsOf(key).heapBytes()
+        + objects.definitions().heapBytesOf(key)
+        + (long) MetadataSize.ENTRY * objects.accessControl().countGrantsOn(key);
+  }
+
+  private String ownerOf(String key, String creator) {
+    return objects.kindOf(key).isPresent() ? objects.accessControl().ownerOf(key) : creator;
+  }
+
+  private StowageException full(String advice) {
+    return new StowageException(
+        SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+        "the catalog has room for %,d MB of metadata, and is full; %s, or give its members more memory"
+            .formatted(capacity >> 20, advice));
+  }
+
+  /** Such a change may add a little, as a deletion vector does, but not again and again. */
+  private static boolean onlyRemoves(TableChange change, Table table) {
+    return switch (change) {
+      case TableChange.Drop _,
+          TableChange.Truncate _,
+          TableChange.DropLayout _,
+          TableChange.Compact _ ->
+          true;
+      case TableChange.ChangeRows rows -> rows.added().files().isEmpty();
+      case TableChange.AlterFields alter ->
+          alter.fields().size() < table.fields().size()
+              && bytesOf(alter.fields()) < bytesOf(table.fields());
+      case TableChange.Create _,
+          TableChange.Replace _,
+          TableChange.Append _,
+          TableChange.Rewrite _,
+          TableChange.BuildLayout _,
+          TableChange.ExtendLayout _ ->
+          false;
+    };
+  }
+
+  private static long bytesOf(List<Field> fields) {
+    return fields.stream().mapToLong(MetadataSize::of).sum();
+  }
+
+  private static long definitionBytes(Table table) {
+    return MetadataSize.of(table) - MetadataSize.ofStatistics(table);
+  }
+
+  private static void requireSmallEnough(String key, long before, long after) {
+    if (after > MOST_OBJECT_BYTES && after > before) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the definition of \"%s\" would take more than %d MB; use shorter or fewer names, defaults, bounds and comments"
+              .formatted(StorageKeys.nameOf(key), MOST_OBJECT_BYTES >> 20));
+    }
+  }
+}

@@ -1,0 +1,331 @@
+package io.stowage.catalog.state;
+
+import static io.stowage.catalog.client.CatalogTestDriver.w;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What one user can make the catalog hold, send and compute. */
+class CatalogMemoryLimitTest {
+  private static final int MB = 1 << 20;
+  private static final String OK = "ok";
+  private static final String NO_ROOM = "53400";
+  private static final Layout LOOSE = new Layout(new TablePartitioning.Unpartitioned(1), List.of());
+
+  private CatalogState state = new CatalogState();
+  private long capacity = 80 * MB;
+  private SessionScope scope = SessionScope.NONE;
+
+  private final Catalog catalog =
+      new Catalog() {
+        @Override
+        public <R> R call(CatalogRequest<R> request) {
+          return switch (request) {
+            case CatalogCommand<R> command ->
+                state.apply(command, CatalogTime.exactly(1), capacity);
+            case CatalogRead<R> query -> state.read(query);
+          };
+        }
+      };
+
+  private final CatalogTestDriver s = new CatalogTestDriver(catalog, 3);
+
+  @BeforeEach
+  void createUsers() {
+    List.of("ann", "mal").forEach(this::createUser);
+  }
+
+  @Test
+  void oneDefinitionIsLimited() {
+    assertThat(createWide("mal", "t", 9 * MB)).isEqualTo("54000");
+    assertThat(createWide("mal", "t", 1)).isEqualTo(OK);
+    assertThat(comment("mal", "t", Optional.of("x".repeat(9 * MB)))).isEqualTo("54000");
+  }
+
+  @Test
+  void aUserLeavesRoomForOthersAndCanAlwaysDrop() {
+    assertThat(untilRefused(100, i -> createWide("mal", "t" + i, MB / 2))).isBetween(65, 70);
+    assertThat(comment("mal", "t0", Optional.of("x".repeat(MB)))).isEqualTo(NO_ROOM);
+    assertThat(run("mal", view("v", MB))).isEqualTo(NO_ROOM);
+    assertThat(createWide("ann", "a", MB)).isEqualTo(OK);
+
+    // A member that starts from a snapshot counts the same.
+    state = new CatalogState(state.image());
+    assertThat(createWide("mal", "more", MB / 2)).isEqualTo(NO_ROOM);
+    assertThat(untilRefused(100, i -> createWide("admin", "u" + i, MB / 2))).isBetween(5, 12);
+
+    begin();
+    assertThat(change("mal", "t0", _ -> new TableChange.Drop())).isEqualTo(OK);
+    assertThat(run("mal", new SchemaCommand.CommitTransaction())).isEqualTo(OK);
+    scope = SessionScope.NONE;
+    assertThat(createWide("ann", "b", MB / 2)).isEqualTo(OK);
+    capacity = MB;
+    assertThat(change("mal", "t1", _ -> new TableChange.Drop())).isEqualTo(OK);
+  }
+
+  @Test
+  void theBoundsThatATablesFilesReferToCount() {
+    Scheme slices = Scheme.hash(List.of(DataType.BIGINT), 7);
+    IntFunction<String> createTiny =
+        i -> {
+          Scheme scheme = Scheme.hash(List.of(DataType.BIGINT), 1_048_573 - 7 * i);
+          var routed = new TablePartitioning.Partitioned(scheme, List.of(0), slices);
+          return createFilled(
+              "mal", "t" + i, new Layout(routed, List.of()), List.of(scheme.interval(0)));
+        };
+    assertThat(untilRefused(12, createTiny)).isEqualTo(8);
+  }
+
+  @Test
+  void theCopiesOfTransactionsCount() {
+    createWide("mal", "t", 5 * MB);
+    IntFunction<String> rename =
+        _ -> {
+          begin();
+          return run("mal", new SchemaCommand.RenameObject(ObjectKind.TABLE, "t", "u", false));
+        };
+    assertThat(untilRefused(20, rename)).isEqualTo(5);
+  }
+
+  @Test
+  void entriesOfEarlierVersionsHaveNoLimit() {
+    capacity = CatalogMemoryLimit.NONE;
+    assertThat(createWide("mal", "t", 9 * MB)).isEqualTo(OK);
+  }
+
+  /** A hundredth of 30,000 tables that each have bounds of their own, in a member of 4 GB. */
+  @Test
+  void oneUserCanOwnTheLargestCatalog() {
+    capacity = CatalogMemoryLimit.capacityOf(3496L * MB) / 100;
+    for (int table = 0; table < 300; table++) {
+      Scheme scheme = ranges(DataType.BIGINT, 600, table, Value.Whole::new);
+      List<RoutingInterval> all = IntStream.range(0, 600).mapToObj(scheme::interval).toList();
+      assertThat(createFilled("ann", "t" + table, CatalogTestDriver.partitioned(scheme), all))
+          .isEqualTo(OK);
+    }
+  }
+
+  @Test
+  void aUserLeavesOthersRoomForGrantsAndViews() {
+    capacity = 1000L * MB;
+    List<String> grantees = IntStream.range(0, 1000).mapToObj(i -> "user" + i).toList();
+    grantees.forEach(this::createUser);
+    IntStream.range(0, 101).forEach(i -> createWide("mal", "t" + i, 1));
+    createWide("ann", "a", 1);
+    assertThat(untilRefused(101, i -> grant("mal", "t" + i, grantees))).isEqualTo(87);
+    assertThat(grant("ann", "a", grantees)).isEqualTo(OK);
+
+    assertThat(untilRefused(130, i -> run("mal", view("v" + i, MB)))).isEqualTo(111);
+    assertThat(run("ann", view("mine", MB))).isEqualTo(OK);
+  }
+
+  @Test
+  void listsEndAtANumberOfBytes() {
+    capacity = 1000L * MB;
+    IntStream.range(0, 10).forEach(i -> createWide("mal", "t" + i, 7 * MB));
+    assertFitsInAMessage(new CatalogQuery.ListTables("", CatalogQuery.MAX_PAGE));
+    assertThat(catalog.allTables()).hasSize(10);
+
+    Layout last = LOOSE;
+    for (int i = 0; i < 30; i++) {
+      Scheme scheme = ranges(DataType.TEXT, 3, i + 10, n -> new Value.Text(n + "x".repeat(MB)));
+      last = CatalogTestDriver.partitioned(scheme);
+      assertThat(createFilled("mal", "r" + i, last, List.of(scheme.interval(1)))).isEqualTo(OK);
+    }
+    assertFitsInAMessage(new CatalogQuery.FindLayoutsWithSameRouting(last));
+    assertFitsInAMessage(new CatalogQuery.FindRepairs(1000));
+  }
+
+  /** Allocation stands in for time, since it does not depend on the machine's load. */
+  @Test
+  void aTransactionRenamesAndDropsASchemaInLinearTime() {
+    run("ann", new SchemaCommand.CreateSchema("a.", false, Optional.empty()));
+    IntStream.range(0, 2000).forEach(i -> createWide("ann", "a.t" + i, 1));
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    begin();
+    assertThat(run("ann", new SchemaCommand.RenameObject(ObjectKind.SCHEMA, "a.", "b.", false)))
+        .isEqualTo(OK);
+    assertThat(
+            run(
+                "ann",
+                new SchemaCommand.DropObjects(ObjectKind.SCHEMA, List.of("b."), false, true)))
+        .isEqualTo(OK);
+    assertThat(run("ann", new SchemaCommand.CommitTransaction())).isEqualTo(OK);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(500L * MB);
+    assertThat(catalog.allTables()).isEmpty();
+  }
+
+  private <T> void assertFitsInAMessage(CatalogQuery<List<T>> query) {
+    assertThat(catalog.call(query)).isNotEmpty();
+    assertThat(CatalogRequestCodec.encodeReply(query, catalog.call(query)).length)
+        .isLessThan(32 * MB);
+  }
+
+  private void assertFitsInAMessage(CatalogQuery.FindRepairs query) {
+    assertThat(catalog.call(query).repairs()).isNotEmpty();
+    assertThat(CatalogRequestCodec.encodeReply(query, catalog.call(query)).length)
+        .isLessThan(32 * MB);
+  }
+
+  private static int untilRefused(int most, IntFunction<String> attempt) {
+    for (int i = 0; i < most; i++) {
+      String outcome = attempt.apply(i);
+      if (!outcome.equals(OK)) {
+        assertThat(outcome).isEqualTo(NO_ROOM);
+        return i;
+      }
+    }
+    return most;
+  }
+
+  private static Scheme ranges(DataType type, int partitions, int first, IntFunction<Value> bound) {
+    return Scheme.of(
+        new Routing.Range(List.of(type), List.of(SortDirection.ASC)),
+        IntStream.range(first, first + partitions - 1)
+            .mapToObj(bound)
+            .map(RoutingPoint::of)
+            .toList());
+  }
+
+  private static SchemaCommand view(String name, int characters) {
+    return new SchemaCommand.CreateView(
+        new View(name, "x".repeat(characters), "UTC", CatalogTestDriver.FIELDS, List.of(), 0),
+        false);
+  }
+
+  private void begin() {
+    scope =
+        new SessionScope(
+            0,
+            catalog.call(
+                new WorkspaceCommand.OpenWorkspace(UUID.randomUUID().toString(), s.coordinator)));
+  }
+
+  private void createUser(String name) {
+    catalog.call(
+        new JobCatalogCommand.RunAccessCommand(
+            submission("admin"),
+            new AccessCommand.CreateUser(name, Optional.empty(), false, List.of())));
+  }
+
+  private String grant(String user, String table, List<String> grantees) {
+    var privileges =
+        new AccessCommand.Privileges(List.of(Privilege.SELECT), List.of(table), grantees);
+    return outcome(
+        new JobCatalogCommand.RunAccessCommand(
+            submission(user), new AccessCommand.GrantPrivileges(privileges)));
+  }
+
+  private String comment(String user, String table, Optional<String> text) {
+    return run(user, new SchemaCommand.SetComment(ObjectKind.TABLE, table, Optional.empty(), text));
+  }
+
+  private String run(String user, SchemaCommand command) {
+    return outcome(new JobCatalogCommand.RunSchemaCommand(submission(user), command));
+  }
+
+  private String outcome(JobCatalogCommand<SubmitReply> command) {
+    var recorded = (SubmitReply.Recorded) catalog.call(command);
+    return recorded.job().failure().map(JobFailure::state).map(code -> code.code()).orElse(OK);
+  }
+
+  private String createWide(String user, String table, int nameCharacters) {
+    List<Field> fields = List.of(new Field("x".repeat(nameCharacters), DataType.BIGINT));
+    return change(
+        user, table, _ -> new TableChange.Create(TableChange.TableContents.empty(fields, LOOSE)));
+  }
+
+  private String createFilled(
+      String user, String table, Layout layout, List<RoutingInterval> intervals) {
+    return change(
+        user,
+        table,
+        job -> {
+          List<DataFile> files =
+              IntStream.range(0, intervals.size())
+                  .mapToObj(i -> CatalogTestDriver.file(job, i, intervals.get(i), w(0), w(1)))
+                  .toList();
+          return new TableChange.Create(CatalogTestDriver.contents(layout, files));
+        });
+  }
+
+  private String change(
+      String user, String table, Function<CatalogTestDriver.RunningJob, TableChange> change) {
+    var plan = new JobReadWriteSet(List.of(), Optional.of(table));
+    var recorded =
+        (SubmitReply.Recorded)
+            catalog.call(new JobCatalogCommand.Submit(submission(user), Optional.of(plan)));
+    var begun = (BeginReply.Begun) recorded.beginReply().orElseThrow();
+    var job = new CatalogTestDriver.RunningJob(recorded.job().id(), begun.attempt(), begun);
+    try {
+      assertThat(s.commit(job, change.apply(job))).isInstanceOf(CommitReply.Published.class);
+      return OK;
+    } catch (StowageException e) {
+      s.cancel(job.job());
+      return e.state().code();
+    }
+  }
+
+  private JobSubmission submission(String user) {
+    return new JobSubmission(
+        UUID.randomUUID().toString(),
+        s.coordinator,
+        Optional.empty(),
+        SubmissionFingerprint.NONE,
+        user,
+        catalog.call(new CatalogQuery.ReadUser(user)).orElseThrow().since(),
+        "a statement",
+        List.of(),
+        false,
+        Map.of(),
+        Optional.empty(),
+        Optional.of(scope).filter(own -> !own.equals(SessionScope.NONE)));
+  }
+}

@@ -1,0 +1,14 @@
+# Sixteen tables with very long names stopped the cluster for good
+
+**Scripts.** `limits-catalog-filled-by-names`
+
+**How it showed.** CREATE TABLE with a column name of 8 million letters killed a member of 400 MB at the sixteenth table, and at every restart.
+
+**Cause.** Names had no limit, and nothing counted the memory of a table's definition.
+
+**Fix.** The lexer refuses a name of more than 1,024 characters with 54000. Names that come another way, such as from a file, count towards [the
+catalog's limits](limits-metadata-kills-catalog.md).
+
+**Test.** `HostileClientTest.namesAreLimited`, and `CatalogMemoryLimitTest.oneDefinitionIsLimited`.
+
+**Cost.** An object that was given a longer name before can be reached only through `*` or CASCADE.

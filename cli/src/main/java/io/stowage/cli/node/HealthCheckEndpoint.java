@@ -29,6 +29,8 @@ public final class HealthCheckEndpoint {
   static void serve(NodeAddress address, RunningNode node, Supplier<String> metrics) {
     System.setProperty("jdk.httpserver.maxConnections", "256");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    // Anybody may connect, and the default lets each connection hold a megabyte.
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     try {
       HttpServer server = HttpServer.create(address.resolve(), 0);
       server.createContext("/", exchange -> answer(exchange, node.isUp()));

@@ -62,6 +62,7 @@ public final class CoordinatorHttpServer implements AutoCloseable {
                         .addLast(
                             new TlsDetector(tls),
                             new HttpServerCodec(),
+                            new HttpMemoryGuard(),
                             new HttpObjectAggregator(MAX_BODY_BYTES),
                             new HttpConnectionHandler(channel, connections, handler));
                   }

@@ -92,7 +92,8 @@ public final class MetadataSize {
     if (scheme.routing() instanceof Routing.Hash) {
       return scheme.isEvenHash() ? 0 : (long) Long.BYTES * scheme.partitions();
     }
-    return ofBounds(scheme.bounds()) + (scheme.original().equals(scheme) ? 0 : of(scheme.original()));
+    return ofBounds(scheme.bounds())
+        + (scheme.original().equals(scheme) ? 0 : of(scheme.original()));
   }
 
   static long of(Value value) {

@@ -52,7 +52,7 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
 
   List<String> flags() {
     List<String> always = List.of("-XX:ActiveProcessorCount=" + cores, "-Xmx" + budget.heap());
-    return Stream.of(always, whenHeapIsFull(), compilers(), collector())
+    return Stream.of(always, whenHeapIsFull(), threadBuffers(), compilers(), collector())
         .flatMap(List::stream)
         .toList();
   }
@@ -63,6 +63,13 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
    */
   private List<String> whenHeapIsFull() {
     return role == NodeRole.WORKER ? List.of() : List.of("-XX:+ExitOnOutOfMemoryError");
+  }
+
+  /** A coordinator has a thread for each session, and each would keep its largest I/O buffer. */
+  private List<String> threadBuffers() {
+    return role == NodeRole.COORDINATOR
+        ? List.of("-Djdk.nio.maxCachedBufferSize=65536")
+        : List.of();
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 
@@ -23,6 +24,7 @@ public final class AdmissionQueue {
   private static final double LONG_WAIT_NANOS = 1e9;
 
   private final int maxQueued;
+  private final int maxRunningPerUser;
   private final LongSupplier nanoClock;
   private final Map<String, UserQueue> userQueues = new HashMap<>();
   private int capacity;
@@ -34,6 +36,13 @@ public final class AdmissionQueue {
   private double typicalNanos;
 
   public AdmissionQueue(int capacity, int maxQueued, LongSupplier nanoClock) {
+    this(capacity, Integer.MAX_VALUE, maxQueued, nanoClock);
+  }
+
+  /** A queue in which no user can take all places, however long that user's work runs. */
+  public AdmissionQueue(
+      int capacity, int maxRunningPerUser, int maxQueued, LongSupplier nanoClock) {
+    this.maxRunningPerUser = maxRunningPerUser;
     this.capacity = capacity;
     this.maxQueued = maxQueued;
     this.nanoClock = nanoClock;
@@ -179,18 +188,22 @@ public final class AdmissionQueue {
 
   private void admit() {
     while (running < capacity && queued > 0) {
-      UserQueue next =
+      Optional<UserQueue> next =
           userQueues.values().stream()
-              .filter(userQueue -> !userQueue.waiting.isEmpty())
+              .filter(
+                  userQueue ->
+                      !userQueue.waiting.isEmpty() && userQueue.running < maxRunningPerUser)
               .min(
                   Comparator.<UserQueue>comparingInt(
                           userQueue ->
                               userQueue.running * demand.coordinatorsUsedBy(userQueue.user))
                       .thenComparingLong(userQueue -> userQueue.nextRound)
-                      .thenComparingLong(userQueue -> userQueue.lastTurn))
-              .orElseThrow();
+                      .thenComparingLong(userQueue -> userQueue.lastTurn));
+      if (next.isEmpty()) {
+        return;
+      }
       queued--;
-      start(next.waiting.remove());
+      start(next.get().waiting.remove());
     }
   }
 

@@ -33,6 +33,7 @@ import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
@@ -60,7 +61,8 @@ import java.util.function.Function;
  * outcome into a reply.
  */
 public final class JobService implements StatementExecutor, AutoCloseable {
-  private static final int MOST_LOOKUPS = 8;
+  private static final int MOST_LOOKUPS = 12;
+  private static final int MOST_LOOKUPS_OF_ONE_USER = 4;
   private static final int MOST_WAITING_LOOKUPS = 1000;
   private static final Duration LARGE_READ_PATIENCE = Duration.ofMinutes(1);
 
@@ -69,7 +71,14 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   private final Path spools;
   private final TempSpaceTracker tempSpace;
   private final AdmissionQueue queue;
+
+  /** For what the coordinator computes outside any job: queries of system tables. */
   private final AdmissionQueue lookups =
+      new AdmissionQueue(
+          MOST_LOOKUPS, MOST_LOOKUPS_OF_ONE_USER, MOST_WAITING_LOOKUPS, System::nanoTime);
+
+  /** The admin waits for no other user, and so can always find and end what they run. */
+  private final AdmissionQueue adminLookups =
       new AdmissionQueue(MOST_LOOKUPS, MOST_WAITING_LOOKUPS, System::nanoTime);
 
   /** Maintenance limits itself, and takes no turn from users. So nothing ever waits in this. */
@@ -183,7 +192,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       return new SchemaStatementRunner(context, request, cancellation).run();
     }
     if (!StatementRequest.isJob(request.statement())) {
-      try (AdmissionQueue.Ticket ticket = lookups.enter(request.jobSettings().user().name())) {
+      try (AdmissionQueue.Ticket ticket = enterLookup(request.jobSettings())) {
         cancellation.during(ticket::await);
         return ReplyBuilder.of(
             request.statement(),
@@ -207,7 +216,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       JobSettings jobSettings,
       StatementCancellation cancellation,
       Function<DatabaseListing, T> work) {
-    try (AdmissionQueue.Ticket ticket = lookups.enter(jobSettings.user().name());
+    try (AdmissionQueue.Ticket ticket = enterLookup(jobSettings);
         SystemTableReadLimiter.Reader reader = context.largeReads().newReader()) {
       cancellation.during(ticket::await);
       return cancellation.polled(
@@ -219,6 +228,11 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                       jobSettings.user(),
                       reader::hold)));
     }
+  }
+
+  private AdmissionQueue.Ticket enterLookup(JobSettings settings) {
+    return (settings.user().equals(UserIdentity.ADMIN) ? adminLookups : lookups)
+        .enter(settings.user().name());
   }
 
   public AdmissionQueue queue() {

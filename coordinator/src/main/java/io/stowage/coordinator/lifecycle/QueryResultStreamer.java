@@ -54,6 +54,7 @@ final class QueryResultStreamer implements ResultRowStream {
   private final Deque<Stream<EncodedResultRows>> opened = new ArrayDeque<>();
   private final long partsAhead;
   private final long bufferBytes;
+  private final long heldBytes;
   private final AttemptContext attemptContext;
   private final StatementCancellation cancellation;
   private final Consumer<DeliveryOutcome> onEnd;
@@ -85,6 +86,8 @@ final class QueryResultStreamer implements ResultRowStream {
         Math.min(
             sizes.stream().mapToLong(DataSize::bytes).sum(),
             page * (partsAhead + PAGES_OF_ONE_PART));
+    this.heldBytes =
+        inMemoryRows(answer).map(own -> RowPageCodec.heapBytesOf(own.rows())).orElse(0L);
     this.attemptContext = attemptContext;
     this.cancellation = cancellation;
     this.onEnd = onEnd;
@@ -122,6 +125,11 @@ final class QueryResultStreamer implements ResultRowStream {
   @Override
   public long bufferBytes() {
     return bufferBytes;
+  }
+
+  @Override
+  public long heldBytes() {
+    return heldBytes;
   }
 
   @Override

@@ -41,7 +41,7 @@ record SchemaStatementRunner(
         context.newJobClient(JobSubmissionCodec.of(request, context.clusterView().self()));
     JobRecord job;
     try {
-      job = send(command(), jobClient);
+      job = send(cancellation.polled(this::command), jobClient);
     } catch (CatalogUnreachableException e) {
       throw e;
     } catch (StowageException e) {

@@ -33,6 +33,11 @@ public interface ResultRowStream extends AutoCloseable {
     return 0;
   }
 
+  /** About the bytes of its rows that are in the coordinator's memory already. */
+  default long heldBytes() {
+    return 0;
+  }
+
   /** Gives up the rows that have not been read. Safe from any thread, and more than once. */
   @Override
   void close();
@@ -51,6 +56,11 @@ public interface ResultRowStream extends AutoCloseable {
       @Override
       public Optional<EncodedResultRows> next() {
         return pages.hasNext() ? Optional.of(pages.next()) : Optional.empty();
+      }
+
+      @Override
+      public long heldBytes() {
+        return RowPageCodec.heapBytesOf(rows);
       }
 
       @Override

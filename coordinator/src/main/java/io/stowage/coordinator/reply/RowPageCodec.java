@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowPageCodec {
   private static final int ROWS_PER_PAGE = 1024;
   private static final int PAGE_BYTES = 1 << 18;
+  private static final int VALUE_BYTES = 32;
 
   private RowPageCodec() {}
 
@@ -47,6 +48,13 @@ public final class RowPageCodec {
   /** The length of a row's texts. */
   public static long charactersOf(List<Value> row) {
     return row.stream().mapToLong(Value::characters).sum();
+  }
+
+  /** Roughly the memory that rows take as values. */
+  public static long heapBytesOf(List<List<Value>> rows) {
+    return rows.stream()
+        .mapToLong(row -> charactersOf(row) + VALUE_BYTES * (1L + row.size()))
+        .sum();
   }
 
   private static int endOfPage(List<List<Value>> rows, int from) {

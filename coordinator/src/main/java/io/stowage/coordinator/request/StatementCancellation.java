@@ -61,6 +61,15 @@ public final class StatementCancellation {
     job = jobId;
   }
 
+  /** Lets go of all that it was given of a statement that has ended, except for the job's id. */
+  public void forgetStatement() {
+    OptionalLong id = jobId();
+    job = () -> id;
+    synchronized (this) {
+      release = null;
+    }
+  }
+
   public OptionalLong jobId() {
     return job.get();
   }

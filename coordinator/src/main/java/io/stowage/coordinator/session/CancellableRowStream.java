@@ -1,44 +1,86 @@
 package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.sql.pgtype.ResultColumn;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** A result that its session can cancel, and closes if the client disconnects. */
-record CancellableRowStream(ResultRowStream rows, OpenStatements.OpenStatement entry)
-    implements ResultRowStream {
+/**
+ * A result that its session can cancel, and closes if the client disconnects. Once its reader has
+ * closed it, it is no longer charged to the session, and so it lets go of its rows.
+ */
+final class CancellableRowStream implements ResultRowStream {
+  private final OpenStatements.OpenStatement entry;
+  private final List<Field> fields;
+  private final List<ResultColumn> columns;
+  private volatile @Nullable ResultRowStream rows;
+  private boolean exhausted;
+
+  private CancellableRowStream(ResultRowStream rows, OpenStatements.OpenStatement entry) {
+    this.rows = rows;
+    this.entry = entry;
+    fields = rows.fields();
+    columns = rows.columns();
+  }
+
   static ResultRowStream of(ResultRowStream rows, OpenStatements.OpenStatement entry) {
-    ResultRowStream open = new CancellableRowStream(rows, entry);
-    entry.holding(open::close);
-    return open;
+    entry.holding(
+        () -> {
+          entry.end();
+          rows.close();
+        });
+    return new CancellableRowStream(rows, entry);
   }
 
   @Override
   public List<Field> fields() {
-    return rows.fields();
+    return fields;
   }
 
   @Override
   public List<ResultColumn> columns() {
-    return rows.columns();
+    return columns;
   }
 
   @Override
   public Optional<EncodedResultRows> next() {
-    return entry.resume(rows::next);
+    if (exhausted) {
+      return Optional.empty();
+    }
+    ResultRowStream open = rows;
+    if (open == null) {
+      throw new StowageException(
+          SqlState.QUERY_CANCELED, "the result was closed before it had been read");
+    }
+    Optional<EncodedResultRows> page = entry.resume(open::next);
+    exhausted = page.isEmpty();
+    return page;
   }
 
   @Override
   public long bufferBytes() {
-    return rows.bufferBytes();
+    ResultRowStream open = rows;
+    return open == null ? 0 : open.bufferBytes();
+  }
+
+  @Override
+  public long heldBytes() {
+    ResultRowStream open = rows;
+    return open == null ? 0 : open.heldBytes();
   }
 
   @Override
   public void close() {
+    ResultRowStream open = rows;
+    rows = null;
     entry.end();
-    rows.close();
+    if (open != null) {
+      open.close();
+    }
   }
 }

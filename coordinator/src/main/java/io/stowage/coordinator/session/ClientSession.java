@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * The server side of one client connection. Its calls block, and must come from one thread at a
@@ -145,12 +146,20 @@ public final class ClientSession implements AutoCloseable {
     Optional<LazilyParsedQuery> ofCatalogs = PgCatalogQueries.queryOf(statement);
     if (ofCatalogs.isPresent()) {
       return timeZone()
-          .apply(() -> catalogQueries.describe(settingsInScope(), ofCatalogs.get(), declared));
+          .apply(
+              () ->
+                  cancellable(
+                      cancellation ->
+                          catalogQueries.describe(
+                              settingsInScope(), ofCatalogs.get(), declared, cancellation)));
     }
     try {
       var resolved = resolve(statement, settings.take(user, false));
       return timeZone()
-          .apply(() -> executor.describe(resolved.settings(), resolved.statement(), declared));
+          .apply(
+              () ->
+                  cancellable(
+                      _ -> executor.describe(resolved.settings(), resolved.statement(), declared)));
     } catch (StowageException e) {
       if (StatementRequest.isJob(statement) && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
         executor.recordFailure(settings.take(user, true), statement.text(), e);
@@ -223,7 +232,12 @@ public final class ClientSession implements AutoCloseable {
 
   /** The texts of the values in a select list without FROM, such as the arguments of EXECUTE. */
   public List<Optional<String>> evaluate(LazilyParsedQuery selectList) {
-    return timeZone().apply(() -> catalogQueries.evaluate(settingsInScope(), selectList));
+    return timeZone()
+        .apply(
+            () ->
+                cancellable(
+                    cancellation ->
+                        catalogQueries.evaluate(settingsInScope(), selectList, cancellation)));
   }
 
   /**
@@ -301,6 +315,19 @@ public final class ClientSession implements AutoCloseable {
                     catalogQueries.run(
                         request.jobSettings(), query, request.parameters(), cancellation)))
         .orElseGet(() -> executor.execute(request, cancellation));
+  }
+
+  /**
+   * Does work that is no statement of its own, and that a cancel or a timeout ends all the same.
+   */
+  private <T> T cancellable(Function<StatementCancellation, T> work) {
+    OpenStatements.OpenStatement entry = openStatements.start(false);
+    settings.timeout().ifPresent(entry::limitTo);
+    try {
+      return entry.cancellation().polled(() -> work.apply(entry.cancellation()));
+    } finally {
+      entry.end();
+    }
   }
 
   private StatementReply submit(StatementRequest request) {

@@ -79,7 +79,10 @@ final class OpenStatements {
 
     void end() {
       timer.complete(false);
+      // The latest statement stays known for its id, and must not keep its text or its rows.
+      cancellation.forgetStatement();
       synchronized (OpenStatements.this) {
+        release = () -> {};
         entries.remove(this);
       }
     }

@@ -88,15 +88,16 @@ final class PgCatalogQueries implements CatalogSession {
   }
 
   StatementDescription describe(
-      JobSettings jobSettings, LazilyParsedQuery query, List<Optional<DataType>> declared) {
+      JobSettings jobSettings,
+      LazilyParsedQuery query,
+      List<Optional<DataType>> declared,
+      StatementCancellation cancellation) {
     List<Optional<DataType>> all =
         Stream.concat(declared.stream(), Stream.generate(Optional::<DataType>empty))
             .limit(Math.max(declared.size(), query.parameters()))
             .toList();
     return interpret(
-        jobSettings,
-        new StatementCancellation(),
-        interpreter -> interpreter.describe(query.syntax(), all));
+        jobSettings, cancellation, interpreter -> interpreter.describe(query.syntax(), all));
   }
 
   ResultRowStream run(
@@ -114,10 +115,11 @@ final class PgCatalogQueries implements CatalogSession {
   }
 
   /** The texts of the values in the first row. */
-  List<Optional<String>> evaluate(JobSettings jobSettings, LazilyParsedQuery query) {
+  List<Optional<String>> evaluate(
+      JobSettings jobSettings, LazilyParsedQuery query, StatementCancellation cancellation) {
     return interpret(
         jobSettings,
-        new StatementCancellation(),
+        cancellation,
         interpreter -> {
           VirtualTable result = interpreter.compile(query.syntax(), List.of());
           List<Value> row = result.rows().get().stream().findFirst().orElse(List.of());

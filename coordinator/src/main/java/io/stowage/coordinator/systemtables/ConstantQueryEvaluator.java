@@ -30,6 +30,7 @@ public final class ConstantQueryEvaluator {
   private static final long MOST_VALUES = 1 << 22;
 
   private static final long MOST_ROW_CHARACTERS = 1 << 20;
+  private static final long MOST_COMPUTED_CHARACTERS = 8 << 20;
 
   private ConstantQueryEvaluator() {}
 
@@ -71,11 +72,16 @@ public final class ConstantQueryEvaluator {
       return Optional.empty();
     }
     List<List<Value>> results = new ArrayList<>();
+    long computed = 0;
     for (List<Value> row : rows) {
       RowSizeAndCancellationGuard.checkCancelled();
       List<Value> result = new ArrayList<>();
       for (Expr expr : exprs) {
         if (!(ExpressionSimplifier.value(at(expr, columns, row)) instanceof Literal literal)) {
+          return Optional.empty();
+        }
+        computed += expr instanceof Column ? 0 : Value.characters(literal.value());
+        if (computed > MOST_COMPUTED_CHARACTERS) {
           return Optional.empty();
         }
         result.add(literal.value());

@@ -4,7 +4,9 @@ import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.gateway.query.MessageMemoryEstimator;
 import io.stowage.gateway.query.StatementErrors;
+import io.stowage.gateway.server.SessionRegistry;
 import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -83,7 +85,7 @@ final class HttpJob {
     failOnError(
         () -> {
           reserve(requestBytes);
-          Thread.ofVirtual().name("http-job").start(() -> failOnError(() -> execute(request)));
+          SessionRegistry.startThread("http-job", () -> failOnError(() -> execute(request)));
         });
   }
 
@@ -162,6 +164,7 @@ final class HttpJob {
   }
 
   private void execute(HttpJobRequest request) {
+    reserve(MessageMemoryEstimator.ofSyntax(request.sql(), memory));
     request.settings().forEach(session::set);
     List<SqlStatement> statements = session.parse(request.sql());
     if (statements.size() != 1) {
@@ -185,7 +188,7 @@ final class HttpJob {
     switch (session.execute(statement, request.parameters())) {
       case StatementReply.Done(CommandTag tag) -> end(new HttpJobState.Done(tag));
       case StatementReply.Rows(ResultRowStream rows) -> {
-        reserve(rows.bufferBytes());
+        reserve(MessageMemoryEstimator.of(rows, memory));
         state = new HttpJobState.Ready(rows);
         executed.complete(true);
       }

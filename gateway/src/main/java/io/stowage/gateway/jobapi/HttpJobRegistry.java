@@ -52,6 +52,7 @@ public final class HttpJobRegistry {
             session,
             sqlServer.memory().open(account.user().name()),
             () -> sqlServer.sessions().remove(key));
+    session.join(sqlServer.sessions().list(key, job::cancel));
     synchronized (this) {
       makeRoom();
       byHandle.put(handle, new Entry(job, clock.instant()));

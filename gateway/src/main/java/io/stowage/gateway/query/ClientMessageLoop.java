@@ -72,7 +72,8 @@ public final class ClientMessageLoop {
   private void query(FrontendMessage message) throws IOException {
     String text = message.string();
     long bytes =
-        MessageMemoryEstimator.of(message, text.chars().filter(letter -> letter == ';').count());
+        MessageMemoryEstimator.of(message, text.chars().filter(letter -> letter == ';').count())
+            + MessageMemoryEstimator.ofSyntax(text, client.memory());
     client.memory().reserve(bytes);
     try {
       execute(client.session().parse(text));

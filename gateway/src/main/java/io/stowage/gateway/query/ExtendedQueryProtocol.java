@@ -38,13 +38,23 @@ final class ExtendedQueryProtocol {
     statements.makeAvailable(name);
     String text = message.string();
     List<Optional<PgType>> declared = message.list(() -> declaredType(message.int32()));
-    List<SqlStatement> parsed = client.session().parse(text);
+    long syntaxBytes = MessageMemoryEstimator.ofSyntax(text, client.memory());
+    List<SqlStatement> parsed;
+    client.memory().reserve(syntaxBytes);
+    try {
+      parsed = client.session().parse(text);
+    } finally {
+      client.memory().release(syntaxBytes);
+    }
     if (parsed.size() > 1) {
       throw new StowageException(
           SqlState.SYNTAX_ERROR, "a prepared statement cannot hold several; send them one by one");
     }
     PreparedSqlStatement prepared = new PreparedSqlStatement(parsed.getFirst(), declared);
-    statements.put(name, prepared, MessageMemoryEstimator.of(message, prepared.parameterCount()));
+    statements.put(
+        name,
+        prepared,
+        MessageMemoryEstimator.of(message, prepared.parameterCount()) + syntaxBytes);
     out.signal(BackendMessageWriter.EmptyMessage.PARSE_COMPLETE);
   }
 
@@ -57,7 +67,8 @@ final class ExtendedQueryProtocol {
     // A portal keeps its statement alive, even after that has been closed.
     long bytes =
         MessageMemoryEstimator.of(message, parameters.size())
-            + MessageMemoryEstimator.of(prepared.statement());
+            + MessageMemoryEstimator.of(prepared.statement())
+            + (name.isEmpty() ? 0 : MessageMemoryEstimator.ofTokens(prepared.statement()));
     portals.put(
         name,
         new StatementPortal(

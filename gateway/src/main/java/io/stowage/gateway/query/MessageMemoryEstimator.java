@@ -1,7 +1,10 @@
 package io.stowage.gateway.query;
 
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 
@@ -15,7 +18,27 @@ public final class MessageMemoryEstimator {
 
   private static final int PER_OBJECT = 128;
 
+  /** A word or symbol, with its part of the syntax tree. */
+  private static final int PER_TOKEN = 100;
+
+  /** What it takes again in a plan. The limit on running jobs covers the plans of short texts. */
+  private static final int PER_PLANNED_TOKEN = 400;
+
+  private static final int TOKENS_OF_A_SHORT_TEXT = 4000;
+
   private MessageMemoryEstimator() {}
+
+  /** What to charge, beside its characters, for a text that is about to be parsed. */
+  public static long ofSyntax(String text, SessionMemory memory) {
+    long tokens = TokenCursor.countTokens(text);
+    return memory.chargeFor(
+        PER_TOKEN * tokens + PER_PLANNED_TOKEN * Math.max(0, tokens - TOKENS_OF_A_SHORT_TEXT));
+  }
+
+  /** What to charge for a result while it is open. */
+  public static long of(ResultRowStream rows, SessionMemory memory) {
+    return rows.bufferBytes() + memory.chargeFor(rows.heldBytes());
+  }
 
   /**
    * The {@code parts} are statements or parameters. They must be counted apart from the bytes:
@@ -32,10 +55,14 @@ public final class MessageMemoryEstimator {
   /** A statement and its parameters, which a PREPARE or a DECLARE keeps. */
   static long of(SqlStatement statement, List<ParameterValue> parameters) {
     long characters = parameters.stream().mapToLong(value -> value.toString().length()).sum();
-    return of(statement.text().length() + characters, parameters.size());
+    return of(statement.text().length() + characters, parameters.size()) + ofTokens(statement);
   }
 
   static long of(SqlStatement statement) {
     return (long) PER_BYTE * statement.text().length();
+  }
+
+  static long ofTokens(SqlStatement statement) {
+    return PER_TOKEN * TokenCursor.countTokens(statement.text());
   }
 }

@@ -141,8 +141,9 @@ final class StatementPortal implements AutoCloseable {
 
   private void reserveFor(ResultRowStream rows) {
     try {
-      client.memory().reserve(rows.bufferBytes());
-      resultBytes = rows.bufferBytes();
+      long bytes = MessageMemoryEstimator.of(rows, client.memory());
+      client.memory().reserve(bytes);
+      resultBytes = bytes;
     } catch (StowageException e) {
       rows.close();
       throw e;

@@ -1,5 +1,7 @@
 package io.stowage.gateway.server;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.gateway.login.LoginAccounts;
@@ -24,14 +26,20 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
- * Serves PostgreSQL's protocol, with a virtual thread for each connection. A failure in one
- * connection ends only that connection.
+ * Serves PostgreSQL's protocol. A failure in one connection ends only that connection.
+ *
+ * <p>A connection has a virtual thread until it has logged in, and then a platform thread. Its
+ * statements may compute for long, and a virtual thread that does so is never preempted: a few of
+ * them would stop all logins, cancellations and calls to other nodes.
  */
 public final class PostgresProtocolServer implements AutoCloseable {
   private static final System.Logger LOGGER =
@@ -151,7 +159,8 @@ public final class PostgresProtocolServer implements AutoCloseable {
         switch (outcome) {
           case StartupOutcome.Cancel(long key) ->
               sessions.find(key).ifPresent(ClientSession::cancel);
-          case StartupOutcome.Login login -> runSession(login, socket, client.in(), client.out());
+          case StartupOutcome.Login login ->
+              onPlatformThread(() -> runSession(login, socket, client.in(), client.out()));
         }
       } catch (StowageException e) {
         client.out().fatal(e);
@@ -161,6 +170,27 @@ public final class PostgresProtocolServer implements AutoCloseable {
     } finally {
       unauthenticated.release(socket);
       sockets.remove(socket);
+    }
+  }
+
+  private interface SessionWork {
+    void run() throws IOException;
+  }
+
+  private static void onPlatformThread(SessionWork work) throws IOException {
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              work.run();
+              return true;
+            });
+    SessionRegistry.startThread("session", task);
+    try {
+      Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfUnchecked(cause);
+      throw (IOException) cause;
     }
   }
 

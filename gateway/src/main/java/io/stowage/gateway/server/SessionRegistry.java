@@ -90,8 +90,19 @@ public final class SessionRegistry {
     return key;
   }
 
+  /** Starts the thread on which a session's statements run, which the system can preempt. */
+  public static void startThread(String name, Runnable work) {
+    try {
+      Thread.ofPlatform().name(name).daemon().start(work);
+    } catch (OutOfMemoryError _) {
+      throw new StowageException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the coordinator's machine allows no more threads; close some sessions, or use another coordinator");
+    }
+  }
+
   /** Makes a connection known to the others by its process id, and them to it. */
-  synchronized SessionDirectory list(long key, Runnable closeConnection) {
+  public synchronized SessionDirectory list(long key, Runnable closeConnection) {
     terminators.put(key, closeConnection);
     return new SessionDirectory() {
       @Override

@@ -19,10 +19,12 @@ public final class ClientMemoryPool {
   private static final long MAX_SESSION_BYTES = 256 << 20;
 
   private final Map<String, Long> heldByUser = new HashMap<>();
+  private final long largestCharge;
   private long free;
 
   public ClientMemoryPool(long poolBytes) {
     free = poolBytes;
+    largestCharge = Math.min(poolBytes / 8 * 3, MAX_SESSION_BYTES / 4 * 3);
   }
 
   public SessionMemory open(String user) {
@@ -56,6 +58,14 @@ public final class ClientMemoryPool {
       if (!tryReserve(bytes)) {
         throw refusal(bytes);
       }
+    }
+
+    /**
+     * What to reserve for something that has a limit of its own, such as a parsed statement. That
+     * may be more than a user's share, so it is charged no more than lets it in, one at a time.
+     */
+    public long chargeFor(long bytes) {
+      return Math.min(bytes, largestCharge);
     }
 
     public synchronized void release(long bytes) {

@@ -63,6 +63,24 @@ final class ClientMemoryTest {
   }
 
   @Test
+  void statementsCountByTheirWordsAndTheLargestStillGetsInAlone() throws IOException {
+    String list = "SELECT n FROM shifting WHERE n IN (" + "1,".repeat(20_000) + "1)";
+    assertThat(ask(client, message('Q', list))).isEqualTo("T D C Z:I");
+    assertThat(ask(client, message('P', "first", list, NONE), message('S'))).isEqualTo("1 Z:I");
+    assertThat(ask(client, message('P', "second", list, NONE), message('S'))).isEqualTo(REFUSED);
+    assertThat(ask(client, message('Q', list))).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void resultsInTheCoordinatorsMemoryCount() throws IOException {
+    client.send(message('P', "", "SELECT n FROM large", NONE));
+    for (int i = 0; i < 3; i++) {
+      client.send(message('B', "p" + i, "", NONE, NONE, NONE), message('E', "p" + i, 1));
+    }
+    assertThat(ask(client, message('S'))).isEqualTo("1 " + "2 D s ".repeat(2) + "2 " + REFUSED);
+  }
+
+  @Test
   void openResultsCountUntilTheyAreClosed() throws IOException {
     for (int round = 0; round < 2; round++) {
       client.send(message('P', "", "SELECT n FROM endless", NONE));

@@ -48,6 +48,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,8 +63,9 @@ import java.util.stream.LongStream;
 /**
  * A gateway over real sessions, with a backend whose tables behave as tests need: {@code echo}
  * returns the parameters, {@code numbers} has 10,000 rows, {@code endless} never ends, {@code
- * broken} fails after its first page, {@code slow} waits to be cancelled, and {@code shifting} has
- * whatever type it is told.
+ * broken} fails after its first page, {@code slow} waits to be cancelled, {@code large} has 1.5 MB
+ * in memory, {@code busy} notes the kind of its thread, and {@code shifting} has whatever type it
+ * is told.
  */
 final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   static final String PASSWORD = "tide & swell";
@@ -77,6 +79,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   final List<String> published = new CopyOnWriteArrayList<>();
   final Map<String, ScramVerifier> created = new ConcurrentHashMap<>();
   volatile DataType shifting = DataType.BIGINT;
+  volatile boolean onVirtualThread = true;
 
   private final PostgresProtocolServer gateway;
 
@@ -201,9 +204,19 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
       case "shifting" ->
           ResultRowStream.of(
               fields(List.of(shifting)), List.of(List.of(ValueTextFormat.parse(shifting, "7"))));
+      case "large" ->
+          ResultRowStream.of(
+              fields(List.of(DataType.TEXT)),
+              Collections.nCopies(3, List.of(new Value.Text("x".repeat(500_000)))));
+      case "busy" -> noteThread();
       case "slow" -> stall(cancellation);
       default -> throw new StowageException(SqlState.UNDEFINED_TABLE, "there is no such table");
     };
+  }
+
+  private ResultRowStream noteThread() {
+    onVirtualThread = Thread.currentThread().isVirtual();
+    return ResultRowStream.of(fields(List.of(DataType.BIGINT)), List.of());
   }
 
   private ResultRowStream stall(StatementCancellation cancellation) {

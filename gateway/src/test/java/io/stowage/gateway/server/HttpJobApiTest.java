@@ -3,6 +3,7 @@ package io.stowage.gateway.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -275,6 +276,34 @@ final class HttpJobApiTest {
     }
 
     assertThat(accepted).isBetween(50, 1000);
+    assertThat(submit("DROP TABLE t").at("/state")).isEqualTo("done");
+  }
+
+  /** A virtual thread that computes keeps logins, cancellations and /health from running. */
+  @Test
+  void statementsOfBothProtocolsRunOnThreadsThatCanBePreempted() throws Exception {
+    submit("SELECT n FROM busy");
+    assertThat(backend.onVirtualThread).isFalse();
+    backend.onVirtualThread = true;
+    try (RawProtocolClient sql = RawProtocolClient.loggedIn(backend.port())) {
+      sql.send(RawProtocolClient.message('Q', "SELECT n FROM busy"));
+      assertThat(sql.answers()).isEqualTo("T C Z:I");
+    }
+    assertThat(backend.onVirtualThread).isFalse();
+  }
+
+  @Test
+  void aClientThatAsksWithoutReadingIsDisconnected() throws Exception {
+    byte[] requests = "GET / HTTP/1.1\r\nExpect: x\r\n\r\n".repeat(2000).getBytes(ISO_8859_1);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      assertThatIOException()
+          .isThrownBy(
+              () -> {
+                for (long sent = 0; sent < 32 << 20; sent += requests.length) {
+                  socket.getOutputStream().write(requests);
+                }
+              });
+    }
     assertThat(submit("DROP TABLE t").at("/state")).isEqualTo("done");
   }
 

@@ -27,6 +27,9 @@ final class SqlLexer {
   private static final long MOST_TOKENS =
       Math.max(200_000, Runtime.getRuntime().maxMemory() / 2048);
 
+  /** Names are kept in many places, by the catalog and by sessions. PostgreSQL cuts them at 63. */
+  private static final int MOST_NAME_CHARACTERS = 1024;
+
   private final String source;
   private int start;
   private int next;
@@ -50,6 +53,19 @@ final class SqlLexer {
       }
     } while (tokens.getLast().kind() != Kind.END);
     return tokens;
+  }
+
+  static long count(String source) {
+    SqlLexer lexer = new SqlLexer(source);
+    long count = 0;
+    try {
+      for (lexer.skipSpace(); count < MOST_TOKENS && lexer.read().kind() != Kind.END; count++) {
+        lexer.skipSpace();
+      }
+    } catch (StowageException _) {
+      // Parsing will report it.
+    }
+    return count;
   }
 
   private SqlToken read() {
@@ -113,7 +129,7 @@ final class SqlLexer {
       folded.append(c < 0x80 ? Character.toLowerCase(c) : c);
       next++;
     }
-    return token(Kind.WORD, folded.toString());
+    return name(Kind.WORD, folded);
   }
 
   private SqlToken number() {
@@ -150,7 +166,17 @@ final class SqlLexer {
     if (name.isEmpty()) {
       throw error("a quoted name must not be empty");
     }
-    return token(Kind.QUOTED_NAME, name.toString());
+    return name(Kind.QUOTED_NAME, name);
+  }
+
+  private SqlToken name(Kind kind, StringBuilder name) {
+    if (name.length() > MOST_NAME_CHARACTERS) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the name \"%.20s...\" has more than %d characters; shorten it"
+              .formatted(name, MOST_NAME_CHARACTERS));
+    }
+    return token(kind, name.toString());
   }
 
   private SqlToken string(boolean escapes) {

@@ -22,6 +22,11 @@ public final class TokenCursor {
     return new TokenCursor(SqlLexer.lex(text));
   }
 
+  /** The words and symbols in a text, up to its first error. None of them is kept. */
+  public static long countTokens(String text) {
+    return SqlLexer.count(text);
+  }
+
   public SqlToken peek() {
     return peek(0);
   }

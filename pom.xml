@@ -500,6 +500,11 @@
           </configuration>
         </plugin>
         <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.4</version>
+        </plugin>
+        <plugin>
           <groupId>io.github.ascopes</groupId>
           <artifactId>protobuf-maven-plugin</artifactId>
           <version>3.10.3</version>
@@ -550,7 +555,8 @@
         <maven.test.skip>true</maven.test.skip>
       </properties>
       <build>
-        <directory>${project.basedir}/target/launcher</directory>
+        <!-- Under the root, which `clean` has finished with before any module starts this build. -->
+        <directory>${maven.multiModuleProjectDirectory}/target/launcher/${project.artifactId}</directory>
         <plugins>
           <plugin>
             <artifactId>maven-jar-plugin</artifactId>

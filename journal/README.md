@@ -211,7 +211,6 @@ The Spark engine, and the last check of every promise from the outside.
 - Two transactions that update different rows of one table conflict, and so do one that deletes and a concurrent INSERT. A long transaction can lose every race.
 - An idle transaction keeps its tables' old files for as long as its session lives. `idle_in_transaction_session_timeout`, READ ONLY and isolation levels have no effect.
 - ROLLBACK TO cannot undo a write. `system.jobs` does not say which transaction a job belonged to, or that it was rolled back.
-- `stowage run` publishes each statement by itself, also between BEGIN and COMMIT, and orders jobs only through the views that its user may see.
 - Another session's temporary views neither follow a rename nor prevent a DROP. `advise` does not resolve views or search paths.
 - The cost of a transaction was not measured. dbt itself was not run.
 
@@ -257,7 +256,6 @@ The Spark engine, and the last check of every promise from the outside.
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 
 ### Tests
-- `./mvnw clean verify` can fail, because cleaning races with the build of `./stowage`. Run `clean` by itself first.
 - The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
 - Two clusters that are started at the same moment with `--port 0` can choose the same port, and one then fails to start.
 - Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.

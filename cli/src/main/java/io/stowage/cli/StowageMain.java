@@ -26,6 +26,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
+import java.time.ZoneOffset;
+import java.util.TimeZone;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -61,6 +64,9 @@ import picocli.CommandLine.ScopeType;
       "  bench    Times a workload, and checks every answer against DuckDB."
     })
 public final class StowageMain {
+  /** What the JVM puts in the place of an argument's bytes that it cannot decode. */
+  private static final int UNDECODED = 0xFFFD;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -69,20 +75,36 @@ public final class StowageMain {
   boolean help;
 
   public static void main(String[] args) {
+    // The driver gives its session this zone, and no answer may depend on the client's machine.
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     System.exit(execute(args));
   }
 
   /** Runs one command, and returns its exit code. */
   public static int execute(String... args) {
+    PrintWriter out = new PrintWriter(System.out, true, UTF_8);
+    PrintWriter err = new PrintWriter(System.err, true, UTF_8);
+    if (Stream.of(args).anyMatch(argument -> argument.indexOf(UNDECODED) >= 0)) {
+      err.println("stowage: an argument is not text in the locale's encoding; put it in a file");
+      return CommandLine.ExitCode.USAGE;
+    }
+    int exit = commandLine(out, err).execute(args);
+    if (exit == CommandLine.ExitCode.OK && out.checkError()) {
+      err.println("stowage: the command has ended, but its output could not be written");
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    return exit;
+  }
+
+  private static CommandLine commandLine(PrintWriter out, PrintWriter err) {
     return new CommandLine(new StowageMain())
-        .setOut(new PrintWriter(System.out, true, UTF_8))
-        .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setOut(out)
+        .setErr(err)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(NodeAddress.class, NodeAddress::parse)
         .registerConverter(MemorySize.class, MemorySize::parse)
-        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command))
-        .execute(args);
+        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
   }
 
   private static int report(Exception failure, CommandLine command) throws Exception {

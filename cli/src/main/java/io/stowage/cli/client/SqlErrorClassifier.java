@@ -8,27 +8,32 @@ import org.postgresql.util.PSQLException;
  * Decides whether a client should retry after an SQL error, and describes the error to the user.
  */
 public final class SqlErrorClassifier {
-  /**
-   * The SQLSTATEs that mean that the outcome is unknown, or that the job was refused because of
-   * overload.
-   */
-  private static final Pattern TRANSIENT_STATES = Pattern.compile("08...|57P0.|40003|53000");
+  private static final Pattern UNKNOWN_OUTCOMES = Pattern.compile("08...|57P0.|40003");
+  private static final String OVERLOADED = "53000";
 
   private SqlErrorClassifier() {}
 
   /** Whether to send the job again, under the same key. */
   public static boolean isWorthRetrying(SQLException error) {
-    return TRANSIENT_STATES.matcher(String.valueOf(error.getSQLState())).matches();
+    return leavesOutcomeUnknown(error) || OVERLOADED.equals(error.getSQLState());
+  }
+
+  /** Whether a write that got this error may have been published, or may be yet. */
+  public static boolean leavesOutcomeUnknown(SQLException error) {
+    return UNKNOWN_OUTCOMES.matcher(String.valueOf(error.getSQLState())).matches();
   }
 
   /**
    * Returns the server's message if there is one, or else the driver's, followed by the SQLSTATE.
    */
   public static String describe(SQLException error) {
-    String message =
+    return messageOf(error) + " [" + error.getSQLState() + "]";
+  }
+
+  public static String messageOf(SQLException error) {
+    return String.valueOf(
         error instanceof PSQLException reply && reply.getServerErrorMessage() != null
             ? reply.getServerErrorMessage().getMessage()
-            : error.getMessage();
-    return message + " [" + error.getSQLState() + "]";
+            : error.getMessage());
   }
 }

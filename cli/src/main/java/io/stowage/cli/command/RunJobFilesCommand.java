@@ -1,21 +1,24 @@
 package io.stowage.cli.command;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.stowage.cli.night.JobDependencyGraph;
+import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
+import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
+import io.stowage.cli.night.JobGraphRunner.JobEndState;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.cli.night.ScriptJob;
 import io.stowage.cli.night.ScriptParameters;
 import io.stowage.cli.progress.ProgressLine;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -30,9 +33,11 @@ import picocli.CommandLine.Parameters;
     name = "run",
     description = {
       "Submits a night of jobs, each as soon as the tables it reads are published.",
-      "The result is that of running them in the order given, except that a job waits for later ones that create or replace a table it reads, unless they need its output. A SET holds to the end of its file. Each statement is published by itself, also between BEGIN and COMMIT."
+      "The result is that of running them in the order given, except that a job waits for a later file that creates or replaces a table it reads, unless that needs its output. A SET holds to the end of its file. What stands between BEGIN and COMMIT is one job."
     })
 public final class RunJobFilesCommand extends CliSubcommand {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
   @Mixin ConnectionOptions target;
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "Files of statements.")
@@ -62,30 +67,44 @@ public final class RunJobFilesCommand extends CliSubcommand {
   @Override
   public Integer call() throws IOException, SQLException {
     require(concurrency > 0, "The concurrency must be positive.");
-    require(Set.copyOf(files).size() == files.size(), "A file is named twice.");
+    require(
+        files.stream().map(RunJobFilesCommand::realPath).distinct().count() == files.size(),
+        "A file is named twice.");
     List<ScriptJob> jobs = new ArrayList<>();
     for (Path file : files) {
-      jobs.addAll(
-          ScriptJob.allIn(
-              file.toString(),
-              ScriptParameters.fill(file.toString(), Files.readString(file), parameters)));
+      String text = ScriptParameters.fill(file.toString(), ScriptText.read(file), parameters);
+      jobs.addAll(JobFileParser.parse(file.toString(), realPath(file).toString(), text));
     }
-    try (RetryingJobSubmitter submitter = new RetryingJobSubmitter(target.coordinators())) {
+    try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
+      List<JobWithDependencies> steps = JobDependencyGraph.of(jobs, submitter.clusterNames());
       out().printf("Running %d jobs as %s%n", jobs.size(), name);
-      List<JobGraphRunner.JobEndState> endings = run(jobs, submitter);
-      int done = Collections.frequency(endings, JobGraphRunner.JobEndState.DONE);
+      Multiset<JobEndState> endings = HashMultiset.create(run(steps, submitter));
       out()
           .printf(
               "%d done, %d failed, %d skipped%n",
-              done,
-              Collections.frequency(endings, JobGraphRunner.JobEndState.FAILED),
-              Collections.frequency(endings, JobGraphRunner.JobEndState.SKIPPED));
-      return done == jobs.size() ? OK : CommandLine.ExitCode.SOFTWARE;
+              endings.count(JobEndState.DONE),
+              endings.count(JobEndState.FAILED),
+              endings.count(JobEndState.SKIPPED));
+      if (endings.contains(JobEndState.UNKNOWN)) {
+        out()
+            .printf(
+                "%d unknown, which may be published yet. To find out, run again with --night %s%n",
+                endings.count(JobEndState.UNKNOWN), name);
+      }
+      return endings.count(JobEndState.DONE) == jobs.size() ? OK : CommandLine.ExitCode.SOFTWARE;
     }
   }
 
-  private List<JobGraphRunner.JobEndState> run(
-      List<ScriptJob> jobs, RetryingJobSubmitter submitter) {
+  /** A pipe has no real path, and a missing file is reported when it is read. */
+  private static Path realPath(Path file) {
+    try {
+      return file.toRealPath();
+    } catch (IOException _) {
+      return file.toAbsolutePath().normalize();
+    }
+  }
+
+  private List<JobEndState> run(List<JobWithDependencies> jobs, RetryingJobSubmitter submitter) {
     AtomicInteger ended = new AtomicInteger();
     try (ProgressLine bar = progressOption.line(spec)) {
       IntConsumer show =
@@ -102,7 +121,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
                 bar.printAbove(out(), line);
                 show.accept(ended.incrementAndGet());
               })
-          .run(JobDependencyGraph.of(jobs, submitter.storedViews()));
+          .run(jobs);
     }
   }
 }

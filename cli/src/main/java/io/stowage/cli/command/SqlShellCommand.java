@@ -1,14 +1,11 @@
 package io.stowage.cli.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.progress.JobProgressBar;
 import io.stowage.cli.shell.InteractiveSqlShell;
 import io.stowage.cli.shell.OutputFormat;
 import io.stowage.cli.shell.SqlScriptRunner;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -59,7 +56,7 @@ public final class SqlShellCommand extends CliSubcommand {
   public Integer call() throws IOException, SQLException {
     List<String> scripts = new ArrayList<>(commands);
     for (Path file : files) {
-      scripts.add(Files.readString(file));
+      scripts.add(ScriptText.read(file));
     }
     CoordinatorConnector coordinators = target.coordinators();
     JobProgressBar progress = new JobProgressBar(coordinators, progressOption.line(spec));
@@ -69,7 +66,7 @@ public final class SqlShellCommand extends CliSubcommand {
         return OK;
       }
       if (scripts.isEmpty()) {
-        scripts.add(new String(System.in.readAllBytes(), UTF_8));
+        scripts.add(ScriptText.readStandardInput());
       }
       SqlScriptRunner runner = new SqlScriptRunner(connection, out(), format, progress);
       for (String script : scripts) {

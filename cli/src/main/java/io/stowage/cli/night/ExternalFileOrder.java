@@ -5,6 +5,7 @@ import io.stowage.model.external.ExternalUrls;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +27,12 @@ final class ExternalFileOrder {
     this.jobs = jobs;
     if (IntStream.range(0, jobs.size()).anyMatch(this::writesFiles)) {
       for (int job = 0; job < jobs.size(); job++) {
-        String text = jobs.get(job).statement().text();
-        List<String> own = new ArrayList<>(urlsIn(text));
-        IcebergTableReference.allIn(text).forEach(table -> own.add("iceberg:" + table + "/"));
+        List<String> own = new ArrayList<>();
+        for (SqlStatement statement : jobs.get(job).statements()) {
+          own.addAll(urlsIn(statement.text()));
+          IcebergTableReference.allIn(statement.text())
+              .forEach(table -> own.add("iceberg:" + table + "/"));
+        }
         if (!own.isEmpty()) {
           urls.put(job, own);
         }
@@ -60,7 +64,9 @@ final class ExternalFileOrder {
   }
 
   private boolean writesFiles(int job) {
-    return jobs.get(job).statement().writesOutside();
+    return jobs.get(job).statements().stream()
+        .map(StatementEffect::withoutExplain)
+        .anyMatch(SqlStatement::writesOutside);
   }
 
   private static List<String> urlsIn(String statement) {

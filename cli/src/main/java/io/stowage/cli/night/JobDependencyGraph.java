@@ -1,123 +1,181 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Derives the dependencies between jobs from the tables that they read and write, so that running
+ * Derives the dependencies between jobs from the objects that they read and write, so that running
  * them in parallel gives the same result as running them one by one in the order given.
  *
- * <p>The exception is a job that is listed before the job that creates its input. It waits until
- * that table has been written, unless the table's writers themselves depend on it. For example,
- * given {@code CREATE TABLE b AS SELECT * FROM a} and then {@code CREATE TABLE a AS ...}, the
- * second runs first. Which tables already exist plays no part, so the order is the same in every
- * run.
+ * <p>The exception is for files in no particular order. Given {@code CREATE TABLE b AS SELECT *
+ * FROM a} in one file and {@code CREATE TABLE a AS ...} in a later one, the second runs first. Such
+ * an <em>early read</em> waits until the table has been filled, unless its own file writes that
+ * table too, or the table's writers depend on it. Which tables already exist plays no part, so the
+ * order is the same in every run.
  */
 public final class JobDependencyGraph {
   /**
    * A job, and the positions of the earlier jobs that it waits for.
    *
-   * @param needs the jobs that write its input or its target: if one fails, this job must not run
-   * @param follows the jobs that only read a table that this job changes
+   * @param needs the jobs that write its input or its target
+   * @param follows the jobs that only read what this job changes
    */
-  public record JobWithDependencies(ScriptJob job, Set<Integer> needs, Set<Integer> follows) {}
+  public record JobWithDependencies(ScriptJob job, Set<Integer> needs, Set<Integer> follows) {
+    /**
+     * The jobs without which this one must not run. It would read or write the wrong rows, or
+     * destroy those that another has yet to read.
+     */
+    Set<Integer> prerequisites() {
+      return job.destroys() ? Sets.union(needs, follows) : needs;
+    }
+  }
+
+  private record Read(int job, String object) {}
 
   /** Jobs are identified by their positions in this list. */
   private final List<ScriptJob> jobs;
 
   private final ScriptObjectUse objects;
-
   private final ExternalFileOrder files;
-
+  private final List<Set<String>> read = new ArrayList<>();
+  private final List<Set<String>> changed = new ArrayList<>();
   private final ListMultimap<String, Integer> readers = ArrayListMultimap.create();
   private final ListMultimap<String, Integer> writers = ArrayListMultimap.create();
+  private final Set<Integer> systemReaders = new TreeSet<>();
 
-  /**
-   * For each table that the jobs create, the writer that a reader waits for if it is listed before
-   * all writers.
-   */
-  private final Map<String, Integer> finalWriters = new TreeMap<>();
+  /** For each early read, the later job that it waits for. */
+  private final Map<Read, Integer> awaited = new LinkedHashMap<>();
 
-  private JobDependencyGraph(List<ScriptJob> jobs, Multimap<String, String> storedViews) {
-    this.objects = new ScriptObjectUse(jobs, storedViews);
+  private JobDependencyGraph(List<ScriptJob> jobs, ClusterNames cluster) {
     this.jobs = jobs;
+    this.objects = new ScriptObjectUse(jobs, cluster);
     this.files = new ExternalFileOrder(jobs);
     for (int job = 0; job < jobs.size(); job++) {
-      for (String table : objects.readBy(statement(job))) {
-        readers.put(table, job);
+      read.add(objects.readBy(job));
+      changed.add(objects.changedBy(job));
+      noteUseOfSettings(job);
+      if (read.get(job).stream().anyMatch(ObjectNames::isProvidedBySystem)) {
+        systemReaders.add(job);
       }
-      for (String table : objects.changedBy(statement(job))) {
-        writers.put(table, job);
+      for (String object : read.get(job)) {
+        readers.put(object, job);
+      }
+      for (String object : changed.get(job)) {
+        writers.put(object, job);
       }
     }
-    for (String table : writers.keySet()) {
-      finalWriterOf(table).ifPresent(finisher -> finalWriters.put(table, finisher));
-    }
+    new TreeSet<>(writers.keySet()).forEach(this::noteEarlyReads);
   }
 
   /** Returns the jobs with their dependencies, in topological order. */
-  public static List<JobWithDependencies> of(List<ScriptJob> jobs) {
-    return of(jobs, ImmutableMultimap.of());
-  }
-
-  /** Likewise, on a cluster whose views name these tables and views. */
-  public static List<JobWithDependencies> of(
-      List<ScriptJob> jobs, Multimap<String, String> storedViews) {
-    JobDependencyGraph order = new JobDependencyGraph(jobs, storedViews);
+  public static List<JobWithDependencies> of(List<ScriptJob> jobs, ClusterNames cluster) {
+    JobDependencyGraph order = new JobDependencyGraph(jobs, cluster);
     order.breakCycles();
+    order.awaited.keySet().forEach(order::requireNoDrop);
     return order.steps();
   }
 
-  /**
-   * Returns the table's last writer other than a DROP, provided that its first such writer creates
-   * it.
-   */
-  private Optional<Integer> finalWriterOf(String table) {
-    List<Integer> fillers =
-        writers.get(table).stream()
-            .filter(job -> !(statement(job) instanceof SqlStatement.DropTable))
+  /** A SET within a transaction holds for the rest of its file only if the transaction commits. */
+  private void noteUseOfSettings(int job) {
+    String settings = "the settings of " + jobs.get(job).file();
+    if (writers.containsKey(settings)) {
+      read.get(job).add(settings);
+    }
+    if (jobs.get(job).statements().stream().anyMatch(JobFileParser::changesSession)) {
+      changed.get(job).add(settings);
+    }
+  }
+
+  private void noteEarlyReads(String object) {
+    List<Integer> all = writers.get(object);
+    Set<String> writingFiles = all.stream().map(this::fileOf).collect(Collectors.toSet());
+    List<Integer> early =
+        readers.get(object).stream()
+            .filter(reader -> reader < all.getFirst() && !writingFiles.contains(fileOf(reader)))
+            .filter(reader -> objects.queriedBy(reader).contains(object))
             .toList();
-    return fillers.stream()
-        .findFirst()
-        .map(this::statement)
-        .filter(
-            first ->
-                first instanceof SqlStatement.CreateTable
-                    || first instanceof SqlStatement.CreateTableAs
-                    || first instanceof SqlStatement.CreateView)
-        .map(_ -> fillers.getLast());
+    if (!early.isEmpty()) {
+      lastFiller(object)
+          .ifPresent(last -> early.forEach(job -> awaited.put(new Read(job, object), last)));
+    }
+  }
+
+  /**
+   * If the night begins by creating the object, the job after which it is complete. The file that
+   * creates it may also edit it, but no reader waits for what else takes rows away.
+   */
+  private Optional<Integer> lastFiller(String object) {
+    List<Integer> all =
+        writers.get(object).stream().dropWhile(job -> onlyDropsIfExists(job, object)).toList();
+    if (all.isEmpty() || !objects.creates(all.getFirst(), object)) {
+      return Optional.empty();
+    }
+    int creator = all.getFirst();
+    boolean isNew =
+        StatementEffect.of(objects.changesOf(creator, object).getFirst())
+            != StatementEffect.MAY_CREATE;
+    return all.stream()
+        .takeWhile(
+            job ->
+                objects.changesOf(job, object).stream()
+                    .map(StatementEffect::of)
+                    .allMatch(
+                        effect ->
+                            switch (effect) {
+                              case KEEPS, MAY_CREATE -> true;
+                              case CREATES, REPLACES -> job == creator;
+                              case EDITS -> isNew && fileOf(job).equals(fileOf(creator));
+                              case REMOVES -> false;
+                            }))
+        .reduce((_, later) -> later);
+  }
+
+  private boolean onlyDropsIfExists(int job, String object) {
+    return objects.changesOf(job, object).stream()
+        .allMatch(statement -> statement instanceof SqlStatement.DropTable drop && drop.ifExists());
+  }
+
+  /** The reader may be saving the old rows, or waiting for the new. A wrong guess loses either. */
+  private void requireNoDrop(Read early) {
+    int first = writers.get(early.object()).getFirst();
+    if (onlyDropsIfExists(first, early.object())) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          ("%s reads %s, which %s drops and a later statement creates. To read the old rows, put"
+                  + " both into one file; to read the new ones, name the second file first")
+              .formatted(jobs.get(early.job()).origin(), early.object(), jobs.get(first).origin()));
+    }
   }
 
   /** A table that is made from its own old rows is read in the order given, which has no cycles. */
   private void breakCycles() {
-    for (int before = -1; finalWriters.size() != before; ) {
-      before = finalWriters.size();
-      finalWriters.keySet().removeIf(this::needsAnEarlyReader);
+    for (int before = -1; awaited.size() != before; ) {
+      before = awaited.size();
+      awaited
+          .entrySet()
+          .removeIf(
+              early ->
+                  Iterables.contains(
+                      topologicalOrder(List.of(early.getValue())), early.getKey().job()));
     }
-  }
-
-  private boolean needsAnEarlyReader(String table) {
-    int firstWriter = writers.get(table).getFirst();
-    List<Integer> early = readers.get(table).stream().filter(job -> job <= firstWriter).toList();
-    return !early.isEmpty()
-        && !Collections.disjoint(
-            Sets.newHashSet(topologicalOrder(List.of(finalWriters.get(table)))), early);
   }
 
   private List<JobWithDependencies> steps() {
@@ -142,41 +200,59 @@ public final class JobDependencyGraph {
 
   private Set<Integer> needs(int job) {
     Set<Integer> needs = new TreeSet<>();
-    objects.readBy(statement(job)).forEach(table -> source(job, table).ifPresent(needs::add));
-    objects
-        .changedBy(statement(job))
-        .forEach(table -> writerBefore(job, table).ifPresent(needs::add));
+    read.get(job).forEach(object -> source(job, object).ifPresent(needs::add));
+    changed.get(job).forEach(object -> writerBefore(job, object).ifPresent(needs::add));
     files.needs(job).forEach(needs::add);
     return needs;
   }
 
   private Set<Integer> follows(int job) {
     Set<Integer> follows = new TreeSet<>();
-    for (String table : objects.changedBy(statement(job))) {
-      Optional<Integer> overwritten = writerBefore(job, table);
-      readers.get(table).stream()
-          .filter(reader -> reader != job && source(reader, table).equals(overwritten))
-          .forEach(follows::add);
+    for (String object : changed.get(job)) {
+      int oldest = oldestVersionEndedBy(job, object);
+      for (int reader : readers.get(object)) {
+        int version = source(reader, object).orElse(-1);
+        if (reader != job && oldest <= version && version < job) {
+          follows.add(reader);
+        }
+      }
     }
     files.follows(job).forEach(follows::add);
+    // What system tables say depends on any job, so their queries keep their place in their file.
+    (systemReaders.contains(job) ? IntStream.range(0, job).boxed() : systemReaders.stream())
+        .filter(other -> other < job && fileOf(other).equals(fileOf(job)))
+        .forEach(follows::add);
     return follows;
   }
 
   /**
-   * The writer whose output a job reads. It is empty if the job reads the table as it was before
+   * A version is named by its writer, and the one from before the night is -1. A job that destroys
+   * takes away also the rows of the earlier versions that were only added to.
+   */
+  private int oldestVersionEndedBy(int job, String object) {
+    int version = writerBefore(job, object).orElse(-1);
+    while (version >= 0 && jobs.get(job).destroys() && !jobs.get(version).destroys()) {
+      version = writerBefore(version, object).orElse(-1);
+    }
+    return version;
+  }
+
+  /**
+   * The writer whose output a job reads. It is empty if the job reads the object as it was before
    * the run.
    */
-  private Optional<Integer> source(int job, String table) {
-    return writerBefore(job, table).or(() -> Optional.ofNullable(finalWriters.get(table)));
+  private Optional<Integer> source(int job, String object) {
+    return writerBefore(job, object)
+        .or(() -> Optional.ofNullable(awaited.get(new Read(job, object))));
   }
 
-  private Optional<Integer> writerBefore(int job, String table) {
-    int found = Collections.binarySearch(writers.get(table), job);
+  private Optional<Integer> writerBefore(int job, String object) {
+    int found = Collections.binarySearch(writers.get(object), job);
     int earlier = found < 0 ? -found - 1 : found;
-    return earlier == 0 ? Optional.empty() : Optional.of(writers.get(table).get(earlier - 1));
+    return earlier == 0 ? Optional.empty() : Optional.of(writers.get(object).get(earlier - 1));
   }
 
-  private SqlStatement statement(int job) {
-    return jobs.get(job).statement();
+  private String fileOf(int job) {
+    return jobs.get(job).file();
   }
 }

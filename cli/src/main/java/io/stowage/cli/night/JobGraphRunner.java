@@ -1,8 +1,5 @@
 package io.stowage.cli.night;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.stowage.cli.client.SqlErrorClassifier;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -29,6 +26,8 @@ public record JobGraphRunner(
   public enum JobEndState {
     DONE,
     FAILED,
+    /** The cluster did not say whether it was published. It may be yet. */
+    UNKNOWN,
     /** Not sent, because a job that it needs is not done. */
     SKIPPED
   }
@@ -42,9 +41,10 @@ public record JobGraphRunner(
         Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory())) {
       for (JobDependencyGraph.JobWithDependencies step : steps) {
         List<CompletableFuture<JobEndState>> needed =
-            step.needs().stream().map(endStates::get).toList();
+            step.prerequisites().stream().map(endStates::get).toList();
         CompletableFuture<?>[] awaited =
-            Stream.concat(needed.stream(), step.follows().stream().map(endStates::get))
+            Stream.concat(step.needs().stream(), step.follows().stream())
+                .map(endStates::get)
                 .toArray(CompletableFuture<?>[]::new);
         endStates.add(
             CompletableFuture.allOf(awaited)
@@ -52,7 +52,8 @@ public record JobGraphRunner(
                     _ ->
                         needed.stream().allMatch(need -> need.join() == JobEndState.DONE)
                             ? submit(step.job())
-                            : new Result(JobEndState.SKIPPED, "a job that it needs is not done"),
+                            : new Result(
+                                JobEndState.SKIPPED, "a job that must come before it is not done"),
                     threads)
                 .thenApply(
                     result -> {
@@ -74,23 +75,19 @@ public record JobGraphRunner(
   private Result submit(ScriptJob job) {
     long start = System.nanoTime();
     try {
-      long rows = submitter.submit(job, job.key().orElseGet(() -> keyOf(job)));
+      long rows = submitter.submit(job, job.key().orElse(name + "/" + job.identity()));
       return new Result(
           JobEndState.DONE,
           String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
     } catch (SQLException e) {
-      return new Result(JobEndState.FAILED, SqlErrorClassifier.describe(e));
+      return new Result(
+          SqlErrorClassifier.leavesOutcomeUnknown(e) ? JobEndState.UNKNOWN : JobEndState.FAILED,
+          SqlErrorClassifier.describe(e));
     } catch (IOException e) {
       return new Result(JobEndState.FAILED, e.toString());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      return new Result(JobEndState.FAILED, "interrupted");
+      return new Result(JobEndState.UNKNOWN, "interrupted");
     }
-  }
-
-  private String keyOf(ScriptJob job) {
-    return name
-        + "/"
-        + Hashing.murmur3_128().hashString(job.origin() + "\n" + job.statement().text(), UTF_8);
   }
 }

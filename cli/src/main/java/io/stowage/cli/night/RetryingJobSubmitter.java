@@ -6,7 +6,7 @@ import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
+import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,50 +26,65 @@ import org.postgresql.PGConnection;
  * until each has an outcome.
  */
 public final class RetryingJobSubmitter implements AutoCloseable {
-  /** How long the cluster may be out of reach, or full, before a job is given up. */
-  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
-
   private static final long LONGEST_PAUSE_MILLIS = 5000;
 
+  /** What the cluster says to a query that has succeeded under its key before. */
+  private static final String QUERY_HAS_RUN = "has run this query under the same key";
+
   private final CoordinatorConnector coordinators;
+
+  /** How long the cluster may be out of reach, or full, before a job is given up. */
+  private final Duration patience;
 
   /** Idle connections. There are never more than the number of jobs that ran at once. */
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
 
   /** Fails at once if the cluster is out of reach from the start. */
-  public RetryingJobSubmitter(CoordinatorConnector coordinators) throws SQLException {
+  public RetryingJobSubmitter(CoordinatorConnector coordinators, Duration patience)
+      throws SQLException {
     this.coordinators = coordinators;
+    this.patience = patience;
     idle.add(coordinators.connect());
   }
 
-  /** The tables and views that each of the cluster's views names. Call it before any job runs. */
-  public Multimap<String, String> storedViews() {
-    Multimap<String, String> inputs = ArrayListMultimap.create();
-    try (Statement statement = idle.element().createStatement();
-        ResultSet rows =
-            statement.executeQuery("SELECT view_name, input FROM system.view_inputs")) {
-      while (rows.next()) {
-        inputs.put(rows.getString(1), rows.getString(2));
+  /** Call it before any job runs. */
+  public ClusterNames clusterNames() throws SQLException {
+    try (Statement statement = idle.element().createStatement()) {
+      Multimap<String, String> inputs = ArrayListMultimap.create();
+      try (ResultSet rows =
+          statement.executeQuery("SELECT view_name, input FROM system.view_inputs")) {
+        while (rows.next()) {
+          inputs.put(rows.getString(1), rows.getString(2));
+        }
       }
-    } catch (SQLException e) {
-      // A coordinator of the previous release has neither this table nor any views.
-      if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
-        throw new StowageException(
-            SqlState.IO_ERROR, "the cluster's views could not be read: " + e.getMessage(), e);
+      try (ResultSet path = statement.executeQuery("SHOW search_path")) {
+        path.next();
+        return new ClusterNames(
+            idle.element().getMetaData().getUserName(), path.getString(1), inputs);
       }
     }
-    return inputs;
   }
 
   /** Returns the number of rows that the job wrote or returned. */
   long submit(ScriptJob job, String key) throws SQLException, IOException, InterruptedException {
+    boolean isQuery = job.statements().getFirst() instanceof Select;
+    Optional<SQLException> unsettled = Optional.empty();
     long waited = 0;
     for (long pause = 100; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      boolean sent = false;
       try {
-        return send(job, key);
+        // A query ends with its connection, and its key keeps that failure. It is safe to repeat.
+        Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key);
+        sent = true;
+        return send(connection, job);
       } catch (SQLException e) {
-        if (!SqlErrorClassifier.isWorthRetrying(e) || waited > RETRY_TIMEOUT.toMillis()) {
-          throw e;
+        if (sent && SqlErrorClassifier.leavesOutcomeUnknown(e)) {
+          unsettled = Optional.of(e);
+        }
+        boolean isTransient = SqlErrorClassifier.isWorthRetrying(e);
+        if (!isTransient || waited > patience.toMillis()) {
+          // Only the answer to the job itself says what became of an earlier sending.
+          throw sent && !isTransient ? e : unsettled.orElse(e);
         }
       }
       waited += pause;
@@ -83,30 +99,35 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  private long send(ScriptJob job, String key) throws SQLException, IOException {
+  /** A connection with the job's settings and its key. */
+  private Connection prepare(ScriptJob job, String key) throws SQLException {
     Connection spare = idle.poll();
     Connection connection = spare == null ? coordinators.connect() : spare;
-    long rows;
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-
       statement.execute("RESET ALL");
-      for (String setting : job.settings()) {
-        statement.execute(setting);
+      for (SqlStatement setting : job.settings()) {
+        statement.execute(setting.text());
       }
+      statement.execute("SET job_key = " + SqlQuoting.literal(key));
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
 
-      if (job.statement() instanceof Select query) {
-        // Nobody reads a query's rows here, and as a result set the driver would hold them all. It
-        // needs no key, being safe to repeat.
-        rows =
-            connection
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyOut("COPY (" + query.text() + ") TO STDOUT", OutputStream.nullOutputStream());
-      } else {
-        statement.execute("SET job_key = " + SqlQuoting.literal(key));
-        statement.execute(job.statement().text());
-        rows = Math.max(0, statement.getLargeUpdateCount());
+  private long send(Connection connection, ScriptJob job) throws SQLException, IOException {
+    long rows = 0;
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      for (SqlStatement next : job.statements()) {
+        if (next instanceof Select query) {
+          rows += countRows(connection, query);
+        } else {
+          statement.execute(next.text());
+          rows += Math.max(0, statement.getLargeUpdateCount());
+        }
       }
     } catch (SQLException e) {
       connection.close();
@@ -114,5 +135,22 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
     idle.add(connection);
     return rows;
+  }
+
+  /** Nobody reads a query's rows here, and as a result set the driver would hold them all. */
+  private static long countRows(Connection connection, Select query)
+      throws SQLException, IOException {
+    try {
+      return connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY (" + query.text() + ") TO STDOUT", OutputStream.nullOutputStream());
+    } catch (SQLException e) {
+      if (SqlState.FEATURE_NOT_SUPPORTED.code().equals(e.getSQLState())
+          && String.valueOf(e.getMessage()).contains(QUERY_HAS_RUN)) {
+        return 0;
+      }
+      throw e;
+    }
   }
 }

@@ -1,76 +1,189 @@
 package io.stowage.cli.night;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Multimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * Tells which tables, views and schemas each job of a night reads and changes. Reading a view reads
+ * Tells which tables, views and schemas each job of a night may read and change. Using a view reads
  * all that is below it, and using a table reads its schema.
  *
- * <p>Only the cluster knows what an unqualified name means under a search path. So in a night that
- * sets one, tables of the same name in different schemas count as one.
+ * <p>What an unqualified name means depends on what exists when its job runs. So under {@code SET
+ * search_path = stage, public}, {@code t} counts as both {@code stage.t} and {@code public.t}.
+ * Likewise a view counts as reading all that it reads at any time of the night.
  */
 final class ScriptObjectUse {
-  private final SetMultimap<String, String> viewInputs = HashMultimap.create();
-  private final Set<String> schemas = new TreeSet<>();
-  private final boolean hasSearchPath;
+  private static final String SEARCH_PATH = "search_path";
 
-  /** {@code storedViews} has what each view in the cluster names. */
-  ScriptObjectUse(List<ScriptJob> jobs, Multimap<String, String> storedViews) {
-    hasSearchPath =
-        jobs.stream()
-            .flatMap(job -> job.settings().stream())
-            .anyMatch(
-                setting ->
-                    StatementParser.parseOne(setting) instanceof SqlStatement.SetSetting set
-                        && set.name().equals("search_path"));
-    storedViews.forEach((view, input) -> viewInputs.put(comparable(view), comparable(input)));
-    for (ScriptJob job : jobs) {
-      note(job.statement());
+  /** A statement as it reads under each schema of its search path, in the path's order. */
+  private record Readings(List<SqlStatement> underEachSchema) {}
+
+  private final ClusterNames cluster;
+  private final SetMultimap<String, String> viewInputs = HashMultimap.create();
+  private final SetMultimap<String, String> viewsAbove = HashMultimap.create();
+  private final List<List<Readings>> jobs = new ArrayList<>();
+
+  ScriptObjectUse(List<ScriptJob> night, ClusterNames cluster) {
+    this.cluster = cluster;
+    cluster.viewInputs().forEach(this::link);
+    for (ScriptJob job : night) {
+      String path = cluster.searchPath();
+      for (SqlStatement setting : job.settings()) {
+        path = pathAfter(setting, path);
+      }
+      List<Readings> statements = new ArrayList<>();
+      for (SqlStatement statement : job.statements()) {
+        path = pathAfter(statement, path);
+        Readings readings = readings(statement, path);
+        noteViews(readings.underEachSchema());
+        statements.add(readings);
+      }
+      jobs.add(statements);
     }
   }
 
-  Set<String> readBy(SqlStatement statement) {
-    Set<String> read = new TreeSet<>();
-    Traverser.<String>forGraph(viewInputs::get)
-        .breadthFirst(statement.reads().stream().map(this::comparable).toList())
-        .forEach(read::add);
-    statement.names().flatMap(name -> ObjectNames.requiredSchema(name).stream()).forEach(read::add);
-    if (hasSearchPath && statement.changes().stream().noneMatch(ObjectNames::isSchema)) {
-      read.addAll(schemas);
+  /** The tables and views that the job's queries read. */
+  Set<String> queriedBy(int job) {
+    return closure(viewInputs, readingsOf(job).flatMap(it -> it.reads().stream()).toList());
+  }
+
+  /** Those, the inputs of the views that it changes, and the schemas of all that it uses. */
+  Set<String> readBy(int job) {
+    Set<String> read = queriedBy(job);
+    List<String> used =
+        readingsOf(job).flatMap(it -> Stream.concat(it.names(), carriedOff(it))).toList();
+    for (String name : closure(viewInputs, used)) {
+      read.addAll(viewInputs.get(name));
+      ObjectNames.requiredSchema(name).ifPresent(read::add);
     }
     return read;
   }
 
-  List<String> changedBy(SqlStatement statement) {
-    return statement.changes().stream().map(this::comparable).distinct().toList();
+  Set<String> changedBy(int job) {
+    Set<String> changed = new TreeSet<>();
+    readingsOf(job).forEach(statement -> changed.addAll(statement.changes()));
+    return changed;
   }
 
-  private void note(SqlStatement statement) {
-    statement.changes().stream().filter(ObjectNames::isSchema).forEach(schemas::add);
-    if (statement instanceof SqlStatement.CreateView create) {
-      create.reads().forEach(input -> viewInputs.put(comparable(create.view()), comparable(input)));
-    } else if (statement instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.RenameObject rename) {
-      String from = comparable(rename.name());
-      String to = comparable(rename.newName());
-      viewInputs.putAll(to, List.copyOf(viewInputs.get(from)));
-      List.copyOf(viewInputs.keySet()).stream()
-          .filter(view -> viewInputs.containsEntry(view, from))
-          .forEach(view -> viewInputs.put(view, to));
+  /** The job's statements that may change an object. */
+  List<SqlStatement> changesOf(int job, String object) {
+    return readingsOf(job).filter(statement -> statement.changes().contains(object)).toList();
+  }
+
+  /** Whether the first thing that the job does to an object of this very name is to create it. */
+  boolean creates(int job, String object) {
+    return jobs.get(job).stream()
+        .map(readings -> readings.underEachSchema().getFirst())
+        .filter(statement -> statement.changes().contains(object))
+        .map(StatementEffect::of)
+        .limit(1)
+        .anyMatch(StatementEffect::creates);
+  }
+
+  private Stream<SqlStatement> readingsOf(int job) {
+    return jobs.get(job).stream().flatMap(readings -> readings.underEachSchema().stream());
+  }
+
+  /** The views that a CASCADE may drop. Their other inputs can be dropped only afterwards. */
+  private Stream<String> carriedOff(SqlStatement statement) {
+    if (statement.changes().isEmpty()
+        || statement instanceof SqlStatement.Planned
+        || TokenCursor.of(statement.text()).takeUntil(_ -> false).stream()
+            .noneMatch(token -> token.is("cascade"))) {
+      return Stream.empty();
+    }
+    return closure(viewsAbove, statement.changes().stream().flatMap(this::withContents).toList())
+        .stream();
+  }
+
+  private void noteViews(List<SqlStatement> readings) {
+    for (SqlStatement statement : readings) {
+      if (statement instanceof SqlStatement.CreateView create) {
+        readings.stream()
+            .flatMap(reading -> reading.reads().stream())
+            .forEach(input -> link(create.view(), input));
+      } else if (statement instanceof SqlStatement.ChangeSchema change
+          && change.command() instanceof SchemaCommand.RenameObject rename) {
+        for (String from : withContents(rename.name()).toList()) {
+          alias(
+              from,
+              ObjectNames.isSchema(rename.name())
+                  ? rename.newName() + ObjectNames.localName(from)
+                  : rename.newName());
+        }
+      }
     }
   }
 
-  private String comparable(String name) {
-    return hasSearchPath && !ObjectNames.isSchema(name) ? ObjectNames.localName(name) : name;
+  private void alias(String from, String to) {
+    List.copyOf(viewInputs.get(from)).forEach(input -> link(to, input));
+    List.copyOf(viewsAbove.get(from)).forEach(view -> link(view, to));
+  }
+
+  private void link(String view, String input) {
+    viewInputs.put(view, input);
+    viewsAbove.put(input, view);
+  }
+
+  /** The object itself, or for a schema the views and views' inputs in it. */
+  private Stream<String> withContents(String name) {
+    return ObjectNames.isSchema(name)
+        ? Stream.concat(viewInputs.keySet().stream(), viewsAbove.keySet().stream())
+            .filter(object -> object.startsWith(name))
+        : Stream.of(name);
+  }
+
+  private static Set<String> closure(SetMultimap<String, String> edges, Collection<String> from) {
+    Set<String> reached = new TreeSet<>();
+    Traverser.<String>forGraph(edges::get).breadthFirst(from).forEach(reached::add);
+    return reached;
+  }
+
+  private String pathAfter(SqlStatement statement, String path) {
+    return switch (statement) {
+      case SqlStatement.SetSetting set when set.name().equals(SEARCH_PATH) -> set.value();
+      case SqlStatement.ResetSetting reset
+          when reset.name().orElse(SEARCH_PATH).equals(SEARCH_PATH) ->
+          cluster.searchPath();
+      default -> path;
+    };
+  }
+
+  private Readings readings(SqlStatement statement, String path) {
+    List<SqlStatement> readings =
+        Splitter.on(',')
+            .trimResults()
+            .splitToStream(path)
+            .map(schema -> schema.replaceAll("^\"|\"$", ""))
+            .map(schema -> schema.equals("$user") ? cluster.user() : schema)
+            .filter(schema -> !schema.isEmpty() && !ObjectNames.isReserved(schema))
+            .map(schema -> new NameResolution(Map.of(), Optional.of(schema)))
+            .map(resolution -> named(StatementParser.resolve(statement, resolution)))
+            .toList();
+    return new Readings(readings.isEmpty() ? List.of(named(statement)) : readings);
+  }
+
+  /** CREATE INDEX only checks its table, as a query would. */
+  private static SqlStatement named(SqlStatement statement) {
+    return statement instanceof SqlStatement.OnConnection on
+            && on.command() instanceof ConnectionCommand.IgnoredIndex index
+        ? index.keys()
+        : statement;
   }
 }

@@ -2,22 +2,21 @@ package io.stowage.cli.shell;
 
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.progress.JobProgressBar;
+import io.stowage.model.error.StowageException;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /** Runs statements over one connection, and prints what comes back. */
 public final class SqlScriptRunner {
-  private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
-
   private final BaseConnection connection;
   private final PrintWriter out;
   private final JobProgressBar progress;
@@ -32,23 +31,43 @@ public final class SqlScriptRunner {
     this.out = out;
   }
 
-  /** Stops at the first statement that fails. */
+  /** Stops at the first statement that fails, or whose output cannot be written. */
   public void run(String script) throws SQLException, IOException {
     for (List<SqlToken> tokens : SqlStatementSplitter.statements(script)) {
-      SqlToken first = tokens.getFirst();
-      String sql = script.substring(first.start(), tokens.getLast().end());
-      if (first.is("copy") && tokens.stream().anyMatch(token -> token.is("stdout"))) {
-        connection.getCopyAPI().copyOut(sql, out);
-        out.flush();
-      } else if (IntStream.range(1, tokens.size())
-          .anyMatch(i -> tokens.get(i - 1).is("from") && tokens.get(i).is("stdin"))) {
-        report("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
-      } else if (first.isOneOf(QUERY_STARTS)
-          && connection.getTransactionState() == TransactionState.IDLE) {
-        stream(sql);
-      } else {
-        execute(sql);
+      try {
+        runStatement(script.substring(tokens.getFirst().start(), tokens.getLast().end()));
+      } catch (SQLException e) {
+        if (!SqlErrorClassifier.leavesOutcomeUnknown(e)) {
+          throw e;
+        }
+        throw new SQLException(
+            "the statement's outcome is unknown: " + SqlErrorClassifier.messageOf(e),
+            e.getSQLState(),
+            e);
       }
+      if (out.checkError()) {
+        throw new IOException("the output could not be written, so no further statement was run");
+      }
+    }
+  }
+
+  private void runStatement(String sql) throws SQLException, IOException {
+    switch (parse(sql)) {
+      case SqlStatement.CopyOut _ -> connection.getCopyAPI().copyOut(sql, out);
+      case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
+          report("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
+      case SqlStatement.Select _ when connection.getTransactionState() == TransactionState.IDLE ->
+          stream(sql);
+      default -> execute(sql);
+    }
+  }
+
+  /** What cannot be parsed is sent all the same, since its error must end an open transaction. */
+  private static SqlStatement parse(String sql) {
+    try {
+      return StatementParser.parseLazily(sql).getFirst();
+    } catch (StowageException _) {
+      return new SqlStatement.Empty(sql);
     }
   }
 
@@ -70,6 +89,8 @@ public final class SqlScriptRunner {
     connection.setAutoCommit(false);
     try {
       execute(query);
+      // A query may have called set_config.
+      connection.commit();
     } finally {
       if (!connection.isClosed()) {
         connection.rollback();

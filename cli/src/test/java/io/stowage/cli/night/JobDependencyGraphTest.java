@@ -1,13 +1,24 @@
 package io.stowage.cli.night;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class JobDependencyGraphTest {
+  private static final Multimap<String, String> NO_VIEWS = ImmutableMultimap.of();
+  private static final String SAVE = "INSERT INTO archive SELECT * FROM t;";
+
   @Test
   void aJobWaitsOnlyForTheWritersOfWhatItReads() {
     assertThat(
@@ -20,7 +31,7 @@ final class JobDependencyGraphTest {
   void jobsThatTouchTheSameExternalFilesKeepTheirOrder() {
     String script =
         "CREATE TABLE a AS SELECT * FROM read_csv('/x/out/*.csv'); COPY b TO 'file:///x/out' (OVERWRITE); COPY b TO '/x/ours'; CREATE TABLE c AS SELECT * FROM read_parquet('/x/ou?')";
-    assertThat(JobDependencyGraph.of(ScriptJob.allIn("night.sql", script)))
+    assertThat(steps(NO_VIEWS, script))
         .extracting(step -> step.needs() + " " + step.follows())
         .containsExactly("[] []", "[] [0]", "[] []", "[1, 2] []");
   }
@@ -29,7 +40,7 @@ final class JobDependencyGraphTest {
   void jobsThatTouchTheSameIcebergTableKeepTheirOrder() {
     String script =
         "CREATE TABLE a AS SELECT * FROM lake.db.t; INSERT INTO lake.db.t TABLE b; INSERT INTO lake.db.tt TABLE b; CREATE TABLE c AS SELECT * FROM read_iceberg('lake', 'db.t')";
-    assertThat(JobDependencyGraph.of(ScriptJob.allIn("night.sql", script)))
+    assertThat(steps(NO_VIEWS, script))
         .extracting(step -> step.needs() + " " + step.follows())
         .containsExactly("[] []", "[] [0]", "[] []", "[1] []");
   }
@@ -38,9 +49,7 @@ final class JobDependencyGraphTest {
   void jobsWaitThroughViewsSchemasAndRenames() {
     String script =
         "CREATE SCHEMA s; CREATE TABLE s.a (n INTEGER); ALTER TABLE s.a RENAME TO b; CREATE TABLE c AS TABLE stored; INSERT INTO s.b VALUES (1)";
-    assertThat(
-            JobDependencyGraph.of(
-                ScriptJob.allIn("night.sql", script), ImmutableMultimap.of("stored", "s.b")))
+    assertThat(steps(ImmutableMultimap.of("stored", "s.b"), script))
         .extracting(step -> new TreeSet<>(step.needs()) + " " + step.follows())
         .containsExactly("[] []", "[0] []", "[0, 1] []", "[2] []", "[0, 2] [3]");
   }
@@ -50,14 +59,17 @@ final class JobDependencyGraphTest {
     assertThat(
             order(
                 "CREATE TABLE a AS TABLE base; INSERT INTO base SELECT * FROM base; CREATE TABLE b AS TABLE base; DROP TABLE base"))
-        .containsExactly("a [] []", "base [] [0]", "b [1] []", "base [1] [2]");
+        .containsExactly("a [] []", "base [] [0]", "b [1] []", "base [1] [0, 2]");
   }
 
   @Test
   void theWritersOfAMissingTableGoFirstButNotItsFinalDrop() {
     assertThat(
             order(
-                "CREATE TABLE c AS TABLE b; CREATE TABLE b AS TABLE a; CREATE TABLE a (n INTEGER); INSERT INTO a VALUES (1); DROP TABLE a"))
+                "CREATE TABLE c AS TABLE b",
+                "CREATE TABLE b AS TABLE a",
+                "CREATE TABLE a (n INTEGER)",
+                "INSERT INTO a VALUES (1); DROP TABLE a"))
         .containsExactly("a [] []", "a [0] []", "b [1] []", "c [2] []", "a [1] [2]");
   }
 
@@ -65,7 +77,8 @@ final class JobDependencyGraphTest {
   void aResumedNightKeepsItsOrderThoughSomeOfItsTablesExist() {
     assertThat(
             order(
-                "CREATE TABLE a AS TABLE base; CREATE TABLE base (n INTEGER); INSERT INTO base VALUES (1)"))
+                "CREATE TABLE a AS TABLE base",
+                "CREATE TABLE base (n INTEGER); INSERT INTO base VALUES (1)"))
         .containsExactly("base [] []", "base [0] []", "a [1] []");
   }
 
@@ -73,44 +86,118 @@ final class JobDependencyGraphTest {
   void aReaderWaitsForTheJobsThatReplaceItsInput() {
     assertThat(
             order(
-                "CREATE OR REPLACE TABLE a AS TABLE base; CREATE OR REPLACE TABLE b AS SELECT * FROM a, base; CREATE OR REPLACE TABLE base AS TABLE raw"))
+                "CREATE OR REPLACE TABLE a AS TABLE base; CREATE OR REPLACE TABLE b AS SELECT * FROM a, base",
+                "CREATE OR REPLACE TABLE base AS TABLE raw"))
         .containsExactly("base [] []", "a [0] []", "b [0, 1] []");
+  }
+
+  @Test
+  void aReaderOfWhatALaterFileMayDropAndThenCreatesIsRefused() {
+    assertThatThrownBy(
+            () ->
+                order(
+                    "CREATE TABLE a AS TABLE base",
+                    "DROP TABLE IF EXISTS base; INSERT INTO raw VALUES (1); CREATE TABLE base AS TABLE raw"))
+        .hasMessageStartingWith("0.sql:1 reads base, which 1.sql:1 drops");
     assertThat(
             order(
-                "CREATE TABLE a AS TABLE base; DROP TABLE IF EXISTS base; INSERT INTO raw VALUES (1); CREATE TABLE base AS TABLE raw"))
-        .containsExactly("base [] []", "raw [] []", "base [0, 1] []", "a [2] []");
+                "DROP VIEW IF EXISTS v",
+                "DROP TABLE IF EXISTS t; CREATE TABLE t (k int); CREATE VIEW v AS TABLE t"))
+        .containsExactly("v [] []", "t [] [0]", "t [1] []", "v [0, 2] []");
   }
 
   @Test
   void aTableMadeFromItsOwnRowsIsReadInTheOrderGiven() {
-    assertThat(order("CREATE TABLE a AS TABLE base; CREATE OR REPLACE TABLE base AS TABLE base"))
+    assertThat(order("CREATE TABLE a AS TABLE base", "CREATE OR REPLACE TABLE base AS TABLE base"))
         .containsExactly("a [] []", "base [] [0]");
-    assertThat(order("CREATE TABLE a AS TABLE base; DROP TABLE base; CREATE TABLE base AS TABLE a"))
+    assertThat(
+            order("CREATE TABLE a AS TABLE base", "DROP TABLE base; CREATE TABLE base AS TABLE a"))
         .containsExactly("a [] []", "base [] [0]", "base [0, 1] []");
   }
 
   @Test
   void jobsThatNeedEachOtherKeepTheOrderGiven() {
-    assertThat(order("CREATE TABLE a AS TABLE b; CREATE TABLE b AS TABLE a"))
+    assertThat(order("CREATE TABLE a AS TABLE b", "CREATE TABLE b AS TABLE a"))
         .containsExactly("a [] []", "b [0] [0]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TABLE t AS SELECT 9 AS k",
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (k int)",
+        "CREATE TABLE IF NOT EXISTS t (k int); TRUNCATE t"
+      })
+  void theStatementsOfOneFileKeepTheirOrder(String destroyer) {
+    assertThat(order(SAVE + destroyer)).startsWith("archive [] []", "t [] [0]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t; CREATE TABLE t (k int)",
+        "CREATE TABLE IF NOT EXISTS t (k int); TRUNCATE t",
+        "CREATE TABLE IF NOT EXISTS t (k int); DELETE FROM t WHERE k = 1; INSERT INTO t VALUES (1)",
+        "SET search_path = stage; CREATE TABLE t (k int); DELETE FROM public.t",
+        "SET search_path = stage, public; CREATE TABLE t (k int); DELETE FROM public.t",
+        "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2); TRUNCATE t"
+      })
+  void aLaterFileTakesRowsAwayOnlyOnceTheirReaderIsDone(String file) {
+    List<JobWithDependencies> steps = steps(NO_VIEWS, SAVE, file);
+    int reader = Iterables.indexOf(steps, step -> step.job().file().equals("0.sql"));
+
+    assertThat(steps.stream().filter(step -> step.job().destroys()))
+        .isNotEmpty()
+        .allSatisfy(step -> assertThat(step.prerequisites()).contains(reader));
+  }
+
   @Test
-  void aSettingHoldsToTheEndOfItsFileAndAKeyForOneJob() {
-    List<ScriptJob> jobs =
-        ScriptJob.allIn(
-            "f",
-            "DROP TABLE a; SET planner = blind; SET job_key = 'k'; DROP TABLE b; DROP TABLE c");
-    assertThat(jobs.stream().map(job -> job.settings() + job.key().orElse("-")))
-        .containsExactly("[]-", "[SET planner = blind]k", "[SET planner = blind]-");
+  void aJobThatOnlyAddsRowsRunsEvenIfAnEarlierReaderFails() {
+    assertThat(steps(NO_VIEWS, SAVE + "INSERT INTO t VALUES (1)").getLast().prerequisites())
+        .isEmpty();
+  }
+
+  @Test
+  void aViewIsFollowedThroughTheRenameOfItsTablesSchema() {
+    String script =
+        "ALTER SCHEMA sales RENAME TO trade; INSERT INTO trade.t VALUES (1); CREATE TABLE report AS TABLE v";
+    assertThat(steps(ImmutableMultimap.of("v", "sales.t"), script).getLast().needs()).contains(1);
+  }
+
+  @Test
+  void aTableIsDroppedAfterItsViewsHoweverTheyAreDropped() {
+    var views = ImmutableMultimap.of("v", "u", "app.w", "u", "both", "u", "both", "x");
+    String script = "DROP VIEW v; DROP SCHEMA app CASCADE; DROP TABLE x CASCADE; DROP TABLE u";
+    assertThat(steps(views, script).getLast().follows()).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void aSetWithinATransactionIsNeededByTheRestOfItsFile() {
+    assertThat(steps(NO_VIEWS, "BEGIN; SET search_path = s; TRUNCATE a; COMMIT; TRUNCATE b"))
+        .extracting(JobWithDependencies::needs)
+        .containsExactly(Set.of(), Set.of(0));
+  }
+
+  @Test
+  void aQueryOfSystemTablesKeepsItsPlaceInItsFile() {
+    assertThat(order("TRUNCATE a; CREATE TABLE sizes AS TABLE system.tables; TRUNCATE b"))
+        .containsExactly("a [] []", "sizes [] [0]", "b [] [1]");
+  }
+
+  private static List<JobWithDependencies> steps(Multimap<String, String> views, String... files) {
+    List<ScriptJob> jobs = new ArrayList<>();
+    for (int file = 0; file < files.length; file++) {
+      jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
+    }
+    return JobDependencyGraph.of(jobs, new ClusterNames("ana", "public", views));
   }
 
   /** Each step's target, what it needs and what it follows. */
-  private static List<String> order(String night) {
-    return JobDependencyGraph.of(ScriptJob.allIn("night.sql", night)).stream()
+  private static List<String> order(String... files) {
+    return steps(NO_VIEWS, files).stream()
         .map(
             step ->
-                step.job().statement().writes().orElseThrow()
+                step.job().statements().getFirst().writes().orElseThrow()
                     + " "
                     + new TreeSet<>(step.needs())
                     + " "

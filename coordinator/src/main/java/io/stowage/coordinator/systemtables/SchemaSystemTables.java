@@ -2,6 +2,10 @@ package io.stowage.coordinator.systemtables;
 
 import static io.stowage.coordinator.systemtables.SystemTable.text;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.stowage.catalog.client.SchemaListing;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.model.access.BuiltInUsers;
@@ -9,6 +13,8 @@ import io.stowage.model.schema.ObjectNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -38,14 +44,7 @@ final class SchemaSystemTables {
       new SystemTable<>(
           "system.view_inputs",
           List.of(text("view_name", Map.Entry::getKey), text("input", Map.Entry::getValue)),
-          (sources, pushdown) ->
-              views(sources, pushdown)
-                  .flatMap(view -> view.view().stream())
-                  .flatMap(
-                      view ->
-                          view.inputs().stream()
-                              .map(input -> Map.entry(view.name(), input.relation())))
-                  .distinct());
+          SchemaSystemTables::viewInputs);
 
   private SchemaSystemTables() {}
 
@@ -61,6 +60,28 @@ final class SchemaSystemTables {
       SystemTableSources sources, SystemTablePushdown pushdown) {
     return listing(sources).views().stream()
         .filter(view -> pushdown.visibility().includes(view.name()));
+  }
+
+  /**
+   * A view that the user cannot see is looked through, to those of its inputs that the user can.
+   * Without them, {@code stowage run} would not know which of its jobs a reader must wait for.
+   */
+  private static Stream<Map.Entry<String, String>> viewInputs(
+      SystemTableSources sources, SystemTablePushdown pushdown) {
+    SetMultimap<String, String> inputs = LinkedHashMultimap.create();
+    listing(sources).views().stream()
+        .flatMap(view -> view.view().stream())
+        .forEach(view -> view.inputs().forEach(input -> inputs.put(view.name(), input.relation())));
+    Predicate<String> isSeen = pushdown.visibility()::includes;
+    Traverser<String> throughHidden =
+        Traverser.forGraph(name -> isSeen.test(name) ? Set.of() : inputs.get(name));
+    return inputs.keySet().stream()
+        .filter(isSeen)
+        .flatMap(
+            view ->
+                Streams.stream(throughHidden.breadthFirst(inputs.get(view)))
+                    .filter(input -> inputs.containsEntry(view, input) || isSeen.test(input))
+                    .map(input -> Map.entry(view, input)));
   }
 
   private static SchemaListing listing(SystemTableSources sources) {

@@ -20,6 +20,19 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void theInputsOfAHiddenViewAreListedIfTheUserSeesThem() {
+    SessionTestClient cay = cay();
+    client.run(
+        """
+        CREATE TABLE t (k int); CREATE TABLE secret (k int);
+        CREATE VIEW below AS TABLE t UNION ALL TABLE secret; CREATE VIEW above AS TABLE below;
+        GRANT INSERT ON t TO cay; GRANT SELECT ON above TO cay""");
+
+    assertThat(cay.run("SELECT input FROM system.view_inputs ORDER BY 1").lines())
+        .containsExactly("below", "t");
+  }
+
+  @Test
   void aRenameKeepsFilesLayoutAndGrants() {
     makeT("PARTITIONED BY HASH (k)");
     SessionTestClient cay = cay();

@@ -1,0 +1,179 @@
+package io.stowage.acceptance.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.cluster.ExternalProcessRun;
+import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.JobDependencyGraph;
+import io.stowage.cli.night.JobFileParser;
+import io.stowage.cli.night.JobGraphRunner;
+import io.stowage.cli.night.JobGraphRunner.JobEndState;
+import io.stowage.cli.night.RetryingJobSubmitter;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that what the commands report is what has happened to the tables. */
+final class CommandOutcomesTest {
+  private static final String ROWS = "SELECT k FROM t";
+
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+  @TempDir Path folder;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    cluster.execute(
+        "CREATE TABLE t AS SELECT * FROM (VALUES (0), (1)) v (k); CREATE TABLE archive (k int)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WITH old AS (SELECT 1 AS k) DELETE FROM t WHERE k IN (SELECT k FROM old) | [0]
+          WITH d AS (SELECT 10 AS n) UPDATE t SET k = k + n FROM d | [10, 11]
+          WITH f AS (SELECT 3 AS k) MERGE INTO t USING f ON t.k = f.k WHEN NOT MATCHED THEN INSERT VALUES (f.k) | [0, 1, 3]
+          """)
+  void aChangeThatBeginsWithWithIsPublished(String change, String rows) throws SQLException {
+    cluster.stowage("sql", "-c", change).succeeded();
+
+    assertThat(cluster.column(ROWS)).hasToString(rows);
+  }
+
+  @Test
+  void setConfigHoldsForTheNextStatement() throws SQLException {
+    cluster.execute("CREATE SCHEMA trial; CREATE TABLE trial.t (k int)");
+
+    String script = "SELECT set_config('search_path', 'trial', false); INSERT INTO t VALUES (7)";
+    cluster.stowage("sql", "-c", script).succeeded();
+
+    assertThat(cluster.column("SELECT k FROM trial.t")).containsExactly("7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sql --json -c 'SELECT * FROM t'",
+        "sql -c 'COPY t TO STDOUT'",
+        "sql --csv -c 'SELECT * FROM t; DROP TABLE t'",
+        "run /dev/null"
+      })
+  void outputThatCannotBeWrittenIsAFailure(String arguments) throws SQLException {
+    assertThat(inShell("\"$0\" %s >/dev/full".formatted(arguments)).failed())
+        .contains("output could not be written");
+    assertThat(cluster.column(ROWS)).hasSize(2);
+  }
+
+  @Test
+  void argumentsArriveUnchangedWithoutALocaleOrAreRefused() throws Exception {
+    cluster.execute("CREATE TABLE depots AS SELECT * FROM (VALUES ('Zürich'), ('Bern')) v (name)");
+    Path night = write("DELETE FROM depots WHERE name <> '${KEEP}'");
+    String bare = "unset LANG LC_ALL LC_CTYPE; \"$0\" ";
+
+    inShell(bare + "run --param \"$(printf 'KEEP=Z\\303\\274rich')\" " + night).succeeded();
+    inShell(bare + "sql -c \"INSERT INTO depots VALUES ('$(printf 'Malm\\303\\266')')\"")
+        .succeeded();
+    assertThat(inShell(bare + "run --param \"$(printf 'KEEP=Z\\374rich')\" " + night).exit())
+        .isEqualTo(2);
+    assertThat(inShell("printf \"INSERT INTO depots VALUES ('\\374')\" | \"$0\" sql").failed())
+        .contains("not UTF-8");
+
+    assertThat(cluster.column("SELECT name FROM depots")).containsExactly("Malmö", "Zürich");
+  }
+
+  @Test
+  void theTimeZoneOfTheClientsMachinePlaysNoPart() {
+    assertThat(
+            inShell("TZ=Asia/Tokyo \"$0\" sql --csv -c \"SELECT TIMESTAMPTZ '2024-01-01' AS at\"")
+                .succeeded())
+        .isEqualTo("at\n2024-01-01 00:00:00+00\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO archive SELECT 10 / k FROM t; DELETE FROM t; COMMIT",
+        "BEGIN; DELETE FROM t; INSERT INTO t VALUES (1 / 0); COMMIT",
+        "INSERT INTO archive SELECT 10 / k FROM t; TRUNCATE t",
+        "SELECT 10 / k FROM t; ALTER TABLE t RENAME TO old; DROP TABLE old",
+        "INSERT INTO archive VALUES (5); PREPARE save AS INSERT INTO archive TABLE t; TRUNCATE t"
+      })
+  void aNightThatFailsOrIsRefusedKeepsTheRows(String night) throws Exception {
+    assertThat(cluster.stowage("run", write(night)).exit()).isEqualTo(1);
+
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1");
+    assertThat(cluster.column("TABLE archive")).isEmpty();
+  }
+
+  @Test
+  void aTableIsSavedBeforeItsFileReplacesIt() throws Exception {
+    String night =
+        "CREATE OR REPLACE TABLE archive AS TABLE t; CREATE OR REPLACE TABLE t AS SELECT 9 AS k";
+    cluster.stowage("run", write(night)).succeeded();
+
+    assertThat(cluster.column("TABLE archive")).containsExactly("0", "1");
+  }
+
+  @Test
+  void aNightThatIsRunAgainRepeatsNothing() throws Exception {
+    String night =
+        """
+        INSERT INTO t VALUES (2);
+        CREATE TABLE staged AS SELECT 3 AS k; SELECT * FROM staged; DROP TABLE staged;
+        BEGIN; CREATE TABLE staged AS SELECT 4 AS k;
+        INSERT INTO t TABLE staged; DROP TABLE staged; COMMIT""";
+    Path file = write(night);
+    Path link = Files.createSymbolicLink(folder.resolve("link"), folder);
+
+    cluster.stowage("run", "--night", "monday", file).succeeded();
+    write("INSERT INTO archive VALUES (5);" + night);
+    cluster.stowage("run", "--night", "monday", link.resolve("./night.sql")).succeeded();
+
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2", "4");
+    assertThat(cluster.column("TABLE archive")).containsExactly("5");
+  }
+
+  @Test
+  void aJobWhoseAnswerNeverComesIsUnknownAndHoldsBackWhatWouldDestroyItsInput() throws Exception {
+    String night =
+        "INSERT INTO archive SELECT max(length(md5(i::text))) FROM t, generate_series(1, 100000000000) g (i); TRUNCATE t";
+    var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
+    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
+      var steps =
+          JobDependencyGraph.of(JobFileParser.parse("f", "/f", night), submitter.clusterNames());
+      var endings =
+          CompletableFuture.supplyAsync(
+              () -> new JobGraphRunner("n", submitter, 1, _ -> {}).run(steps));
+      while (cluster.column("SELECT id FROM system.jobs WHERE state = 'running'").isEmpty()) {
+        assertThat(endings).isNotDone();
+      }
+      cluster.stopListening();
+
+      assertThat(endings.get()).containsExactly(JobEndState.UNKNOWN, JobEndState.SKIPPED);
+    }
+  }
+
+  private Path write(String night) throws IOException {
+    return Files.writeString(folder.resolve("night.sql"), night, UTF_8);
+  }
+
+  /** Runs a line of the shell, in which {@code $0} is the launcher. */
+  private ExternalProcessRun inShell(String line) {
+    return ExternalProcessRun.run(
+        "env", "STOWAGE_URL=" + cluster.url(), "bash", "-c", line, ExternalProcessRun.STOWAGE);
+  }
+}

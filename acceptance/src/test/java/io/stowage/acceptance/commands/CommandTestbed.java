@@ -1,0 +1,98 @@
+package io.stowage.acceptance.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stowage.acceptance.cluster.ExternalProcessRun;
+import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
+import io.stowage.cli.StowageMain;
+import io.stowage.gateway.server.PostgresProtocolServer;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A cluster within this process, and the {@code stowage} command as its client. */
+final class CommandTestbed implements AutoCloseable {
+  private static final String PASSWORD = "secret";
+
+  private final InProcessCluster cluster = new InProcessCluster(3);
+  private final PostgresProtocolServer gateway = cluster.listen(PASSWORD);
+  private boolean listening = true;
+
+  String url() {
+    return "postgresql://admin:%s@127.0.0.1:%d/stowage".formatted(PASSWORD, gateway.port());
+  }
+
+  Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/stowage?preferQueryMode=simple".formatted(gateway.port()),
+        "admin",
+        PASSWORD);
+  }
+
+  /** Runs a command in this process, which is quicker than by the launcher. */
+  ExternalProcessRun stowage(Object... words) {
+    PrintStream realOut = System.out;
+    PrintStream realErr = System.err;
+    var out = new ByteArrayOutputStream();
+    var err = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(out, true, UTF_8));
+    System.setErr(new PrintStream(err, true, UTF_8));
+    try {
+      int exit =
+          StowageMain.execute(
+              Stream.concat(Stream.of(words).map(String::valueOf), Stream.of("--url", url()))
+                  .toArray(String[]::new));
+      return new ExternalProcessRun(exit, out.toString(UTF_8), err.toString(UTF_8));
+    } finally {
+      System.setOut(realOut);
+      System.setErr(realErr);
+    }
+  }
+
+  void execute(String sql) throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** The first column of a query's rows, sorted. */
+  List<String> column(String query) throws SQLException {
+    try (Connection connection = connect()) {
+      return column(connection, query);
+    }
+  }
+
+  static List<String> column(Connection connection, String query) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      List<String> values = new ArrayList<>();
+      while (rows.next()) {
+        values.add(String.valueOf(rows.getString(1)));
+      }
+      return values.stream().sorted().toList();
+    }
+  }
+
+  /** Breaks every client's connection. */
+  void stopListening() {
+    if (listening) {
+      listening = false;
+      gateway.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    try (cluster) {
+      stopListening();
+    }
+  }
+}

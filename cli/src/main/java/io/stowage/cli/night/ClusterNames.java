@@ -1,0 +1,11 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.Multimap;
+
+/**
+ * What a night must know of the cluster to tell which objects its statements mean.
+ *
+ * @param searchPath that of a new session
+ * @param viewInputs the tables and views that each of the cluster's views reads
+ */
+public record ClusterNames(String user, String searchPath, Multimap<String, String> viewInputs) {}

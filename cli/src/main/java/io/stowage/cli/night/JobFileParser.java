@@ -1,0 +1,203 @@
+package io.stowage.cli.night;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.ConnectionCommand;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Turns the text of a file into jobs. Jobs share no session, so a statement whose meaning needs
+ * one, other than a SET, is refused here, before anything has run.
+ */
+public final class JobFileParser {
+  private static final String JOB_KEY = "job_key";
+  private static final Set<String> FOR_ONE_TRANSACTION = Set.of("local", "transaction");
+
+  private final String file;
+  private final String realPath;
+  private final List<ScriptJob> jobs = new ArrayList<>();
+  private final List<SqlStatement> settings = new ArrayList<>();
+  private final Multiset<String> digests = HashMultiset.create();
+
+  /** The statements of the job that is being read, which may be a transaction. */
+  private final List<SqlStatement> pending = new ArrayList<>();
+
+  private Optional<String> key = Optional.empty();
+  private int line = 1;
+  private int firstLineOfJob;
+
+  private JobFileParser(String file, String realPath) {
+    this.file = file;
+    this.realPath = realPath;
+  }
+
+  /**
+   * The jobs in a file's text.
+   *
+   * @param file as the user named it
+   * @param realPath the same however the user named it
+   */
+  public static List<ScriptJob> parse(String file, String realPath, String text) {
+    try {
+      return new JobFileParser(file, realPath).jobsIn(text);
+    } catch (StowageException e) {
+      throw new StowageException(e.state(), file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Whether it is a SET or RESET that outlasts its transaction. */
+  static boolean changesSession(SqlStatement statement) {
+    TokenCursor tokens = TokenCursor.of(statement.text());
+    return isSetting(statement) && !tokens.peek(1).isOneOf(FOR_ONE_TRANSACTION);
+  }
+
+  private static boolean isSetting(SqlStatement statement) {
+    SqlToken verb = TokenCursor.of(statement.text()).peek();
+    return verb.is("set") || verb.is("reset");
+  }
+
+  private List<ScriptJob> jobsIn(String text) {
+    TokenCursor tokens = TokenCursor.of(text);
+    int counted = 0;
+    for (SqlStatement statement : StatementParser.parse(text)) {
+      if (statement instanceof SqlStatement.Empty) {
+        continue;
+      }
+      while (tokens.peek().is(";")) {
+        tokens.take();
+      }
+      List<SqlToken> own = tokens.takeUntil(token -> token.is(";"));
+      int start = own.getFirst().start();
+      line += (int) text.substring(counted, start).chars().filter(c -> c == '\n').count();
+      counted = start;
+      requireSupport(statement, own);
+      add(statement);
+    }
+    if (inTransaction()) {
+      line = firstLineOfJob;
+      throw refusal("this BEGIN has no COMMIT");
+    }
+    return jobs;
+  }
+
+  private void add(SqlStatement statement) {
+    if (statement instanceof SqlStatement.SetSetting set && set.name().equals(JOB_KEY)) {
+      key = Optional.of(set.value()).filter(value -> !value.isEmpty());
+    } else if (statement instanceof SqlStatement.ResetSetting reset
+        && reset.name().equals(Optional.of(JOB_KEY))) {
+      key = Optional.empty();
+    } else if (inTransaction()) {
+      pending.add(statement);
+      if (statement instanceof SqlStatement.Commit) {
+        endJob();
+      }
+    } else if (changesSession(statement)) {
+      settings.add(statement);
+      key = key.filter(_ -> !resetsAll(statement));
+    } else if (!hasNoEffect(statement)) {
+      firstLineOfJob = line;
+      pending.add(statement);
+      if (!(statement instanceof SqlStatement.Begin)) {
+        endJob();
+      }
+    }
+  }
+
+  private boolean inTransaction() {
+    return !pending.isEmpty();
+  }
+
+  private void endJob() {
+    jobs.add(
+        new ScriptJob(
+            file, firstLineOfJob, identity(), List.copyOf(pending), List.copyOf(settings), key));
+    pending.stream().filter(JobFileParser::changesSession).forEach(settings::add);
+    pending.clear();
+    key = Optional.empty();
+  }
+
+  /** Leaves out positions, spaces and comments, which change when a file is corrected. */
+  private String identity() {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putString(realPath, UTF_8);
+    for (SqlStatement statement : pending) {
+      for (SqlToken token : TokenCursor.of(statement.text()).takeUntil(_ -> false)) {
+        hasher.putString(token.kind().name(), UTF_8);
+        hasher.putInt(token.value().length()).putString(token.value(), UTF_8);
+      }
+    }
+    String digest = hasher.hash().toString();
+    return digest + "-" + digests.add(digest, 1);
+  }
+
+  /** Outside a transaction, as in PostgreSQL. */
+  private static boolean hasNoEffect(SqlStatement statement) {
+    return isSetting(statement)
+        || statement instanceof SqlStatement.Commit
+        || statement instanceof SqlStatement.ShowSetting
+        || (statement instanceof SqlStatement.OnConnection on
+            && on.command() instanceof ConnectionCommand.Ignored);
+  }
+
+  private static boolean resetsAll(SqlStatement statement) {
+    return statement instanceof SqlStatement.ResetSetting reset && reset.name().isEmpty();
+  }
+
+  private void requireSupport(SqlStatement statement, List<SqlToken> tokens) {
+    if (statement instanceof SqlStatement.CopyIn
+        || statement instanceof SqlStatement.CreateTableFrom
+        || statement instanceof SqlStatement.CopyOut) {
+      throw refusal("a night can COPY only to a URL; use that, or read_csv");
+    }
+    if (statement.changes().stream().anyMatch(ObjectNames::isTemporary)
+        || (statement instanceof SqlStatement.SetSetting set
+            && set.name().equals("search_path")
+            && set.value().startsWith(ObjectNames.TEMPORARY_SCHEMA))) {
+      throw refusal("a night's jobs share no session, and so no temporary tables");
+    }
+    for (int i = 1; i < tokens.size(); i++) {
+      if (tokens.get(i).is("(") && tokens.get(i - 1).value().equals("set_config")) {
+        throw refusal("a night cannot call set_config; use SET");
+      }
+    }
+    if (inTransaction() && StatementEffect.withoutExplain(statement).writesOutside()) {
+      throw refusal("a write outside the cluster cannot be part of a transaction");
+    }
+    if (inTransaction() && resetsAll(statement)) {
+      throw refusal("RESET ALL would take the key from its transaction; put it before the BEGIN");
+    }
+    if (!isSupported(statement)) {
+      throw refusal("a night cannot run this statement; use `stowage sql` for it");
+    }
+  }
+
+  private boolean isSupported(SqlStatement statement) {
+    return switch (statement) {
+      case SqlStatement.Planned _, SqlStatement.Explain _, SqlStatement.Begin _ -> true;
+      case SqlStatement.Savepoint savepoint ->
+          inTransaction() && savepoint.action() != SqlStatement.Savepoint.Action.ROLL_BACK_TO;
+      case SqlStatement.OnConnection on
+          when on.command() instanceof ConnectionCommand.IgnoredIndex ->
+          true;
+      default -> statement.writes().isPresent() || hasNoEffect(statement);
+    };
+  }
+
+  private StowageException refusal(String reason) {
+    return new StowageException(
+        SqlState.FEATURE_NOT_SUPPORTED, "%s (line %d)".formatted(reason, line));
+  }
+}

@@ -1,0 +1,77 @@
+package io.stowage.cli.night;
+
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.SqlStatement.IfExists;
+import io.stowage.sql.syntax.RowChangeSyntax;
+
+/** What a statement does to the contents of what it writes. */
+enum StatementEffect {
+  /** The object is new. */
+  CREATES,
+  /** The object is new, and takes the place of any old one. */
+  REPLACES,
+  /** It is created unless it exists. */
+  MAY_CREATE,
+  /** All rows and columns are still there afterwards. */
+  KEEPS,
+  /** Some rows or columns may be changed or removed. */
+  EDITS,
+  /** No rows are left under this name. */
+  REMOVES;
+
+  static StatementEffect of(SqlStatement statement) {
+    return switch (withoutExplain(statement)) {
+      case SqlStatement.CreateTable create -> creating(create.ifExists());
+      case SqlStatement.CreateTableAs create -> creating(create.ifExists());
+      case SqlStatement.CreateView create -> create.orReplace() ? REPLACES : CREATES;
+      case SqlStatement.CopyToLocation _ -> REPLACES;
+      case SqlStatement.WriteToIceberg iceberg -> of(iceberg.write());
+      case SqlStatement.DropTable _, SqlStatement.Truncate _ -> REMOVES;
+      case SqlStatement.ChangeRows change -> changing(change.syntax());
+      case SqlStatement.AlterColumns _, SqlStatement.ReplaceSubpartition _ -> EDITS;
+      case SqlStatement.ChangeSchema change ->
+          change.command() instanceof SchemaCommand.DropObjects
+                  || change.command() instanceof SchemaCommand.RenameObject
+              ? REMOVES
+              : KEEPS;
+      default -> KEEPS;
+    };
+  }
+
+  /** Whether something that a reader could see before the statement may be gone after it. */
+  static boolean destroys(SqlStatement statement) {
+    return switch (of(statement)) {
+      case REPLACES, EDITS, REMOVES -> true;
+      case CREATES, MAY_CREATE, KEEPS -> false;
+    };
+  }
+
+  boolean creates() {
+    return this == CREATES || this == REPLACES || this == MAY_CREATE;
+  }
+
+  /** The statement that is really run. */
+  static SqlStatement withoutExplain(SqlStatement statement) {
+    return statement instanceof SqlStatement.Explain explain && explain.analyze()
+        ? explain.statement()
+        : statement;
+  }
+
+  private static StatementEffect creating(IfExists ifExists) {
+    return switch (ifExists) {
+      case FAIL -> CREATES;
+      case REPLACE -> REPLACES;
+      case SKIP -> MAY_CREATE;
+    };
+  }
+
+  private static StatementEffect changing(RowChangeSyntax change) {
+    if (!change.deletesRows()) {
+      return KEEPS;
+    }
+    return change.verb() == RowChangeSyntax.Verb.DELETE && change.condition().isEmpty()
+        ? REMOVES
+        : EDITS;
+  }
+}

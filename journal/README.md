@@ -131,6 +131,190 @@ terms. The entries also use these:
 - [Measuring whole nights](whole-nights.md). Rounds are checked by checksum and dropped one at a time, so that background jobs are counted and outputs do not inflate the disk budget.
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 
+## Bugs
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+[The promise check](promise-check.md) records the runs that look for more.
+
+### Open, for want of time
+- [`external-export-not-synced`](../scripts/bugs/external-export-not-synced.py). Lost data: a COPY to a file:// folder is confirmed before its last steps are on disk, so a power cut can make it unreadable or lose it.
+- [`external-iceberg-commit-then-deletes-files`](../scripts/bugs/external-iceberg-commit-then-deletes-files.py). Lost data: after a brief loss of the connection to a JDBC catalog, an INSERT deletes the data files of its own committed snapshot, which breaks the table.
+- [`external-old-job-writes-outside-again`](../scripts/bugs/external-old-job-writes-outside-again.py). Lost data: after a restore, a COPY that was running at the time of the backup runs again, and replaces newer, confirmed files outside the cluster.
+- [`external-output-not-synced`](../scripts/bugs/external-output-not-synced.py). Lost data: confirmed output in a file system is not fully synced, so a power cut can take it away or leave it unreadable.
+- [`external-paused-coordinator-overwrites`](../scripts/bugs/external-paused-coordinator-overwrites.py). Lost data: a paused coordinator wakes up and replaces a newer, confirmed COPY with the output of a job that is long done.
+- [`outcome-batch-half-published`](../scripts/bugs/outcome-batch-half-published.py). Lost data: a batch of the extended protocol that fails is left half published, although its client gets a definite error.
+- [`outcome-key-drops-other-write`](../scripts/bugs/outcome-key-drops-other-write.py). Lost data: a write under a used job key is acknowledged and dropped, although it is not the write that the key was used for.
+- [`outcome-keyed-transaction-split`](../scripts/bugs/outcome-keyed-transaction-split.py). Lost data: with a driver that sends BEGIN by itself, a job key cuts the transaction in two, and publishes its first write at once.
+- [`outcome-rename-swallows-insert`](../scripts/bugs/outcome-rename-swallows-insert.py). Lost data: a confirmed INSERT vanishes at the COMMIT of a transaction that renamed the table and gave its name to another.
+- [`outcome-settings-outlive-scope`](../scripts/bugs/outcome-settings-outlive-scope.py). Lost data: a search_path that should have ended stays in force, and later statements change the wrong schema's table.
+- [`raft-damaged-snapshot-spreads`](../scripts/bugs/raft-damaged-snapshot-spreads.py). Lost data: one flipped bit in the leader's snapshot destroys a second member's good disk, and the catalog then never starts again.
+- [`raft-empty-disk-passes-for-intact`](../scripts/bugs/raft-empty-disk-passes-for-intact.py). Lost data: a member whose log is gone can still count as intact, so two empty disks of three silently undo confirmed writes instead of stopping the catalog.
+- [`raft-new-segment-name-not-synced`](../scripts/bugs/raft-new-segment-name-not-synced.py). Lost data: writes are confirmed from a new segment of the catalog's log whose name has never been synced, on every member at once.
+- [`raft-rollback-deletes-confirmed-files`](../scripts/bugs/raft-rollback-deletes-confirmed-files.py). Lost data: a catalog that has gone back in time answers without confirmed rows, and then has the workers delete them, although every worker can prove it wrong.
+- [`raft-single-member-forgets-silently`](../scripts/bugs/raft-single-member-forgets-silently.py). Lost data: one flipped bit in the log of a catalog with one member silently undoes every later write.
+- [`raft-stale-entries-under-snapshot`](../scripts/bugs/raft-stale-entries-under-snapshot.py). Lost data: after one failover and one emptied member, a confirmed INSERT is gone, because a former leader passes on entries that were never committed.
+- [`replica-drain-ignores-running-writes`](../scripts/bugs/replica-drain-ignores-running-writes.py). Lost data: `stowage drain` says that a worker "may be stopped" while a running job is still writing to it, and that job is then confirmed on it.
+- [`replica-good-copies-dropped-for-unverified-ones`](../scripts/bugs/replica-good-copies-dropped-for-unverified-ones.py). Lost data: when workers return with damaged files, the good copies that repair had made are deleted in favour of theirs, which nobody has read.
+- [`replica-restore-after-compaction`](../scripts/bugs/replica-restore-after-compaction.py). Lost data: restoring a catalog backup loses tables that nobody has touched since, because the system itself compacted them.
+- [`replica-shared-worker-folder`](../scripts/bugs/replica-shared-worker-folder.py). Lost data: a second worker that is started on a running worker's folder is let in, and the cluster then deletes every copy of confirmed files.
+- [`replica-table-outgrows-its-manifest`](../scripts/bugs/replica-table-outgrows-its-manifest.py). Lost data: a confirmed INSERT can make a whole table unreadable for good, once the list of its files is more than one message.
+- [`replica-worker-with-many-files-cannot-rejoin`](../scripts/bugs/replica-worker-with-many-files-cannot-rejoin.py). Lost data: a worker with more than about 1.3 million files can never join again after a restart, so a power cut takes all tables away for good.
+- [`sql-ctas-rounds-later-writes`](../scripts/bugs/sql-ctas-rounds-later-writes.py). Lost data: a DECIMAL column of CREATE TABLE ... AS silently rounds what later statements store in it.
+- [`sql-plain-numeric-drops-digits`](../scripts/bugs/sql-plain-numeric-drops-digits.py). Lost data: NUMERIC without a scale silently drops digits, as a column, as a cast and as a long literal.
+- [`outcome-http-misleading-outcomes`](../scripts/bugs/outcome-http-misleading-outcomes.py). Lost data: the job API answers "done" to BEGIN, ROLLBACK and SET, which do nothing there, and "cancelled" for a write that is published.
+- [`external-takeover-applies-copy-twice`](../scripts/bugs/external-takeover-applies-copy-twice.py). Wrong answer: a COPY that rewrites the folder or the file that it reads is applied twice if its coordinator dies after publishing.
+- [`job-compaction-reorders-table`](../scripts/bugs/job-compaction-reorders-table.py). Wrong answer: the system's own compaction changes the order of a table that was made with ORDER BY, if one worker lacks one of its files.
+- [`job-ordered-table-read-out-of-order`](../scripts/bugs/job-ordered-table-read-out-of-order.py). Wrong answer: a table that was made with ORDER BY is read out of order if a large partition was written as two files.
+- [`outcome-committed-key-told-failed`](../scripts/bugs/outcome-committed-key-told-failed.py). Wrong answer: a keyed transaction that was committed gets a definite error when it is sent again, and so is doubled.
+- [`outcome-failed-copy-leaves-key-open`](../scripts/bugs/outcome-failed-copy-leaves-key-open.py). Wrong answer: a keyed transaction is told that it failed for good, and its earlier sending is then committed all the same.
+- [`outcome-modes-ignored`](../scripts/bugs/outcome-modes-ignored.py). Wrong answer: READ ONLY, REPEATABLE READ and SERIALIZABLE are accepted and ignored, and now() moves within a transaction.
+- [`outcome-published-key-told-failed`](../scripts/bugs/outcome-published-key-told-failed.py). Wrong answer: a keyed job that has been published gets a definite error when it is sent again, and so is doubled.
+- [`outcome-repeated-copy-told-failed`](../scripts/bugs/outcome-repeated-copy-told-failed.py). Wrong answer: a keyed COPY FROM that was published is told that it failed when it is sent again, and so is loaded twice.
+- [`outcome-repeated-job-told-table-missing`](../scripts/bugs/outcome-repeated-job-told-table-missing.py). Wrong answer: a keyed job with parameters that was published is told that it failed when it is sent again, and so runs twice.
+- [`outcome-stale-prepared-statement`](../scripts/bugs/outcome-stale-prepared-statement.py). Wrong answer: after its table changes, a prepared statement returns values under other columns' names, and stores garbage.
+- [`sql-bitwise-not-precedence`](../scripts/bugs/sql-bitwise-not-precedence.py). Wrong answer: `~a & b` is computed as `~(a & b)`.
+- [`sql-char-is-not-padded`](../scripts/bugs/sql-char-is-not-padded.py). Wrong answer: in a CHAR(n) column trailing spaces count, so filters, joins and DISTINCT miss rows.
+- [`sql-create-from-stdin-drops-constraints`](../scripts/bugs/sql-create-from-stdin-drops-constraints.py). Wrong answer: CREATE TABLE ... FROM STDIN silently forgets the NOT NULL, VARCHAR(n) and DEFAULT that it declares.
+- [`sql-default-ignores-its-type`](../scripts/bugs/sql-default-ignores-its-type.py). Wrong answer: the type or cast of a DEFAULT is parsed and then ignored, so another value is stored.
+- [`sql-default-time-zone`](../scripts/bugs/sql-default-time-zone.py). Wrong answer: a DEFAULT of type TIMESTAMPTZ ignores a SET TIME ZONE earlier in the same message, so every row stores another instant.
+- [`sql-execute-ignores-time-zone`](../scripts/bugs/sql-execute-ignores-time-zone.py). Wrong answer: EXECUTE reads its TIMESTAMPTZ arguments in UTC instead of the session's zone, and stores another instant.
+- [`sql-interval-literal-misread`](../scripts/bugs/sql-interval-literal-misread.py). Wrong answer: the SQL standard's forms of an INTERVAL are read as seconds, so INTERVAL '1 12:00:00' is twelve hours and a second.
+- [`sql-real-in-list`](../scripts/bugs/sql-real-in-list.py). Wrong answer: `weight IN (0.1, 0.2)` finds no row of a REAL column, and NOT IN finds them all.
+- [`sql-six-digit-date-misread`](../scripts/bugs/sql-six-digit-date-misread.py). Wrong answer: the date '240115' is read and stored as 5 January 2401.
+- [`sql-to-date-ignores-pattern`](../scripts/bugs/sql-to-date-ignores-pattern.py). Wrong answer: to_date and to_timestamp ignore their pattern when the text does not fit it, and guess a date instead.
+- [`external-concurrent-overwrites`](../scripts/bugs/external-concurrent-overwrites.py). Wrong answer: two COPYs with OVERWRITE into one folder delete each other's markers, so a reader gets the rows of both.
+- [`external-iceberg-expired-snapshot-appended-twice`](../scripts/bugs/external-iceberg-expired-snapshot-appended-twice.py). Wrong answer: an Iceberg INSERT is appended twice if its coordinator dies after the commit, and its snapshot is expired before the takeover.
+- [`outcome-execute-arguments-and-cursors`](../scripts/bugs/outcome-execute-arguments-and-cursors.py). Wrong answer: EXECUTE converts its arguments by way of text, and cursors show rows of transactions that were rolled back.
+- [`outcome-lost-transaction-answers`](../scripts/bugs/outcome-lost-transaction-answers.py). Wrong answer: after its coordinator was paused, a transaction's queries of the catalogs silently leave out its own tables and rows.
+- [`outcome-portal-takes-late-snapshot`](../scripts/bugs/outcome-portal-takes-late-snapshot.py). Wrong answer: a cursor that a driver opens with Bind sees the changes that are made after it was opened.
+- [`outcome-view-loses-folded-column`](../scripts/bugs/outcome-view-loses-folded-column.py). Wrong answer: a column that a view needs can be dropped without CASCADE, and the view then reads NULL for it, and shows other rows.
+- [`outcome-view-made-during-column-change`](../scripts/bugs/outcome-view-made-during-column-change.py). Wrong answer: a view that is created while another session renames its table's columns silently reads other columns, or none.
+- [`outcome-view-reads-other-column`](../scripts/bugs/outcome-view-reads-other-column.py). Wrong answer: a view that was private while another session renamed its table's columns silently reads another column.
+- [`sql-catalog-queries-differ`](../scripts/bugs/sql-catalog-queries-differ.py). Wrong answer: a query of pg_catalog or information_schema accepts ungrouped columns and pairs them with other rows' counts, and compares REALs wrongly.
+- [`sql-current-schema-is-public`](../scripts/bugs/sql-current-schema-is-public.py). Wrong answer: in a job, current_schema() is 'public' whatever the search path is.
+- [`sql-date-widened-without-zone`](../scripts/bugs/sql-date-widened-without-zone.py). Wrong answer: date_trunc, date_bin and generate_series of DATEs ignore the session's zone, so their epochs and conversions are hours off.
+- [`sql-decimal-math-in-doubles`](../scripts/bugs/sql-decimal-math-in-doubles.py). Wrong answer: power, log and the variances of exact numbers are computed in DOUBLEs, so floor(log(10, 1000)) is 2 and money rounds to the wrong cent.
+- [`sql-interval-days-become-hours`](../scripts/bugs/sql-interval-days-become-hours.py). Wrong answer: across a change of the clocks, a day becomes 24 hours in CASE, COALESCE, aggregates, lag, age and RANGE frames.
+- [`sql-interval-hours-become-days`](../scripts/bugs/sql-interval-hours-become-days.py). Wrong answer: EXTRACT(HOUR ...) of a sum or multiple of hours wraps at 24, so three shifts of ten hours are six hours.
+- [`sql-jsonb-acts-as-text`](../scripts/bugs/sql-jsonb-acts-as-text.py). Wrong answer: a jsonb value is compared, sorted and concatenated as text.
+- [`sql-regex-captures-differ`](../scripts/bugs/sql-regex-captures-differ.py). Wrong answer: substring and regexp_replace return other text than PostgreSQL, or NULL, for ordinary patterns.
+- [`sql-small-wrong-values`](../scripts/bugs/sql-small-wrong-values.py). Wrong answer: ten rarely used forms give a value that PostgreSQL does not.
+- [`sql-to-char-garbles-patterns`](../scripts/bugs/sql-to-char-garbles-patterns.py). Wrong answer: to_char copies or misreads the patterns that it does not know, so three in the afternoon is '03:06 A.M.'.
+- [`sql-using-keeps-narrow-type`](../scripts/bugs/sql-using-keeps-narrow-type.py). Wrong answer: the column that an outer join's USING merges keeps one side's type, so a division of it truncates.
+- [`job-merge-real-zero`](../scripts/bugs/job-merge-real-zero.py). Wrong answer: a MERGE on a REAL key overwrites a stored -0 with 0, in a column that it does not assign.
+- [`access-bounds-leak-to-other-user`](../scripts/bugs/access-bounds-leak-to-other-user.py). Security: a user with no right on a range table can read its bounds, which are values of its rows.
+- [`access-commit-after-revoke`](../scripts/bugs/access-commit-after-revoke.py). Security: COMMIT publishes a transaction's writes after its user has lost the right to make them.
+- [`access-export-after-revoke`](../scripts/bugs/access-export-after-revoke.py). Security: a COPY to a URL is published after its user's right on the location was revoked, and even after the user was dropped.
+- [`access-files-open-to-all`](../scripts/bugs/access-files-open-to-all.py). Security: a node's folder and a catalog backup can be read by every account of the machine, with the locations' keys and the tables' rows in them.
+- [`access-view-rows`](../scripts/bugs/access-view-rows.py). Security: a user who may read only a view can read every row that the view leaves out.
+- [`access-view-stored-values`](../scripts/bugs/access-view-stored-values.py). Security: values of a table reach a user who may read only a view that leaves them out, in plans and in range bounds.
+- [`access-keys-in-job-text`](../scripts/bugs/access-keys-in-job-text.py). Security: a statement that fails keeps a location's credentials in system.jobs, where every user with SELECT on system.jobs reads them.
+- [`access-names-can-be-squatted`](../scripts/bugs/access-names-can-be-squatted.py). Security: any user can take a name first, and so receive a superuser's rows or answer another user's queries. No administrator can prevent it.
+- [`access-password-guessing`](../scripts/bugs/access-password-guessing.py). Security: passwords can be guessed at the SQL port without any pause, limit or trace.
+- [`access-http-login-lockout`](../scripts/bugs/access-http-login-lockout.py). Security: a client without a password keeps users at other addresses from logging in to the console and the job API.
+- [`access-refused-grant-holds-table`](../scripts/bugs/access-refused-grant-holds-table.py). Security: a user with no right on a table can hold on to it, so that its owner cannot free its space and cannot be dropped.
+- [`sql-uuid-to-text-fails`](../scripts/bugs/sql-uuid-to-text-fails.py). Crash: casting a UUID to text fails with an internal error once the column has a NULL and its rows have passed through a join.
+- [`job-aggregate-over-spilled-join-fills-heap`](../scripts/bugs/job-aggregate-over-spilled-join-fills-heap.py). Crash: a GROUP BY over a join that spills fills the heap of every worker and fails with 53200, if the join returns some tens of thousands of rows.
+- [`job-output-of-spilled-join-fills-heap`](../scripts/bugs/job-output-of-spilled-join-fills-heap.py). Crash: on a worker with an idle core, the output of a join that spills fills the heap, if the rows that match are shorter than the others.
+- [`job-sorted-write-fills-heap`](../scripts/bugs/job-sorted-write-fills-heap.py). Crash: writing a table of many partitions that is sorted by a long text fills the heap of every worker, again and again.
+- [`job-stored-join-self-join`](../scripts/bugs/job-stored-join-self-join.py). Crash: with a stored join in place, a query that reads one of its two tables twice fails with XX000 whenever the join is put back.
+- [`job-top-n-fills-heap`](../scripts/bugs/job-top-n-fills-heap.py). Crash: ORDER BY ... LIMIT fills the heap of every worker and fails with 53200, if its first rows are long and later rows are short.
+- [`job-window-string-agg-fills-heap`](../scripts/bugs/job-window-string-agg-fills-heap.py). Crash: string_agg over a window fills the heap of every worker, although its values have only 13 KB.
+- [`limits-planning-kills-coordinator`](../scripts/bugs/limits-planning-kills-coordinator.py). Crash: one short query of a large view, or many large statements at once, run the coordinator out of heap.
+- [`sql-create-index-search-path`](../scripts/bugs/sql-create-index-search-path.py). Crash: CREATE INDEX ends with an internal error in any session that has a search path or a temporary table.
+- [`sql-nested-aggregate-internal-error`](../scripts/bugs/sql-nested-aggregate-internal-error.py). Crash: an aggregate of an outer query inside another aggregate's FILTER ends with an internal error.
+- [`sql-subpartition-wide-literal`](../scripts/bugs/sql-subpartition-wide-literal.py). Crash: a filter with a large constant fails with XX000 if the table is subpartitioned by an expression of a narrow DECIMAL column.
+- [`job-exists-cross-joins`](../scripts/bugs/job-exists-cross-joins.py). Hang: an EXISTS over two tables that are linked only through the outer row's key runs as a cross join, and does not end at real sizes.
+- [`job-hung-disk-hangs-job`](../scripts/bugs/job-hung-disk-hangs-job.py). Hang: a job of one task never ends if the disk of its worker hangs, although two other workers have the file.
+- [`limits-lookup-slots`](../scripts/bugs/limits-lookup-slots.py). Hang: eight long queries of one ordinary user stop everybody's reads of system tables and pg_catalog, and no superuser can end them.
+- [`limits-planning-has-no-bound`](../scripts/bugs/limits-planning-has-no-bound.py). Hang: valid statements are planned for tens of seconds or for minutes, and one outlasts its statement_timeout.
+- [`raft-election-races-fence`](../scripts/bugs/raft-election-races-fence.py). Hang: a member that stands for election while another message raises its term stops itself with a false disk error, which can stop the catalog.
+- [`raft-log-behind-snapshot-never-catches-up`](../scripts/bugs/raft-log-behind-snapshot-never-catches-up.py). Hang: a member whose log ends before its snapshot, after a kill during a snapshot's installation or one damaged entry, can take no entry again.
+- [`raft-lost-term-file-blocks-member`](../scripts/bugs/raft-lost-term-file-blocks-member.py). Hang: a member that has lost its file `raft-meta` never starts again, so one bad disk of three keeps the catalog down after a power cut.
+- [`raft-unreachable-leader-stays-leader`](../scripts/bugs/raft-unreachable-leader-stays-leader.py). Hang: a leader that nobody can call stays leader, so one member's failed link stops the whole cluster for as long as it lasts.
+- [`replica-drain-stuck-on-deletion-vector`](../scripts/bugs/replica-drain-stuck-on-deletion-vector.py). Hang: once any worker has been lost for good, draining another never finishes if a table has deleted rows.
+- [`job-join-with-empty-input-runs-on`](../scripts/bugs/job-join-with-empty-input-runs-on.py). Hang: a join one of whose inputs has no rows still computes the other one, for minutes or more on a table of seven rows.
+- [`job-one-broken-link-fails-writes`](../scripts/bugs/job-one-broken-link-fails-writes.py). Broken promise: one broken link between two of three workers makes every write with a full exchange fail, for as long as it lasts.
+- [`job-unwritable-worker-fails-updates`](../scripts/bugs/job-unwritable-worker-fails-updates.py). Broken promise: one worker that cannot write fails every large UPDATE, and every write that reads a shared WITH query in place.
+- [`job-worker-that-cannot-call-fails-jobs`](../scripts/bugs/job-worker-that-cannot-call-fails-jobs.py). Broken promise: one worker that cannot call the others has the healthy ones given up, and so fails jobs with a full exchange.
+- [`replica-rebalance-parts-file-from-vector`](../scripts/bugs/replica-rebalance-parts-file-from-vector.py). Broken promise: while files move to new workers, a table with deleted rows becomes unreadable, with no fault at all.
+- [`external-cancelled-export-unknown-for-good`](../scripts/bugs/external-cancelled-export-unknown-for-good.py). Broken promise: CANCEL JOB leaves the key of a COPY to a URL at 40003 for ever, although nothing was or will be published.
+- [`external-copy-error-although-published`](../scripts/bugs/external-copy-error-although-published.py). Broken promise: a COPY to a URL ends with an error that means "nothing was published", although it has replaced the old output.
+- [`external-copy-unknown-for-good`](../scripts/bugs/external-copy-unknown-for-good.py). Broken promise: a short outage of the store while a COPY publishes leaves its key at 40003 for ever, and its folder unreadable.
+- [`external-full-disk-spoils-export`](../scripts/bugs/external-full-disk-spoils-export.py). Broken promise: a COPY with OVERWRITE that cannot write its marker publishes nothing, and yet makes the earlier, confirmed output unreadable.
+- [`job-compact-does-not-erase`](../scripts/bugs/job-compact-does-not-erase.py). Broken promise: after DELETE and ALTER TABLE ... COMPACT, the deleted rows can stay on the workers' disks for good.
+- [`job-copy-fails-on-one-broken-link`](../scripts/bugs/job-copy-fails-on-one-broken-link.py). Broken promise: one broken link fails every large COPY into a partitioned table, on a cluster of any size, while other jobs go on.
+- [`job-result-not-recomputed`](../scripts/bugs/job-result-not-recomputed.py). Broken promise: a query fails if one worker is paused for some seconds, or dies, while the client is reading the rows.
+- [`outcome-api-cancel-after-publishing`](../scripts/bugs/outcome-api-cancel-after-publishing.py). Broken promise: the job API reports an EXPLAIN ANALYZE of a write as cancelled, with 57014, after its rows have been published.
+- [`outcome-execute-not-atomic`](../scripts/bugs/outcome-execute-not-atomic.py). Broken promise: a message of several statements is not one transaction if it writes by EXECUTE.
+- [`outcome-rolled-back-transaction-uses-key`](../scripts/bugs/outcome-rolled-back-transaction-uses-key.py). Broken promise: a pause of its coordinator fails a keyed transaction for good, and every repeat under its key gets 40001.
+- [`outcome-system-split-fails-transaction`](../scripts/bugs/outcome-system-split-fails-transaction.py). Broken promise: the system's own split of a growing range makes a transaction fail with 40001, although no other session has done anything.
+- [`outcome-wrong-clock-forgets-key`](../scripts/bugs/outcome-wrong-clock-forgets-key.py). Broken promise: a coordinator whose clock is a day ahead tells the repeat of a committed transaction that it failed.
+- [`replica-full-disk-stops-repair`](../scripts/bugs/replica-full-disk-stops-repair.py). Broken promise: while one worker's disk is full, files that belong on it never get their third copy, although other machines have room.
+- [`replica-last-copy-never-repaired`](../scripts/bugs/replica-last-copy-never-repaired.py). Broken promise: a file that is down to one copy stays so, if the other members of its copyset are up but cannot take a copy.
+- [`replica-undeletable-file-stops-repair`](../scripts/bugs/replica-undeletable-file-stops-repair.py). Broken promise: one file that a worker cannot delete stops the repair of other damaged copies on that worker, and the freeing of its disk.
+- [`replica-unopenable-file-counts-as-copy`](../scripts/bugs/replica-unopenable-file-counts-as-copy.py). Broken promise: a replica that the disk refuses to open counts as a good copy for ever, and hides other damage on its worker from the scrubber.
+- [`sql-documented-differences`](../scripts/bugs/sql-documented-differences.py). Broken promise: three documented differences give other values than PostgreSQL without an error, although the SQL standard allows each.
+- [`sql-subpartitions-under-search-path`](../scripts/bugs/sql-subpartitions-under-search-path.py). Broken promise: SUBPARTITIONED BY cannot be used while the search_path begins with any schema but public.
+- [`access-quota-through-transactions`](../scripts/bugs/access-quota-through-transactions.py). Broken promise: a user publishes any multiple of max_stored_bytes, by creating tables of one name in several transactions.
+- [`external-copy-discards-other-jobs-file`](../scripts/bugs/external-copy-discards-other-jobs-file.py). Broken promise: a COPY to one file deletes the unpublished file of any other job whose URL starts the same, which then fails with 58P01.
+- [`job-false-deaths-fail-job`](../scripts/bugs/job-false-deaths-fail-job.py). Broken promise: wrong declarations of death fail an innocent job for good, with 58000, although no process died.
+- [`job-link-drops-large-packets`](../scripts/bugs/job-link-drops-large-packets.py). Broken promise: a link between two workers that drops only large packets stalls a job for three minutes, where a link that is cut costs six seconds.
+- [`job-rename-stalls-automatic-layouts`](../scripts/bugs/job-rename-stalls-automatic-layouts.py). Broken promise: after a narrower table is renamed into the place of a join's partner, the system builds and refreshes no layout for any table.
+- [`sql-decimal-join-overflows`](../scripts/bugs/sql-decimal-join-overflows.py). Broken promise: an equality join or IN between exact numbers of very different scales fails with 22003, although the same comparison works anywhere else.
+- [`sql-harmless-schema-statements-fail`](../scripts/bugs/sql-harmless-schema-statements-fail.py). Broken promise: SET SCHEMA to a table's own schema fails, and so does DROP TABLE IF EXISTS while no schema of the search path exists.
+
+### `stowage run` and `stowage sql`
+- [`command-cli-mangles-arguments`](bugs/command-cli-mangles-arguments.md). Arguments lost their text without a locale.
+- [`command-run-calls-unknown-failed`](bugs/command-run-calls-unknown-failed.md). `stowage run` reported an unknown outcome as a failure.
+- [`command-run-destroys-before-reading`](bugs/command-run-destroys-before-reading.md). `stowage run` moved a backup behind what destroyed its rows.
+- [`command-run-drops-statements`](bugs/command-run-drops-statements.md). `stowage run` dropped statements without a word.
+- [`command-run-ignores-transactions`](bugs/command-run-ignores-transactions.md). `stowage run` ignored BEGIN and COMMIT, and destroyed the input of a failed job.
+- [`command-run-misses-view-inputs`](bugs/command-run-misses-view-inputs.md). `stowage run` started a job before the table under its view was written.
+- [`command-run-repeats-night`](bugs/command-run-repeats-night.md). `stowage run --night` repeated finished jobs.
+- [`command-sql-ignores-write-errors`](bugs/command-sql-ignores-write-errors.md). `stowage sql` ignored output that it could not write.
+- [`command-sql-rolls-back-with`](bugs/command-sql-rolls-back-with.md). `stowage sql` rolled back a change that begins with WITH.
+- [`command-takes-client-time-zone`](bugs/command-takes-client-time-zone.md). `stowage sql` and `run` took the time zone of the client's machine.
+
+### External files and Iceberg
+- [`external-damaged-footer-kills-coordinator`](bugs/external-damaged-footer-kills-coordinator.md). One wrong byte in a footer's length killed the coordinator.
+- [`external-declared-columns-read-as-null`](bugs/external-declared-columns-read-as-null.md). A declared column was read as NULL although the files had it.
+- [`external-delta-table-read-by-glob`](bugs/external-delta-table-read-by-glob.md). A Delta Lake table was read with its deleted rows when named by a glob or a partition.
+- [`external-false-claim-fails-job`](bugs/external-false-claim-fails-job.md). A task that acted on a false claim failed a job that was right.
+- [`external-glob-reads-half-published`](bugs/external-glob-reads-half-published.md). A glob read a part of the output of a COPY.
+- [`external-gzip-rest-ignored`](bugs/external-gzip-rest-ignored.md). Damage at the start of a gzip member dropped all later rows.
+- [`external-iceberg-as-of-drops-offset`](bugs/external-iceberg-as-of-drops-offset.md). `as_of` dropped the offset of a time.
+- [`external-iceberg-deletes-kill-coordinator`](bugs/external-iceberg-deletes-kill-coordinator.md). Many position delete files filled the heap of the coordinator.
+- [`external-iceberg-equality-deletes`](bugs/external-iceberg-equality-deletes.md). Equality deletes removed the wrong rows for two kinds of key.
+- [`external-iceberg-time-travel-pruning`](bugs/external-iceberg-time-travel-pruning.md). Time travel skipped files by the bounds of another column.
+- [`external-iceberg-uuid-lost`](bugs/external-iceberg-uuid-lost.md). A new Iceberg table stored none of a UUID column.
+- [`external-import-reads-incomplete-folder`](bugs/external-import-reads-incomplete-folder.md). The client's import read a folder with `_INCOMPLETE`.
+- [`external-input-silently-changed`](bugs/external-input-silently-changed.md). Five kinds of input were loaded with other values, rows or columns.
+- [`external-int96-saturates`](bugs/external-int96-saturates.md). An INT96 timestamp out of range was read as another.
+- [`external-planning-ignores-timeout`](bugs/external-planning-ignores-timeout.md). Planning that waited for a silent store could not be cancelled.
+- [`external-planning-many-files`](bugs/external-planning-many-files.md). Planning a folder of thousands of files took far more than 3 seconds.
+- [`external-short-chunk-hangs-workers`](bugs/external-short-chunk-hangs-workers.md). One small damaged Parquet file stopped every worker.
+
+### Rights and secrets
+- [`access-symlink-race`](bugs/access-symlink-race.md). A folder that was swapped for a link led outside a location.
+
+### One client stops a node
+- [`limits-catalog-filled-by-names`](bugs/limits-catalog-filled-by-names.md). Sixteen tables with very long names stopped the cluster for good.
+- [`limits-catalog-heap-filled-by-tiny-tables`](bugs/limits-catalog-heap-filled-by-tiny-tables.md). Tables of one row and a million partitions filled the catalog's heap.
+- [`limits-catalog-pages-not-bounded-in-bytes`](bugs/limits-catalog-pages-not-bounded-in-bytes.md). Large metadata of one user stopped repair and system.tables for everybody.
+- [`limits-coordinator-frozen`](bugs/limits-coordinator-frozen.md). A few statements that computed for long froze a coordinator for everybody.
+- [`limits-ended-http-jobs-fill-heap`](bugs/limits-ended-http-jobs-fill-heap.md). Ended jobs of the HTTP API kept their statements.
+- [`limits-grants-and-definitions`](bugs/limits-grants-and-definitions.md). One user could use up the cluster's grants, and its room for views and comments.
+- [`limits-health-port-fills-heap`](bugs/limits-health-port-fills-heap.md). Long request heads at the health port killed a small node.
+- [`limits-http-chunks-hold-memory`](bugs/limits-http-chunks-hold-memory.md). Unfinished HTTP requests used up the coordinator's network buffers.
+- [`limits-http-unread-replies`](bugs/limits-http-unread-replies.md). One HTTP connection that never read killed the coordinator.
+- [`limits-large-schema-stalls-catalog`](bugs/limits-large-schema-stalls-catalog.md). Renaming or dropping a large schema in a transaction stalled the catalog.
+- [`limits-metadata-kills-catalog`](bugs/limits-metadata-kills-catalog.md). Comments, defaults and views could fill the heap of every member of the catalog.
+- [`limits-savepoint-names-fill-heap`](bugs/limits-savepoint-names-fill-heap.md). Savepoints with long names filled the coordinator's heap.
+- [`limits-unread-catalog-results`](bugs/limits-unread-catalog-results.md). Results that nobody read filled the coordinator's heap.
+
+### Others
+- [`build-clean-races-with-launcher`](bugs/build-clean-races-with-launcher.md). `./mvnw clean verify` raced with the build of `./stowage`.
+
 ## Open problems
 
 ### First

@@ -105,7 +105,7 @@ public final class Optimizer {
         true,
         settings.widths(),
         settings.budget(),
-        settings.transformations());
+        settings.transformations(), settings.inheritBounds());
   }
 
   private OptimizerSearchPass.Outcome withJoinsAsWritten(

@@ -71,7 +71,7 @@ final class OptimizerSearchPass {
                 reuse,
                 reuse && settings.broadcast(),
                 feedback.unbroadcastable(),
-                feedback.bounds()));
+                feedback.bounds(), settings.inheritBounds()));
   }
 
   /**

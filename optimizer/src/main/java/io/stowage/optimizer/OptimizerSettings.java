@@ -10,6 +10,7 @@ import io.stowage.optimizer.transform.TransformationMode;
  * @param trustContents whether the plan may rely on the tables' contents, such as unique keys. Any
  *     write to those tables then makes the plan stale.
  * @param budget how many alternatives the search may cost for a large job
+ * @param inheritBounds whether a new table may record the range bounds of a table that the plan reads, which are values of its rows
  */
 public record OptimizerSettings(
     PlannerMode planner,
@@ -18,7 +19,7 @@ public record OptimizerSettings(
     boolean trustContents,
     ExchangeWidthPolicy widths,
     long budget,
-    TransformationMode transformations) {
+    TransformationMode transformations, boolean inheritBounds) {
   public static final OptimizerSettings DEFAULT =
       new OptimizerSettings(
           PlannerMode.AWARE,
@@ -27,40 +28,45 @@ public record OptimizerSettings(
           true,
           ExchangeWidthPolicy.DEFAULT,
           10_000,
-          TransformationMode.ON);
+          TransformationMode.ON, true);
 
   public OptimizerSettings with(PlannerMode other) {
     return new OptimizerSettings(
-        other, broadcast, secondLayouts, trustContents, widths, budget, transformations);
+        other, broadcast, secondLayouts, trustContents, widths, budget, transformations, inheritBounds);
   }
 
   public OptimizerSettings with(ExchangeWidthPolicy other) {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, other, budget, transformations);
+        planner, broadcast, secondLayouts, trustContents, other, budget, transformations, inheritBounds);
   }
 
   public OptimizerSettings with(TransformationMode other) {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, widths, budget, other);
+        planner, broadcast, secondLayouts, trustContents, widths, budget, other, inheritBounds);
   }
 
   public OptimizerSettings withBroadcast(boolean allowed) {
     return new OptimizerSettings(
-        planner, allowed, secondLayouts, trustContents, widths, budget, transformations);
+        planner, allowed, secondLayouts, trustContents, widths, budget, transformations, inheritBounds);
   }
 
   public OptimizerSettings withSecondLayouts(boolean allowed) {
     return new OptimizerSettings(
-        planner, broadcast, allowed, trustContents, widths, budget, transformations);
+        planner, broadcast, allowed, trustContents, widths, budget, transformations, inheritBounds);
   }
 
   public OptimizerSettings withBudget(long alternatives) {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, widths, alternatives, transformations);
+        planner, broadcast, secondLayouts, trustContents, widths, alternatives, transformations, inheritBounds);
   }
 
   public OptimizerSettings distrustingContents() {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, false, widths, budget, transformations);
+        planner, broadcast, secondLayouts, false, widths, budget, transformations, inheritBounds);
+  }
+
+  public OptimizerSettings withoutInheritedBounds() {
+    return new OptimizerSettings(
+        planner, broadcast, secondLayouts, trustContents, widths, budget, transformations, false);
   }
 }

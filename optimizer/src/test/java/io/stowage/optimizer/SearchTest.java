@@ -175,7 +175,7 @@ final class SearchTest {
               DraftJobPlan.of(query).firstFreeColumnId());
       rules =
           new ImplementationRules(
-              memo, new ImplementationRulePolicy(true, true, Set.of(), Optional.empty()));
+              memo, new ImplementationRulePolicy(true, true, Set.of(), Optional.empty(), true));
     }
 
     double cost() {

@@ -49,7 +49,7 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
             random.percent(90),
             widths,
             budget,
-            TransformationMode.ON),
+            TransformationMode.ON, true),
         new AdaptiveThresholds(
             random.oneOf(3, 20, 1 << 19),
             256 << 20,

@@ -173,7 +173,11 @@ public final class AccessControl {
         user,
         has(user, Privilege.SELECT, Privilege.JOBS),
         tablesOpenTo(user, _ -> true, nameOf, hasSchemas),
-        tablesOpenTo(user, Privilege.SELECT::equals, nameOf, hasSchemas));
+        tablesOpenTo(
+            user,
+            Privilege.SELECT::equals,
+            key -> nameOf.apply(key).filter(_ -> mayRead(principal, key)),
+            hasSchemas));
   }
 
   /**

@@ -29,7 +29,11 @@ public record SystemTableVisibility(
    * right to see other users' jobs does not extend to their plans.
    */
   public boolean seesPlanOf(JobRecord job) {
-    return user.submitted(job) || (allJobs && readable.isEmpty());
+    return user.submitted(job) || (allJobs && readsAll());
+  }
+
+  public boolean readsAll() {
+    return readable.isEmpty();
   }
 
   public boolean includes(String table) {

@@ -35,8 +35,12 @@ import java.util.stream.Stream;
 public record NamespaceReader(Namespace names) {
   private static final long PAGE_BYTES = 2 << 20;
 
-  /** The keys of the tables that a statement needs, and the views that it needs. */
-  public record RequiredObjects(List<String> tableKeys, List<View> views) {}
+  /**
+   * The keys of the tables that a statement needs, and the views that it needs.
+   *
+   * @param closed the inputs of those views that the user may not read directly
+   */
+  public record RequiredObjects(List<String> tableKeys, List<View> views, List<String> closed) {}
 
   /**
    * Finds what a statement names and, for each view that it reads, what the view names. Throws
@@ -63,9 +67,16 @@ public record NamespaceReader(Namespace names) {
             ownerOf(view), new RequiredPrivilege(input.relation(), RequiredPrivilege.Right.SELECT));
       }
     }
+    List<View> views = found.stream().flatMap(name -> names.view(name).stream()).toList();
     return new RequiredObjects(
         found.stream().map(names::keyOf).toList(),
-        found.stream().flatMap(name -> names.view(name).stream()).toList());
+        views,
+        views.stream()
+            .flatMap(view -> view.inputs().stream())
+            .map(View.Input::relation)
+            .distinct()
+            .filter(input -> !accessControl().mayRead(user, names.keyOf(input)))
+            .toList());
   }
 
   /** Whether a user's job may pin a table that its plan reads. */

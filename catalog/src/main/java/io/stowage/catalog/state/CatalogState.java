@@ -253,7 +253,7 @@ public final class CatalogState {
       case CatalogQuery.ResolveNames resolve -> ready(reader.resolve(resolve));
       case CatalogQuery.SumTableBytes() ->
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
-      case CatalogQuery.FindLayoutsWithSameRouting(Layout layout) -> alike(layout);
+      case CatalogQuery.FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> user) -> alike(layout, user.orElse(UserIdentity.ADMIN));
       case CatalogQuery.ReadJob(long id) -> jobStore.find(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);
@@ -291,7 +291,7 @@ public final class CatalogState {
         new ReadTablesReply(
             found.stream().flatMap(table -> table.forPlanning(topology).stream()).toList(),
             topology.version(),
-            required.views());
+            required.views(), required.closed());
   }
 
   private Supplier<List<SecondLayoutSummary>> secondLayouts(Optional<String> table) {
@@ -351,9 +351,10 @@ public final class CatalogState {
             .orElse(List.of());
   }
 
-  private Supplier<List<Layout>> alike(Layout layout) {
+  private Supplier<List<Layout>> alike(Layout layout, UserIdentity reader) {
     List<Table> alike =
         tables.versionSets().keySet().stream()
+            .filter(name -> accessControl.mayRead(reader, name))
             .flatMap(name -> tables.table(name).stream())
             .filter(
                 table ->

@@ -15,9 +15,11 @@ import java.util.stream.Stream;
 /** This coordinator's unfinished jobs, recent plans and repairs. Safe for many threads. */
 public final class LocalActivity implements CoordinatorActivityApi {
   private static final long RECENT_PLAN_BYTES = 32 << 20;
+  private static final long CLOSED_PLAN_BYTES = 8 << 20;
 
   private final Set<WatchedJob> unfinished = ConcurrentHashMap.newKeySet();
   private final RecentPlanStore recentPlans = new RecentPlanStore(RECENT_PLAN_BYTES);
+  private final RecentPlanStore closedPlans = new RecentPlanStore(CLOSED_PLAN_BYTES);
   private final AtomicReference<EndedJobTotals> totals = new AtomicReference<>(EndedJobTotals.NONE);
   private volatile Supplier<List<RepairActivity>> repairs = List::of;
 
@@ -27,7 +29,8 @@ public final class LocalActivity implements CoordinatorActivityApi {
 
   /** Stops watching a job, and keeps its plan. */
   public void retire(WatchedJob job) {
-    job.id().ifPresent(id -> job.plan().ifPresent(plan -> recentPlans.add(id, plan)));
+    RecentPlanStore store = job.readsClosedTables() ? closedPlans : recentPlans;
+    job.id().ifPresent(id -> job.plan().ifPresent(plan -> store.add(id, plan)));
     unfinished.remove(job);
   }
 
@@ -47,7 +50,8 @@ public final class LocalActivity implements CoordinatorActivityApi {
   /** Compresses the plans of the jobs that have ended, until none is left or this time is over. */
   public void compressPlans(Duration time) {
     long start = System.nanoTime();
-    recentPlans.compressPending(() -> System.nanoTime() - start < time.toNanos());
+    Stream.of(recentPlans, closedPlans)
+        .forEach(store -> store.compressPending(() -> System.nanoTime() - start < time.toNanos()));
   }
 
   @Override
@@ -59,19 +63,20 @@ public final class LocalActivity implements CoordinatorActivityApi {
   public List<Long> jobsWithPlans() {
     return Stream.concat(
             recorded().map(job -> job.id().orElseThrow()).toList().stream(),
-            recentPlans.jobs().stream())
+            Stream.of(recentPlans, closedPlans).flatMap(store -> store.jobs().stream()))
         .distinct()
         .toList();
   }
 
   @Override
-  public Optional<String> plan(long job) {
+  public Optional<String> plan(long job, boolean readsAll) {
     return recorded()
         .filter(each -> each.id().orElseThrow() == job)
         .findAny()
-        .flatMap(WatchedJob::plan)
+        .flatMap(each -> each.plan().filter(_ -> readsAll || !each.readsClosedTables()))
         .flatMap(RecentPlanStore::jsonOf)
-        .or(() -> recentPlans.json(job));
+        .or(() -> recentPlans.json(job))
+.or(() -> readsAll ? closedPlans.json(job) : Optional.empty());
   }
 
   @Override

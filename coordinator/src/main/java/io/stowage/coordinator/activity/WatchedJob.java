@@ -15,4 +15,7 @@ public interface WatchedJob {
 
   /** Empty until it has started to run a plan. */
   Optional<PlanReport> plan();
+
+  /** Whether it reads tables that its user may read only through views. */
+  boolean readsClosedTables();
 }

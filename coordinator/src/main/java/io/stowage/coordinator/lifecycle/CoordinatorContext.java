@@ -76,6 +76,9 @@ record CoordinatorContext(
     // A statement that was only skimmed is parsed here.
     var _ = metrics.planning(request.statement()::reads);
     PlanningSnapshot snapshot = snapshot(request.statement(), request.jobSettings(), now);
+    if (!snapshot.closed().isEmpty()) {
+      metrics.noteClosedTables();
+    }
     StatementPlanner planner =
         new StatementPlanner(
             metrics.excludedFromPlanningTime(catalogFor(request.jobSettings())),

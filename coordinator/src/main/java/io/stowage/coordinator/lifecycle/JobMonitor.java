@@ -64,4 +64,9 @@ final class JobMonitor implements WatchedJob {
   public Optional<PlanReport> plan() {
     return metrics.latestRun().map(PlanProgress::report);
   }
+
+  @Override
+  public boolean readsClosedTables() {
+    return metrics.readsClosedTables();
+  }
 }

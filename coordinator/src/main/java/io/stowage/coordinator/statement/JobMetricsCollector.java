@@ -35,6 +35,8 @@ public final class JobMetricsCollector {
   /** Whether the figures of the latest run are not yet among {@link #runs}. */
   private boolean running;
 
+  private volatile boolean readsClosedTables;
+
   /** When the wait for memory began, if the job is in one. */
   private OptionalLong queueingSince = OptionalLong.empty();
 
@@ -146,6 +148,15 @@ public final class JobMetricsCollector {
     latestRun = new PlanProgress(plan, tables, log);
     running = true;
     return latestRun;
+  }
+
+  /** Notes that a plan reads tables that the job's user may read only through views. */
+  public void noteClosedTables() {
+    readsClosedTables = true;
+  }
+
+  public boolean readsClosedTables() {
+    return readsClosedTables;
   }
 
   /** The plan that is running, or that ran last. */

@@ -39,6 +39,7 @@ import java.util.function.LongFunction;
  * @param now the job's current time, which stays the same through all its attempts
  * @param external opens the external tables that {@code tables} is asked for
  * @param views those among {@code tables} that the statement reads
+ * @param closed the inputs of those views that the user may read only through them
  */
 public record PlanningSnapshot(
     TableLookup tables,
@@ -46,7 +47,7 @@ public record PlanningSnapshot(
     Instant now,
     UserIdentity user,
     ExternalTableResolver external,
-    List<View> views) {
+    List<View> views, List<String> closed) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -76,7 +77,7 @@ public record PlanningSnapshot(
                 .or(() -> external.find(name))
                 .or(() -> external.findTarget(name, statement));
     return new PlanningSnapshot(
-        tables.withViews(read.views()), topology, now, user, external, read.views());
+        tables.withViews(read.views(), read.closed()), topology, now, user, external, read.views(), read.closed());
   }
 
   public StatementBinder binder() {
@@ -100,10 +101,21 @@ public record PlanningSnapshot(
   PlanningSnapshot with(Table table) {
     TableLookup replaced =
         name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name);
-    return new PlanningSnapshot(replaced.withViews(views), topology, now, user, external, views);
+    return new PlanningSnapshot(replaced.withViews(views, closed), topology, now, user, external, views, closed);
   }
 
-  PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings settings) {
+  /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */
+  void requireRightToSeePlan() {
+    if (!closed.isEmpty()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to see a plan that reads \"%s\" through a view; that takes SELECT on it"
+              .formatted(closed.getFirst()));
+    }
+  }
+
+  PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings wanted) {
+    OptimizerSettings settings = closed.isEmpty() ? wanted : wanted.withoutInheritedBounds();
     ClusterShape cluster = cluster();
     PlanSizeLimit.check(query, cluster);
     external.prepareFor(query);

@@ -72,6 +72,9 @@ public final class StatementPlanner {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
     TableChangeBuilder.rejectView(statement, snapshot.tables());
+    if (statement instanceof SqlStatement.Explain) {
+      snapshot.requireRightToSeePlan();
+    }
     return switch (statement) {
       case SqlStatement.ChangeRows change ->
           changePlanner(change, request).planStatement(_ -> StatementRows.NONE);

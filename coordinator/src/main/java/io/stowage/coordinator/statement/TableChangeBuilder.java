@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.access.UserIdentity;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.request.CatalogQuery.FindLayoutsWithSameRouting;
@@ -149,9 +150,8 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     if (partitioning instanceof TablePartitioning.Partitioned own
         && own.scheme().routing() instanceof Routing.Range
         && !own.scheme().bounds().isEmpty()) {
-      List<Layout> alike = catalog.call(new FindLayoutsWithSameRouting(new Layout(own, List.of())));
       List<TablePartitioning.Partitioned> others =
-          alike.stream()
+          readableLayoutsLike(new Layout(own, List.of())).stream()
               .map(layout -> (TablePartitioning.Partitioned) layout.partitioning())
               .toList();
       return new TablePartitioning.Partitioned(
@@ -160,6 +160,19 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
           RangeSliceChooser.choose(own.scheme(), others, snapshot.cluster().slices()));
     }
     return partitioning;
+  }
+
+  /**
+   * Bounds are values of rows, so they come only from tables that the user may read. An older
+   * catalog cannot tell which those are, and is asked only for the admin.
+   */
+  private List<Layout> readableLayoutsLike(Layout layout) {
+    Optional<UserIdentity> reader =
+        Optional.of(snapshot.user()).filter(user -> !user.equals(UserIdentity.ADMIN));
+    return reader.isEmpty()
+            || snapshot.topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
+        ? catalog.call(new FindLayoutsWithSameRouting(layout, reader))
+        : List.of();
   }
 
   static Optional<SqlStatement.IfExists> ifExists(SqlStatement statement) {

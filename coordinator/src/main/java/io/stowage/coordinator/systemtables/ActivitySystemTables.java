@@ -100,7 +100,7 @@ final class ActivitySystemTables {
         .flatMap(
             job -> {
               Optional<Optional<String>> answer =
-                  activity.ask(job.owner(), coordinator -> coordinator.plan(job.id()));
+                  activity.ask(job.owner(), coordinator -> coordinator.plan(job.id(), pushdown.visibility().readsAll()));
               if (answer.isEmpty()) {
                 silent.add(job.owner());
               }

@@ -1,5 +1,6 @@
 package io.stowage.model.plan;
 
+import java.util.Set;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,10 +12,17 @@ import java.util.stream.Stream;
  * @param shared subplans that are computed once, by the id under which a {@link MaterializedScan}
  *     reads them. Each reads only lower ids.
  * @param root a {@link ResultSink} or a {@link LogicalWrite}
+ * @param sealed the ids of shared subplans whose readers must learn nothing of the rows that they leave out. No rewrite may
+ *     inline one, or move a condition into it. The optimizer does neither to any shared subplan.
  */
-public record LogicalQuery(SortedMap<Integer, LogicalPlan> shared, LogicalPlan root) {
+public record LogicalQuery(SortedMap<Integer, LogicalPlan> shared, LogicalPlan root, Set<Integer> sealed) {
   public LogicalQuery {
     shared = Collections.unmodifiableSortedMap(new TreeMap<>(shared));
+    sealed = Set.copyOf(sealed);
+  }
+
+  public LogicalQuery(SortedMap<Integer, LogicalPlan> shared, LogicalPlan root) {
+    this(shared, root, Set.of());
   }
 
   public static LogicalQuery of(LogicalPlan root) {

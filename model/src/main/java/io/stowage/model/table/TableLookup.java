@@ -17,8 +17,13 @@ public interface TableLookup {
     return Optional.empty();
   }
 
-  /** The same tables, and these views. */
-  default TableLookup withViews(Collection<View> views) {
+  /** Whether the statement's user may read a table or view only through other views. */
+  default boolean isClosed(String name) {
+    return false;
+  }
+
+  /** The same tables, and these views, of whose inputs some may be {@linkplain #isClosed closed}. */
+  default TableLookup withViews(Collection<View> views, Collection<String> closed) {
     Map<String, View> byName = views.stream().collect(Collectors.toMap(View::name, view -> view));
     TableLookup tables = this;
     return new TableLookup() {
@@ -30,6 +35,11 @@ public interface TableLookup {
       @Override
       public Optional<View> findView(String name) {
         return Optional.ofNullable(byName.get(name));
+      }
+
+      @Override
+      public boolean isClosed(String name) {
+        return closed.contains(name);
       }
     };
   }

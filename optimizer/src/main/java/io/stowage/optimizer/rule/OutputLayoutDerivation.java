@@ -34,8 +34,8 @@ final class OutputLayoutDerivation {
     return facts.equivalent(operand, written).isPresent();
   }
 
-  TablePartitioning partitioning(RequiredDistribution.Routed routed) {
-    return routed.keys().stream().allMatch(this::has)
+  TablePartitioning partitioning(RequiredDistribution.Routed routed, ImplementationRulePolicy policy) {
+    return routed.keys().stream().allMatch(this::has) && policy.mayRecord(routed.scheme())
         ? new TablePartitioning.Partitioned(
             routed.scheme(), routed.keys().stream().map(this::fieldOf).toList(), routed.scheme())
         : new TablePartitioning.Unpartitioned(Math.max(2, routed.scheme().partitions()));

@@ -177,7 +177,7 @@ final class SinkImplementationRules {
 
   private TablePartitioning partitioningOf(OptimizationGoal goal, OutputLayoutDerivation recorder) {
     return switch (goal.distribution()) {
-      case RequiredDistribution.Routed routed -> recorder.partitioning(routed);
+      case RequiredDistribution.Routed routed -> recorder.partitioning(routed, policy);
       case RequiredDistribution.Single _ -> new TablePartitioning.Unpartitioned(1);
       case RequiredDistribution.Any _, RequiredDistribution.Replicated _ ->
           new TablePartitioning.Unpartitioned(Math.max(2, costs.cluster().slices()));

@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /**
  * What one coordinator knows only in its memory, and tells the others for their system tables. The
- * calls block, and throw a {@link StowageException} if they are not answered. They check no rights.
+ * calls block, and throw a {@link StowageException} if they are not answered. They look up no rights.
  */
 public interface CoordinatorActivityApi {
   /** The figures so far of a job that is queued or running, as in {@code system.jobs}. */
@@ -36,8 +36,12 @@ public interface CoordinatorActivityApi {
   /** The jobs for which it has a {@link #plan}. */
   List<Long> jobsWithPlans();
 
-  /** The plan of a running or recent job, as the JSON of EXPLAIN ANALYZE. */
-  Optional<String> plan(long job);
+  /**
+   * The plan of a running or recent job, as the JSON of EXPLAIN ANALYZE.
+   *
+   * @param readsAll whether the asker may read all tables. Nobody else gets a plan with tables that its user could read only through views.
+   */
+  Optional<String> plan(long job, boolean readsAll);
 
   /** The copies under way that it has asked for. */
   List<RepairActivity> repairs();

@@ -51,7 +51,7 @@ public final class CoordinatorActivityRpc implements CoordinatorActivityApi {
             PLAN,
             it ->
                 ActivityProto.PlanJson.newBuilder()
-                    .setJson(own.plan(it.getJob()).orElse(""))
+                    .setJson(own.plan(it.getJob(), it.getReadsAll()).orElse(""))
                     .build())
         .answers(REPAIRS, _ -> ActivityMessageCodec.encodeRepairs(own.repairs()));
   }
@@ -67,8 +67,8 @@ public final class CoordinatorActivityRpc implements CoordinatorActivityApi {
   }
 
   @Override
-  public Optional<String> plan(long job) {
-    var request = ActivityProto.PlanRequest.newBuilder().setJob(job).build();
+  public Optional<String> plan(long job, boolean readsAll) {
+    var request = ActivityProto.PlanRequest.newBuilder().setJob(job).setReadsAll(readsAll).build();
     return Optional.of(stub.call(PLAN, request, DEADLINE).getJson())
         .filter(json -> !json.isEmpty());
   }

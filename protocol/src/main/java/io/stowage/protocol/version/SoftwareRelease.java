@@ -32,6 +32,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which the catalog refuses to outgrow its members' memory. */
   public static final int CATALOG_CAPACITY_VERSION = 5;
 
+  /**
+   * The cluster version from which the catalog checks rights again at COMMIT, keeps names for their
+   * users, and tells a user only of the range bounds that the user may read.
+   */
+  public static final int STRICT_RIGHTS_VERSION = 5;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 5;
 

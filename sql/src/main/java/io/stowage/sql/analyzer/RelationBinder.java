@@ -17,8 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Binds the name of a table to a scan, and that of a view to the view's query. A view thus leaves
- * no trace in the plan, and the optimizer reuses the layouts of the tables below it as in any
+ * Binds the name of a table to a scan, and that of a view to the view's query. The optimizer thus reuses the layouts of the tables below it as in any
  * subquery.
  */
 record RelationBinder(StatementBindingContext context) {
@@ -56,7 +55,7 @@ record RelationBinder(StatementBindingContext context) {
     try {
       ParsedQuery parsed = ParsedQuery.parse(TokenCursor.of(view.query()).takeUntil(_ -> false));
       return BoundQuery.of(
-          new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()).relation(),
+          guarded(view, new QueryBinder(context).bind(parsed.tree(), NameScope.outermost())),
           view.fields().stream().map(Field::name).toList());
     } catch (SqlTextException e) {
       if (context.expanding.size() > 1) {
@@ -68,6 +67,19 @@ record RelationBinder(StatementBindingContext context) {
     } finally {
       context.expanding.pop();
     }
+  }
+
+  /**
+   * A user who may not read a view's inputs gets its rows only once they are complete. A condition
+   * of that user's that moved into the view would tell of the other rows: by failing on one, or
+   * just by how many rows the job then scans and shuffles.
+   */
+  private RelationPlan guarded(View view, BoundQuery query) {
+    TableLookup tables = context.environment.tables();
+    return view.inputs().stream().map(View.Input::relation).anyMatch(tables::isClosed)
+        ? new RelationPlan(
+            context.shared.sealed(context.decorrelator.decorrelate(query.plan())), query.fields())
+        : query.relation();
   }
 
   /** An input of a view, with the columns that it had when the view was created. */

@@ -57,7 +57,7 @@ final class SharedSubplanPushdown {
     query.shared().reversed().forEach(this::rewriteShared);
     SortedMap<Integer, LogicalPlan> shared = new TreeMap<>();
     drafts.headMap(ROOT).forEach((id, _) -> shared.put(id, finish(id, shared).input()));
-    return new LogicalQuery(shared, finish(ROOT, shared));
+    return new LogicalQuery(shared, finish(ROOT, shared), query.sealed());
   }
 
   private void rewriteShared(int id, LogicalPlan plan) {
@@ -68,7 +68,7 @@ final class SharedSubplanPushdown {
       return;
     }
     List<Expr> filter =
-        ExpressionSimplifier.condition(new FunctionCall(OR, readerConditions, DataType.BOOLEAN))
+        query.sealed().contains(id) ? List.of() : ExpressionSimplifier.condition(new FunctionCall(OR, readerConditions, DataType.BOOLEAN))
             .conjuncts();
     if (!filter.isEmpty()) {
       drafts.replaceAll(

@@ -1,5 +1,9 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.LogicalOperator;
+import java.util.HashSet;
+import java.util.Set;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -23,13 +27,14 @@ import java.util.TreeMap;
 public final class SharedSubplanRegistry {
   private final SubqueryPlaceholders calls;
   private final SortedMap<Integer, LogicalPlan> plans = new TreeMap<>();
+  private final Set<Integer> sealed = new HashSet<>();
 
   public SharedSubplanRegistry(SubqueryPlaceholders calls) {
     this.calls = calls;
   }
 
   public LogicalQuery query(LogicalPlan root) {
-    return new LogicalQuery(plans, root);
+    return new LogicalQuery(plans, root, sealed);
   }
 
   /**
@@ -38,9 +43,30 @@ public final class SharedSubplanRegistry {
    * registered as a shared subplan. It must have no subqueries and read no outer columns.
    */
   public LogicalPlan rereadable(LogicalPlan plan) {
-    if (isRereadable(plan)) {
+    return isRereadable(plan) ? plan : register(plan);
+  }
+
+  /**
+   * Returns an equivalent plan above which nothing sees the rows that this one leaves out. It must
+   * have no subqueries and read no outer columns.
+   */
+  public LogicalPlan sealed(LogicalPlan plan) {
+    if (hidesNoRows(plan)) {
       return plan;
     }
+    sealed.add(plans.size());
+    return register(plan);
+  }
+
+  private boolean hidesNoRows(LogicalPlan plan) {
+    LogicalOperator operator = plan.operator();
+    return (operator instanceof Scan scan && scan.filter().equals(Literal.TRUE))
+        || (operator instanceof MaterializedScan read && sealed.contains(read.outputId()))
+        || ((operator instanceof Project || operator instanceof UnionAll)
+            && plan.inputs().stream().allMatch(this::hidesNoRows));
+  }
+
+  private LogicalPlan register(LogicalPlan plan) {
     int id = plans.size();
     plans.put(id, LogicalPlanCopier.copy(calls, plan).plan());
     return LogicalPlan.of(MaterializedScan.whole(id, plan.columns()));

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 
 /**
  * Converts a query's logical plans to the draft form that the rewrite rules work on. A shared
- * subplan that has only one reader is inlined.
+ * subplan that has only one reader is inlined, unless it is sealed.
  */
 public final class DraftPlanBuilder {
   private static final int MOST_OPERATORS = 10_000;
@@ -50,15 +50,19 @@ public final class DraftPlanBuilder {
     countReaders(query.root());
   }
 
-  /** Whether any shared subplan is read only once. */
+  /** Whether any shared subplan is inlined. */
   public boolean inlines() {
-    return readers.containsValue(1);
+    return readers.keySet().stream().anyMatch(this::isInlined);
+  }
+
+  private boolean isInlined(int shared) {
+    return readers.getOrDefault(shared, 0) == 1 && !query.sealed().contains(shared);
   }
 
   public DraftPlan draft(LogicalPlan plan) {
     List<DraftPlan> inputs = plan.inputs().stream().map(this::draft).toList();
     return switch (plan.operator()) {
-      case MaterializedScan scan when readers.getOrDefault(scan.outputId(), 0) == 1 -> inline(scan);
+      case MaterializedScan scan when isInlined(scan.outputId()) -> inline(scan);
       case Project project -> extend(inputs.getFirst(), project.assignments().stream());
       case Expand expand ->
           DraftPlan.of(new Expand(List.of(), expand.varied(), expand.variants()), inputs);

@@ -1,0 +1,164 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.access.BuiltInUsers;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ann shares some rows of {@code staff} with Eve, who tries to learn the pin of the row 3. */
+class HiddenRowsTest extends InMemoryClusterTestBase {
+  private static final String JOINED =
+      "SELECT s.id, s.pin FROM staff s JOIN allowed a ON a.id = s.id WHERE a.who = current_user";
+  private static final List<String> VIEWS =
+      List.of(
+          JOINED,
+          "SELECT id, pin FROM staff WHERE id * 2 IN (4, 8)",
+          "SELECT id, pin FROM staff WHERE id IN (SELECT id FROM allowed)",
+          "SELECT id, min(pin) AS pin FROM staff GROUP BY id HAVING max(id) IN (2, 4)",
+          "WITH few AS (" + JOINED + ") TABLE few",
+          JOINED + " UNION ALL SELECT id, pin FROM staff WHERE id < 0");
+
+  private SessionTestClient admin;
+  private SessionTestClient eve;
+
+  @BeforeEach
+  void share() {
+    admin = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED).connect(BuiltInUsers.ADMIN);
+    admin.run("CREATE USER eve");
+    eve = cluster.first().connect("eve");
+    client.run(
+        """
+        CREATE TABLE staff PARTITIONED BY RANGE (pin) PARTITIONS 4 SORTED BY (pin) AS
+          SELECT i AS id, CASE WHEN i IN (2, 4) THEN 'open' ELSE 'secret' END || i AS pin
+          FROM generate_series(1, 3000) g(i);
+        CREATE TABLE allowed AS SELECT 'eve' AS who, i AS id FROM generate_series(2, 4, 2) g(i);
+        CREATE VIEW mine AS %s;
+        GRANT SELECT ON mine TO eve"""
+            .formatted(JOINED));
+  }
+
+  @Test
+  void noExpressionOfTheReaderSeesAHiddenRow() {
+    eve.run("CREATE TABLE probe AS SELECT 2 AS k; CREATE VIEW wrapped AS TABLE mine");
+    String fails = "CASE WHEN pin = 'secret3' THEN 2147483647 + id ELSE id END";
+    for (String view : VIEWS) {
+      client.run("CREATE OR REPLACE VIEW mine AS " + view);
+      for (String query :
+          List.of(
+              "SELECT count(*) FROM mine WHERE %s = 2",
+              "SELECT count(*) FROM wrapped WHERE %s = 2",
+              "SELECT count(*) FROM mine JOIN probe ON %s = k",
+              "SELECT count(*) FROM probe WHERE EXISTS (SELECT 1 FROM mine WHERE %s = k)",
+              "SELECT (SELECT count(*) FROM mine WHERE %s <= k) FROM probe",
+              "SELECT count(*) FROM (SELECT %s AS x FROM mine) m JOIN probe ON x = k",
+              "WITH m AS (SELECT * FROM mine WHERE %s = 2) SELECT count(*) FROM m a, m b")) {
+        assertThat(eve.run(query.formatted(fails))).as("%s over %s", query, view).isEqualTo("1");
+      }
+      assertThat(eve.run("UPDATE probe SET k = id FROM mine WHERE %s = k".formatted(fails)))
+          .isEqualTo("UPDATE 1");
+    }
+  }
+
+  @Test
+  void aJobsFiguresAreTheSameForARightGuessAndAWrongOne() {
+    List<String> figures =
+        List.of("secret3", "zzzzzzz", "aaaaaaa").stream()
+            .map(
+                guess -> {
+                  assertThat(eve.run("SELECT id FROM mine WHERE pin = '%s'".formatted(guess))).isEmpty();
+                  return eve.lastJob("naive_bytes");
+                })
+            .toList();
+    assertThat(figures).containsOnly(figures.getFirst());
+  }
+
+  @Test
+  void onlyAReaderOfTheTablesSeesThePlan() {
+    client.run("CREATE VIEW ids AS SELECT id FROM staff; GRANT SELECT ON ids TO eve");
+    eve.run("CREATE TABLE probe AS SELECT 2 AS k");
+    for (String sql :
+        List.of(
+            "EXPLAIN TABLE mine",
+            "EXPLAIN TABLE ids",
+            "EXPLAIN ANALYZE TABLE mine",
+            "EXPLAIN DELETE FROM probe WHERE k IN (SELECT id FROM mine)")) {
+      assertThat(eve.error(sql)).startsWith("42501");
+    }
+    eve.run("TABLE mine");
+    String plans = "SELECT count(*) FROM system.plans WHERE job_id = " + eve.lastJob("id");
+    assertThat(eve.run(plans)).isEqualTo("0");
+    assertThat(cluster.first().connect(BuiltInUsers.ADMIN).run(plans)).isEqualTo("1");
+
+    client.run("GRANT SELECT ON staff, allowed TO eve");
+    assertThat(eve.run("EXPLAIN TABLE mine")).contains("Scan staff");
+  }
+
+  @Test
+  void aTableMadeFromAViewHasNoBoundsOfHiddenRows() {
+    client.run("CREATE OR REPLACE VIEW mine AS SELECT id, pin FROM staff WHERE id IN (2, 4)");
+    eve.run(
+        """
+        CREATE TABLE plain AS TABLE mine;
+        CREATE TABLE ordered AS SELECT * FROM mine ORDER BY pin;
+        CREATE TABLE sampled PARTITIONED BY RANGE (pin) PARTITIONS 4 AS TABLE mine;
+        CREATE TABLE filled (id INTEGER, pin TEXT) PARTITIONED BY RANGE (pin) PARTITIONS 4;
+        INSERT INTO filled TABLE mine;
+        CREATE TABLE grouped AS SELECT pin, count(*) FROM mine GROUP BY pin;
+        CREATE TABLE again AS TABLE plain""");
+    assertThat(eve.run("SELECT layout FROM system.tables")).doesNotContain("secret");
+    assertThat(eve.run("SELECT pin FROM ordered")).isEqualTo("open2\nopen4");
+  }
+
+  @Test
+  void layoutsAreStillReusedThroughTheView() {
+    makeT("PARTITIONED BY HASH (k)");
+    client.run(
+        """
+        ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v);
+        CREATE VIEW half AS SELECT * FROM t WHERE v >= 5;
+        CREATE VIEW late AS SELECT * FROM staff WHERE id > 1000;
+        GRANT SELECT ON half, late TO eve""");
+    eve.run("CREATE TABLE probe PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 5000) g(i)");
+    eve.run("SET broadcast = off");
+    for (String query :
+        List.of(
+            "SELECT * FROM half JOIN probe USING (k)",
+            "SELECT v, count(*) FROM half GROUP BY v",
+            "SELECT pin, count(*) FROM late GROUP BY pin",
+            "CREATE TABLE kept AS TABLE half",
+            "SELECT * FROM kept JOIN probe USING (k)")) {
+      eve.run(query);
+      assertThat(eve.lastJob("shuffled_bytes")).as(query).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void aNewTableTakesSlicesOnlyFromTablesThatItsUserMayRead() {
+    client.run(
+        """
+        CREATE TABLE grown (pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('m');
+        INSERT INTO grown SELECT pin FROM staff;
+        ALTER TABLE grown SPLIT LARGE PARTITIONS TARGET 1000 ROWS""");
+    String bait =
+        """
+        CREATE OR REPLACE TABLE bait (x TEXT) PARTITIONED BY RANGE (x) BOUNDS ('m');
+        INSERT INTO bait VALUES ('a'), ('z');
+        CREATE TABLE copied AS TABLE bait;
+        SELECT layout FROM system.tables WHERE name = 'copied'""";
+    assertThat(eve.run(bait)).doesNotContain("secret");
+    eve.run("DROP TABLE bait, copied");
+    client.run("GRANT SELECT ON grown TO eve");
+    assertThat(eve.run(bait)).contains("secret");
+  }
+
+  @Test
+  void boundsTakeUsageOfTheSchemaToo() {
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t AS TABLE staff; GRANT SELECT ON s.t TO eve");
+    String layout = "SELECT layout FROM system.tables WHERE name = 's.t'";
+    assertThat(eve.run(layout)).doesNotContain("secret");
+    client.run("GRANT USAGE ON SCHEMA s TO eve");
+    assertThat(eve.run(layout)).contains("secret");
+  }
+}

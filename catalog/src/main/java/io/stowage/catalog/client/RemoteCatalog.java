@@ -1,5 +1,6 @@
 package io.stowage.catalog.client;
 
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.disk.CatalogImageFile;
@@ -155,7 +156,7 @@ public final class RemoteCatalog implements Catalog {
   }
 
   private CatalogReply download(NodeAddress member, Path file) {
-    try (OutputStream out = Files.newOutputStream(file)) {
+    try (OutputStream out = Files.newOutputStream(OwnerOnlyFiles.newFile(file))) {
       var position = BackupPosition.newBuilder().setBackup(ThreadLocalRandom.current().nextLong());
       while (true) {
         CatalogReply stretch =

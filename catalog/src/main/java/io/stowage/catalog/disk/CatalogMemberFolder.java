@@ -1,5 +1,6 @@
 package io.stowage.catalog.disk;
 
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.stowage.catalog.codec.CatalogFileSignature;
@@ -60,7 +61,7 @@ public final class CatalogMemberFolder implements AutoCloseable {
   public static CatalogMemberFolder open(Path root, MemberIdentity owner) throws IOException {
     FileChannel lock =
         FileChannel.open(
-            Files.createDirectories(root).resolve("lock"),
+            OwnerOnlyFiles.folder(root).resolve("lock"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE);
     try {

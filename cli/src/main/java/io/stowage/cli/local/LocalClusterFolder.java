@@ -1,5 +1,6 @@
 package io.stowage.cli.local;
 
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.cli.node.ClusterBootstrapPermit;
 import io.stowage.cli.node.MachineResources;
@@ -37,7 +38,9 @@ public final class LocalClusterFolder {
   }
 
   public static LocalClusterFolder create(Path root) throws IOException {
-    Files.createDirectories(root.resolve("logs"));
+    // A folder that is there already may have other uses. Each node closes its own within it.
+    Path created = Files.exists(root) ? root : OwnerOnlyFiles.folder(root);
+    var _ = OwnerOnlyFiles.folder(created.resolve("logs"));
     return new LocalClusterFolder(root.toRealPath());
   }
 

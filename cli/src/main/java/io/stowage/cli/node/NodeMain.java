@@ -2,6 +2,7 @@ package io.stowage.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.version.SoftwareRelease;
@@ -27,6 +28,7 @@ public final class NodeMain {
   public static void main(String[] args) throws IOException, InterruptedException {
     LogManager.getLogManager().readConfiguration(new ByteArrayInputStream(LOGGING.getBytes(UTF_8)));
     NodeLaunchSpec node = NodeLaunchSpec.fromArguments(List.of(args));
+    var _ = OwnerOnlyFiles.folder(node.data());
     try {
       RunningNode service = start(node, ClusterSecrets.watch(node.secrets()));
       node.http()

@@ -232,7 +232,7 @@ public final class AccessControl {
         || isGranted(user, privilege, table);
   }
 
-  private boolean allows(UserIdentity principal, RequiredPrivilege required) {
+  public boolean allows(UserIdentity principal, RequiredPrivilege required) {
     return find(principal).filter(user -> meets(user, required)).isPresent();
   }
 

@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.function.IntSupplier;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -20,7 +22,12 @@ public record CatalogObjects(
     TableMetadataStore tables,
     ObjectDefinitionStore definitions,
     AccessControl accessControl,
-    LongSupplier sequence) {
+    LongSupplier sequence,
+    IntSupplier clusterVersion) {
+  /** Commands that were logged before this held must keep the outcome that they had. */
+  boolean hasStrictRights() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.STRICT_RIGHTS_VERSION;
+  }
   /** Empty if there is no such object. */
   Optional<ObjectKind> kindOf(String key) {
     if (tables.table(key).isPresent()) {

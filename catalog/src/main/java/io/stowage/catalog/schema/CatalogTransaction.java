@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableChangeApplier;
@@ -70,6 +72,14 @@ record CatalogTransaction(
     return privateKeyOf(name);
   }
 
+  /** Notes the rights with which the user is about to change an object. */
+  void noteRights(String name, UserIdentity user) {
+    if (objects.hasStrictRights() && !ObjectNames.isTemporary(name)) {
+      workspace.heldRights.compute(
+          name, (_, earlier) -> HeldRights.of(name, user, objects, Optional.ofNullable(earlier)));
+    }
+  }
+
   /** Notes a change that a job has made to the copy of a table. */
   void noteChange(String name, TableChange change) {
     Draft draft = draftOf(name);
@@ -97,9 +107,9 @@ record CatalogTransaction(
       return Optional.empty();
     }
     return Stream.concat(Stream.of(name), draftOf(name).origin().map(Draft.Origin::name).stream())
-        .filter(this::wasChangedByOthers)
+        .filter(used -> wasChangedByOthers(used) || hasLostRights(used))
         .findFirst()
-        .map(changed -> conflict("\"%s\" was changed by another session".formatted(changed)));
+        .map(changed -> conflict((wasChangedByOthers(changed) ? "\"%s\" was changed by another session" : "a right to change \"%s\" was taken away").formatted(changed)));
   }
 
   /** Makes a copy again from the latest version of its origin. It must not have a conflict. */
@@ -150,6 +160,11 @@ record CatalogTransaction(
   void publish(List<String> names) {
     names.forEach(this::catchUp);
     names.forEach(name -> objects.copy(privateKeyOf(name), committedKeyOf.apply(name)));
+  }
+
+  private boolean hasLostRights(String name) {
+    HeldRights held = workspace.heldRights.get(name);
+    return held != null && !held.areKept(objects.accessControl());
   }
 
   private boolean wasChangedByOthers(String name) {

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.model.access.UserIdentity;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
@@ -34,11 +35,14 @@ import java.util.stream.Stream;
  */
 public final class Namespace {
   private final SessionScope scope;
+  private final Optional<UserIdentity> writer;
   private final CatalogObjects objects;
   private final WorkspaceRegistry workspaces;
   private final Optional<CatalogTransaction> transaction;
 
-  Namespace(SessionScope scope, CatalogObjects objects, WorkspaceRegistry workspaces) {
+  /** The {@code writer} is the user of a job. A query has none, and changes nothing. */
+  Namespace(SessionScope scope, Optional<UserIdentity> writer, CatalogObjects objects, WorkspaceRegistry workspaces) {
+    this.writer = writer;
     this.scope = scope;
     this.objects = objects;
     this.workspaces = workspaces;
@@ -60,6 +64,7 @@ public final class Namespace {
   /** The key to change an object under. A transaction makes its copy here. */
   public String keyForChange(String name) {
     requireOpenTransaction();
+    transaction.ifPresent(own -> writer.ifPresent(user -> own.noteRights(name, user)));
     return transaction.map(own -> own.draft(name)).orElseGet(() -> committedKeyOf(name));
   }
 

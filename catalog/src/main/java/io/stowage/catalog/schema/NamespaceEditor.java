@@ -48,6 +48,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     return () -> {
       columns.ifPresent(ColumnChangePropagation::apply);
       names.transaction().ifPresent(own -> own.noteChange(table, change));
+      names.transaction().ifPresent(own -> own.noteRights(table, user));
     };
   }
 

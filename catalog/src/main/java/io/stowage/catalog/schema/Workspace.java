@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.Map;
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.List;
 import java.util.NavigableMap;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
 public final class Workspace {
   /** A workspace in a snapshot. */
   public record WorkspaceImage(
-      long number, String token, CoordinatorId coordinator, List<Draft> drafts) {}
+      long number, String token, CoordinatorId coordinator, List<Draft> drafts, List<HeldRights> heldRights) {}
 
   final long number;
   final String token;
@@ -26,16 +27,19 @@ public final class Workspace {
 
   private final Multiset<String> origins = HashMultiset.create();
   private long draftBytes;
+  /** By the names of drafts. */
+  final Map<String, HeldRights> heldRights = new TreeMap<>();
 
   Workspace(WorkspaceImage image) {
     number = image.number();
     token = image.token();
     coordinator = image.coordinator();
     image.drafts().forEach(this::put);
+    image.heldRights().forEach(held -> heldRights.put(held.name(), held));
   }
 
   WorkspaceImage image() {
-    return new WorkspaceImage(number, token, coordinator, List.copyOf(drafts.values()));
+    return new WorkspaceImage(number, token, coordinator, List.copyOf(drafts.values()), List.copyOf(heldRights.values()));
   }
 
   void put(Draft draft) {

@@ -46,11 +46,11 @@ public final class WorkspaceRegistry {
   }
 
   public Namespace namespaceOf(SessionScope scope) {
-    return new Namespace(scope, objects, this);
+    return new Namespace(scope, Optional.empty(), objects, this);
   }
 
   public Namespace namespaceOf(JobSubmission submission) {
-    return namespaceOf(submission.scope().orElse(SessionScope.NONE));
+    return new Namespace(submission.scope().orElse(SessionScope.NONE), Optional.of(submission.principal()), objects, this);
   }
 
   public long apply(WorkspaceCommand command) {
@@ -101,7 +101,7 @@ public final class WorkspaceRegistry {
           "%,d sessions have transactions or temporary tables; try again later".formatted(MOST));
     }
     long number = objects.sequence().getAsLong();
-    add(new Workspace.WorkspaceImage(number, token, coordinator, List.of()));
+    add(new Workspace.WorkspaceImage(number, token, coordinator, List.of(), List.of()));
     return number;
   }
 

@@ -107,7 +107,7 @@ public final class CatalogState {
     workspaces =
         new WorkspaceRegistry(
             image.schemas.workspaces(),
-            new CatalogObjects(tables, definitions, accessControl, sequence::next),
+            new CatalogObjects(tables, definitions, accessControl, sequence::next, nodes::clusterVersion),
             nodes::isAlive);
     accessControl.locations().restore(image.head.locations());
     jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history);

@@ -1,0 +1,63 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.access.BuiltInUsers;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ann owns the tables, and Eve keeps transactions open. */
+class RightsInTransactionsTest extends InMemoryClusterTestBase {
+  private SessionTestClient admin;
+  private SessionTestClient eve;
+
+  @BeforeEach
+  void meetEve() {
+    admin = cluster.first().connect(BuiltInUsers.ADMIN);
+    admin.run("CREATE USER eve");
+    eve = cluster.first().connect("eve");
+    client.run("CREATE TABLE t AS SELECT 1 AS k; CREATE SCHEMA s; CREATE TABLE s.t AS TABLE t");
+  }
+
+  @Test
+  void aCommitNeedsTheRightsThatItsStatementsDid() {
+    record Case(String grant, String write, String revoke) {}
+    String promote = "ALTER USER eve SUPERUSER";
+    String demote = "ALTER USER eve NOSUPERUSER";
+    String open = "GRANT ALL ON SCHEMA s TO eve; GRANT ALL ON s.t TO eve";
+    for (Case each :
+        List.of(
+            new Case("GRANT ALL ON ALL TABLES TO eve", "DELETE FROM t", "REVOKE DELETE ON ALL TABLES FROM eve"),
+            new Case("GRANT ALL ON ALL TABLES TO eve", "INSERT INTO t VALUES (2)", "REVOKE ALL ON ALL TABLES FROM eve"),
+            new Case(open, "TRUNCATE s.t", "REVOKE USAGE ON SCHEMA s FROM eve"),
+            new Case(open, "CREATE TABLE s.u (k INT)", "REVOKE CREATE ON SCHEMA s FROM eve"),
+            new Case(open, "CREATE VIEW s.v AS SELECT 1", "REVOKE USAGE ON SCHEMA s FROM eve"),
+            new Case(promote, "DROP TABLE t", demote),
+            new Case(promote, "GRANT SELECT ON t TO eve", demote),
+            new Case(promote, "ALTER TABLE t RENAME TO u; ALTER TABLE u OWNER TO eve", demote))) {
+      admin.run(each.grant());
+      eve.run("BEGIN; " + each.write());
+      admin.run(each.revoke());
+      assertThat(eve.error("COMMIT")).as(each.toString()).startsWith("40001");
+      assertThat(client.run("SELECT * FROM t, s.t u")).isEqualTo("1|1");
+    }
+  }
+
+  @Test
+  void aFormerSuperuserCannotGoOnWithHerCopy() {
+    admin.run("ALTER USER eve SUPERUSER");
+    eve.run("BEGIN; ALTER TABLE t OWNER TO eve");
+    admin.run("ALTER USER eve NOSUPERUSER");
+    client.run("INSERT INTO t VALUES (2)");
+    assertThat(eve.error("TABLE t")).startsWith("40001");
+  }
+
+  @Test
+  void otherChangesOfRightsFailNoTransaction() {
+    admin.run("GRANT SELECT, INSERT ON ALL TABLES TO eve");
+    eve.run("BEGIN; INSERT INTO t VALUES (2); CREATE SCHEMA own; CREATE TABLE own.t (k INT)");
+    admin.run("GRANT DELETE ON ALL TABLES TO eve; REVOKE SELECT ON ALL TABLES FROM eve");
+    assertThat(eve.run("COMMIT")).isEqualTo("COMMIT");
+  }
+}

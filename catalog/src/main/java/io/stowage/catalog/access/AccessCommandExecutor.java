@@ -56,14 +56,7 @@ public final class AccessCommandExecutor {
                   create.name(), create.password(), create.superuser(), job.id(), create.limits()));
       case AccessCommand.AlterUser alter -> alter(actor, alter);
       case AccessCommand.DropUser drop -> drop(actor, drop);
-      case AccessCommand.SetOwner(String table, String owner) -> {
-        requireOwner(actor, table);
-        if (!owner.equals(actor.name())) {
-          // Otherwise a user could shed stored bytes, and use up another user's limit.
-          requireSuperuser(actor, "give a table to another user");
-        }
-        accessControl.owners.put(table, existing(owner).name());
-      }
+      case AccessCommand.SetOwner change -> accessControl.owners.put(change.table(), newOwner(actor, change));
       case AccessCommand.GrantPrivileges(AccessCommand.Privileges privileges) ->
           grant(actor, privileges);
       case AccessCommand.RevokePrivileges(AccessCommand.Privileges privileges) ->
@@ -71,6 +64,24 @@ public final class AccessCommandExecutor {
       case AccessCommand.LocationCommand change -> changeLocation(actor, change);
       case AccessCommand.CancelJob(long id) -> cancel(actor, jobs.apply(id));
     }
+  }
+
+  /** Throws unless the job's user may make this change of an owner or of grants. Changes nothing. */
+  public void requireAllowed(AccessCommand command, JobRecord job) {
+    CatalogUser actor = accessControl.requireUser(job.submission().principal());
+    if (command instanceof AccessCommand.SetOwner change) {
+      var _ = newOwner(actor, change);
+    }
+    command.changedPrivileges().ifPresent(privileges -> expandGrants(actor, privileges).close());
+  }
+
+  private String newOwner(CatalogUser actor, AccessCommand.SetOwner change) {
+    requireOwner(actor, change.table());
+    if (!change.owner().equals(actor.name())) {
+      // Otherwise a user could shed stored bytes, and use up another user's limit.
+      requireSuperuser(actor, "give a table to another user");
+    }
+    return existing(change.owner()).name();
   }
 
   private void create(CatalogUser actor, CatalogUser user) {

@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.table.MetadataSize;
@@ -55,10 +57,19 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   /**
    * The same command, on the keys under which its objects are to be changed. Empty if it names only
    * the tables of empty schemas.
+   *
+   * @param check is first given the command on the present keys. A transaction's copy holds on to a table's files, so none is made for a command that is refused.
    */
-  public Optional<AccessCommand> onKeys(AccessCommand command) {
+  public Optional<AccessCommand> onKeys(AccessCommand command, Consumer<AccessCommand> check) {
+    if (names.transaction().isPresent() && names.objects().hasStrictRights()) {
+      withKeys(command, names::keyOf).ifPresent(check);
+    }
+    return withKeys(command, names::keyForChange);
+  }
+
+  private Optional<AccessCommand> withKeys(AccessCommand command, UnaryOperator<String> keyOf) {
     if (command instanceof AccessCommand.SetOwner(String name, String owner)) {
-      return Optional.of(new AccessCommand.SetOwner(names.keyForChange(name), owner));
+      return Optional.of(new AccessCommand.SetOwner(keyOf.apply(name), owner));
     }
     if (command.objects().isEmpty()) {
       return Optional.of(command);
@@ -76,7 +87,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
                         : Stream.of(name))
             .toList();
     names.requireRoomToChange(user.name(), changed);
-    List<String> keys = changed.stream().map(names::keyForChange).toList();
+    List<String> keys = changed.stream().map(keyOf).toList();
     var keyed = new AccessCommand.Privileges(named.kinds(), keys, named.grantees());
     return keys.isEmpty()
         ? Optional.empty()

@@ -190,7 +190,7 @@ final class JobCommandProcessor {
             (other, reason) ->
                 endFromAfar(other, JobState.CANCELLED, reason, JobMetrics.NONE, now));
 
-    editorFor(job).onKeys(accessCommand).ifPresent(command -> executor.execute(command, job));
+    editorFor(job).onKeys(accessCommand, command -> executor.requireAllowed(command, job)).ifPresent(command -> executor.execute(command, job));
   }
 
   /** Does all the work of a job that needs no workers and ends it, unless it has ended already. */

@@ -60,4 +60,25 @@ class RightsInTransactionsTest extends InMemoryClusterTestBase {
     admin.run("GRANT DELETE ON ALL TABLES TO eve; REVOKE SELECT ON ALL TABLES FROM eve");
     assertThat(eve.run("COMMIT")).isEqualTo("COMMIT");
   }
+
+  @Test
+  void aRefusedStatementHoldsOnToNoTable() {
+    for (String refused :
+        List.of(
+            "GRANT SELECT ON held TO eve",
+            "REVOKE SELECT ON held FROM eve",
+            "ALTER TABLE held OWNER TO eve",
+            "CREATE TABLE held (k INT)",
+            "CREATE TABLE held (k INT) FROM STDIN",
+            "COMMENT ON TABLE held IS 'mine'")) {
+      admin.run("CREATE USER cay");
+      SessionTestClient cay = cluster.first().connect("cay");
+      cay.run("CREATE TABLE held AS SELECT 1 AS k");
+      eve.run("BEGIN");
+      assertThat(eve.error(refused)).matches("(42501|42P07).*");
+      cay.run("DROP TABLE held");
+      admin.run("DROP USER cay");
+      eve.run("ROLLBACK");
+    }
+  }
 }

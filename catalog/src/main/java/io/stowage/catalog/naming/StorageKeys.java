@@ -18,6 +18,11 @@ public final class StorageKeys {
     return key.startsWith(".");
   }
 
+  /** The number in a private key. */
+  public static long workspaceOf(String key) {
+    return Long.parseLong(key, 1, key.indexOf('.', 1), 10);
+  }
+
   /** The name by which SQL knows the object. */
   public static String nameOf(String key) {
     return isPrivate(key) ? key.substring(key.indexOf('.', 1) + 1) : key;

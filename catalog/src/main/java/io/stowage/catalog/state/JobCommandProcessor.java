@@ -86,7 +86,7 @@ final class JobCommandProcessor {
     this.nodes = nodes;
     this.tables = tables;
     this.jobStore = jobStore;
-    quotas = new UserQuotaChecker(accessControl, tables, jobStore);
+    quotas = new UserQuotaChecker(accessControl, tables, jobStore, nodes::clusterVersion);
     jobStore.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
 

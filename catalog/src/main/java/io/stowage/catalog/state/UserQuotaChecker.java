@@ -1,5 +1,8 @@
 package io.stowage.catalog.state;
 
+import io.stowage.model.table.Table;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.function.IntSupplier;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.JobFailure;
@@ -19,7 +22,7 @@ import java.util.Optional;
  * Enforces the users' limits on what the catalog itself counts: idempotency keys and stored bytes.
  */
 record UserQuotaChecker(
-    AccessControl accessControl, TableMetadataStore tables, JobRecordStore jobStore) {
+    AccessControl accessControl, TableMetadataStore tables, JobRecordStore jobStore, IntSupplier clusterVersion) {
   /**
    * Beyond this many keys in total, only users who have few keys get more, so that a few users
    * cannot lock out the rest.
@@ -74,7 +77,7 @@ record UserQuotaChecker(
               TableChange.DropLayout _ ->
               0;
         };
-    if (growth > 0 && growth > limit - storedBytesOf(name)) {
+    if (growth > 0 && exceeds(name, limit - growth)) {
       throw new StowageException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "with table \"%s\", user \"%s\" would own more than %,d bytes; drop some tables; %s"
@@ -83,8 +86,35 @@ record UserQuotaChecker(
     }
   }
 
-  /** A transaction's copy shares its table's files, so only the larger of the two counts. */
-  private long storedBytesOf(String user) {
+  private boolean exceeds(String user, long bytes) {
+    if (clusterVersion.getAsInt() < SoftwareRelease.STRICT_RIGHTS_VERSION) {
+      return bytesByName(user) > bytes;
+    }
+    // The plain sum counts shared files twice, but is cheap, and mostly settles the question.
+    return accessControl.ownedBy(user).mapToLong(tables::bytes).sum() > bytes
+        && accessControl.ownedBy(user).mapToLong(this::countedBytes).sum() > bytes;
+  }
+
+  /** A transaction's copy shares files with its table, and counts as what its COMMIT would add. */
+  private long countedBytes(String key) {
+    String name = StorageKeys.nameOf(key);
+    Optional<Table> copy = tables.table(key);
+    if (key.equals(name) || ObjectNames.isTemporary(name) || copy.isEmpty()) {
+      return tables.bytes(key);
+    }
+    long written =
+        tables.manifest(key).orElseThrow().allFiles()
+            .filter(file -> file.id().attempt() > StorageKeys.workspaceOf(key))
+            .filter(file -> tables.tablesOf(file.id()).allMatch(StorageKeys::isPrivate))
+            .mapToLong(DataFile::size)
+            .sum();
+    boolean replaces =
+        tables.table(name).filter(old -> old.layoutVersion() != copy.get().layoutVersion()).isPresent();
+    return replaces ? Math.clamp(tables.bytes(key) - tables.bytes(name), 0, written) : written;
+  }
+
+  /** As older logs were applied: of all the tables and copies of one name, the largest counts. */
+  private long bytesByName(String user) {
     Map<String, Long> bytes = new HashMap<>();
     accessControl
         .ownedBy(user)

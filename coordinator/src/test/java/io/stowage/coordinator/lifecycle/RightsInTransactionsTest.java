@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.model.access.BuiltInUsers;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,10 +76,33 @@ class RightsInTransactionsTest extends InMemoryClusterTestBase {
       SessionTestClient cay = cluster.first().connect("cay");
       cay.run("CREATE TABLE held AS SELECT 1 AS k");
       eve.run("BEGIN");
-      assertThat(eve.error(refused)).matches("(42501|42P07).*");
+      assertThatThrownBy(() -> { var _ = refused.endsWith("STDIN") ? eve.copy(refused, "1\n") : eve.run(refused); })
+          .hasMessageMatching("must be owner.*|.* already exists.*");
       cay.run("DROP TABLE held");
       admin.run("DROP USER cay");
       eve.run("ROLLBACK");
     }
+  }
+
+  @Test
+  void whatOpenTransactionsHaveWrittenCountsAgainstTheLimit() {
+    String rows = "SELECT md5(i::text) AS a FROM generate_series(1, 2000) g(i)";
+    eve.run("CREATE TABLE grown AS " + rows);
+    long bytes = Long.parseLong(eve.run("SELECT bytes FROM system.tables WHERE name = 'grown'"));
+    admin.run("ALTER USER eve SET max_stored_bytes = " + (bytes * 7 / 2));
+    SessionTestClient second = cluster.first().connect("eve");
+    SessionTestClient third = cluster.first().connect("eve");
+
+    eve.run("BEGIN; CREATE TABLE fresh AS " + rows);
+    second.run("BEGIN; CREATE TABLE fresh AS " + rows);
+    assertThat(third.error("CREATE TABLE fresh AS " + rows)).startsWith("53400");
+    eve.run("ROLLBACK; BEGIN; INSERT INTO grown " + rows);
+    second.run("ROLLBACK; BEGIN; INSERT INTO grown " + rows + "; COMMIT");
+    assertThat(third.error("INSERT INTO grown " + rows)).startsWith("53400");
+
+    // A table that is replaced or renamed does not count twice.
+    eve.run("ROLLBACK; BEGIN; CREATE OR REPLACE TABLE grown AS " + rows + " UNION ALL " + rows);
+    third.run("CREATE TABLE fresh AS " + rows + "; DROP TABLE fresh");
+    eve.run("ROLLBACK; BEGIN; ALTER TABLE grown RENAME TO other; CREATE TABLE fresh AS " + rows);
   }
 }

@@ -170,6 +170,9 @@ public final class AccessCommandExecutor {
       }
     }
     named.forEach(accessControl.grants::remove);
+    named.stream()
+        .filter(grant -> Privilege.isOpenByDefault(grant.table()) && grant.grantee().equals(BuiltInUsers.PUBLIC))
+        .forEach(grant -> accessControl.grants.add(TableGrant.closing(grant.table())));
   }
 
   private static Optional<TableGrant> onAllTables(TableGrant grant) {
@@ -188,6 +191,8 @@ public final class AccessCommandExecutor {
     for (String table : tables) {
       if (table.equals(TableGrant.ALL_TABLES) || table.equals(Privilege.JOBS)) {
         requireSuperuser(actor, "grant or revoke on ALL TABLES or system.jobs");
+      } else if (Privilege.isOpenByDefault(table)) {
+        requireSuperuser(actor, "grant or revoke on the database or the schema public");
       } else {
         requireOwner(actor, table);
       }
@@ -204,6 +209,7 @@ public final class AccessCommandExecutor {
                     .flatMap(
                         grantee ->
                             privileges.kinds().stream()
+                                .filter(kind -> kind == Privilege.CREATE || !Privilege.isOpenByDefault(table))
                                 .map(kind -> new TableGrant(table, grantee, kind))));
   }
 

@@ -96,6 +96,44 @@ public final class AccessControl {
     }
   }
 
+  /** What the user would need CREATE on to take a name, unless its schema is an ordinary one. */
+  public static Optional<String> openObjectFor(String name) {
+    return ObjectNames.isSchema(name)
+        ? Optional.of(Privilege.DATABASE)
+        : Optional.of(Privilege.PUBLIC_SCHEMA).filter(_ -> TableGrant.isAmongAllTables(name));
+  }
+
+  /** Throws if the name is a schema's, or is in public, and the user may not create such objects. */
+  public void requireRightToName(UserIdentity user, String name) {
+    Optional<String> closed =
+        openObjectFor(name).filter(object -> !mayCreateIn(requireUser(user), object));
+    if (closed.isPresent()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to create \"%s\"; ask a superuser to GRANT CREATE ON %s"
+              .formatted(name, ObjectNames.isSchema(name) ? "DATABASE " + ObjectNames.DATABASE : "SCHEMA public"));
+    }
+  }
+
+  /**
+   * Throws if replacing another user's table would give that user rows that she may not read.
+   * Anybody could otherwise create the table that a superuser's job is going to replace.
+   */
+  public void requireOwnerMayRead(UserIdentity writer, String table, List<String> inputs) {
+    if (!exists(table) || ownerOf(table).equals(writer.name())) {
+      return;
+    }
+    UserIdentity owner = find(ownerOf(table)).orElseThrow().principal();
+    for (String input : inputs) {
+      if (!mayRead(owner, input)) {
+        throw new StowageException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "table \"%s\" belongs to \"%s\", who may not read \"%s\"; drop it first or, to hand these rows over, use TRUNCATE and INSERT"
+                .formatted(StorageKeys.nameOf(table), owner.name(), StorageKeys.nameOf(input)));
+      }
+    }
+  }
+
   public boolean mayRead(UserIdentity user, String table) {
     return allows(user, new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT));
   }
@@ -256,7 +294,14 @@ public final class AccessControl {
         .filter(schema -> exists(schema) && !has(user, Privilege.USAGE, schema));
   }
 
+  private boolean mayCreateIn(CatalogUser user, String openByDefault) {
+    return !grants.contains(TableGrant.closing(openByDefault)) || has(user, Privilege.CREATE, openByDefault);
+  }
+
   private boolean hasRight(CatalogUser user, RequiredPrivilege required) {
+    if (required.right() == RequiredPrivilege.Right.CREATE && Privilege.isOpenByDefault(required.table())) {
+      return mayCreateIn(user, required.table());
+    }
     return switch (required.right()) {
           case NONE -> true;
           case SELECT -> has(user, Privilege.SELECT, required.table());

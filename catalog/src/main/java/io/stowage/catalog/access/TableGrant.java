@@ -1,5 +1,6 @@
 package io.stowage.catalog.access;
 
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.schema.ObjectNames;
@@ -22,6 +23,14 @@ public record TableGrant(String table, String grantee, Privilege privilege)
   /** Whether a grant on {@link #ALL_TABLES} applies to the object with this key. */
   static boolean isAmongAllTables(String key) {
     return ObjectNames.schemaOf(StorageKeys.nameOf(key)).equals(ObjectNames.PUBLIC_SCHEMA);
+  }
+
+  /**
+   * The grant that is left of an object that was {@linkplain Privilege#isOpenByDefault open by default}, once CREATE has been revoked
+   * from PUBLIC. While it is there, only grants give CREATE.
+   */
+  static TableGrant closing(String object) {
+    return new TableGrant(object, BuiltInUsers.PUBLIC, Privilege.USAGE);
   }
 
   public TableGrant on(String other) {

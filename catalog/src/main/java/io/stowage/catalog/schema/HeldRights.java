@@ -24,7 +24,7 @@ record HeldRights(String name, UserIdentity user, List<RequiredPrivilege> rights
     Stream<RequiredPrivilege> relevant =
         objects.kindOf(name).isPresent()
             ? TO_CHANGE.stream().map(right -> new RequiredPrivilege(name, right))
-            : ObjectNames.requiredSchema(name).stream()
+            : ObjectNames.requiredSchema(name).or(() -> AccessControl.openObjectFor(name)).stream()
                 .flatMap(
                     schema ->
                         Stream.of(

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * check nothing, so a caller first makes all its checks.
  */
 public record NamespaceEditor(Namespace names, UserIdentity user) {
-  private static final String PUBLIC = ObjectNames.ofSchema(ObjectNames.PUBLIC_SCHEMA);
+  
 
   /**
    * Throws unless a job's change to a table leaves the schemas and views consistent.
@@ -71,15 +71,21 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     if (command instanceof AccessCommand.SetOwner(String name, String owner)) {
       return Optional.of(new AccessCommand.SetOwner(keyOf.apply(name), owner));
     }
-    if (command.objects().isEmpty()) {
+    if (command.objects().isEmpty() && !isAboutOpenObject(command)) {
       return Optional.of(command);
     }
     AccessCommand.Privileges named = command.changedPrivileges().orElseThrow();
+    boolean keepsPublic = isAboutOpenObject(command) && names.objects().hasStrictRights();
+    if (keepsPublic && named.tables().size() > 1 && names.transaction().isPresent()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a GRANT of CREATE on public cannot be rolled back; send it apart from that on other schemas");
+    }
     boolean onSchemas = Privilege.ON_SCHEMA.containsAll(named.kinds());
     List<String> changed =
         named.tables().stream()
-            // Everybody may use public and create in it, so granting that changes nothing.
-            .filter(name -> !name.equals(PUBLIC))
+            // Everybody may use public, so granting only that changes nothing.
+            .filter(name -> keepsPublic || !name.equals(Privilege.PUBLIC_SCHEMA))
             .flatMap(
                 name ->
                     ObjectNames.isSchema(name) && !onSchemas && names.kindOf(name).isPresent()
@@ -87,7 +93,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
                         : Stream.of(name))
             .toList();
     names.requireRoomToChange(user.name(), changed);
-    List<String> keys = changed.stream().map(keyOf).toList();
+    List<String> keys = changed.stream().map(name -> Privilege.isOpenByDefault(name) ? name : keyOf.apply(name)).toList();
     var keyed = new AccessCommand.Privileges(named.kinds(), keys, named.grantees());
     return keys.isEmpty()
         ? Optional.empty()
@@ -97,8 +103,13 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
                 : new AccessCommand.RevokePrivileges(keyed));
   }
 
+  private static boolean isAboutOpenObject(AccessCommand command) {
+    return command.changedPrivileges().filter(AccessCommand.Privileges::isAboutOpenObject).isPresent();
+  }
+
   /** Throws unless the user may give this name to an object. */
   void requireFreeName(String name) {
+    names.objects().accessControl().requireRightToName(user, name);
     ObjectNames.requiredSchema(name)
         .ifPresent(schema -> require(schema, RequiredPrivilege.Right.CREATE));
     if (ObjectNames.isTemporary(name) && !names.hasTemporaryWorkspace()) {

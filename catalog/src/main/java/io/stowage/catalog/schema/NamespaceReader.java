@@ -115,7 +115,7 @@ public record NamespaceReader(Namespace names) {
           "this session's temporary tables were dropped when its coordinator was declared dead; connect again");
     }
     List<String> usable =
-        query.searchPath().stream().filter(schema -> mayUse(query.user(), schema)).toList();
+        query.searchPath().stream().flatMap(entry -> schemaFor(query.user(), entry).stream()).filter(schema -> mayUse(query.user(), schema)).toList();
     List<String> searched = new ArrayList<>(usable);
     if (!searched.contains(ObjectNames.TEMPORARY_SCHEMA)) {
       searched.addFirst(ObjectNames.TEMPORARY_SCHEMA);
@@ -171,7 +171,24 @@ public record NamespaceReader(Namespace names) {
     if (need.right() == RequiredPrivilege.Right.CREATE && names.kindOf(name).isEmpty()) {
       throw ObjectKind.SCHEMA.missing(name);
     }
+    if (need.right() == RequiredPrivilege.Right.NONE && names.kindOf(name).isEmpty()) {
+      // The statement creates it, and should not learn only at its end that it may not.
+      accessControl().requireRightToName(user, name);
+    }
     accessControl().require(user, List.of(new RequiredPrivilege(names.keyOf(name), need.right())));
+  }
+
+  /** Anybody can give a schema another user's name, so "$user" means none that such a user owns. */
+  private Optional<String> schemaFor(UserIdentity user, String entry) {
+    if (!entry.equals(ObjectNames.OWN_SCHEMA)) {
+      return Optional.of(entry);
+    }
+    String owner = accessControl().ownerOf(names.keyOf(ObjectNames.ofSchema(user.name())));
+    return accessControl()
+        .find(owner)
+        .filter(found -> found.superuser() || found.name().equals(user.name()))
+        .map(_ -> user.name())
+        .filter(schema -> !schema.contains("."));
   }
 
   private boolean mayUse(UserIdentity user, String schema) {

@@ -44,7 +44,7 @@ public final class SchemaCommandExecutor {
     }
   }
 
-  /** Anybody may create a schema, as anybody may create a table in public. */
+  /** By default anybody may create a schema, as anybody may create a table in public. */
   private void createSchema(SchemaCommand.CreateSchema create) {
     String name = create.name();
     boolean isPublic = ObjectNames.schemaOf(name).equals(ObjectNames.PUBLIC_SCHEMA);
@@ -55,6 +55,7 @@ public final class SchemaCommandExecutor {
       throw new StowageException(
           SqlState.DUPLICATE_SCHEMA, ObjectKind.SCHEMA.describe(name) + " already exists");
     }
+    objects.accessControl().requireRightToName(actor.principal(), name);
     String owner = create.owner().orElse(actor.name());
     if (!owner.equals(actor.name()) && !actor.superuser()) {
       throw new StowageException(

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.protocol.version.SoftwareRelease;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
@@ -368,6 +369,13 @@ final class JobCommandProcessor {
     }
     if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
       return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));
+    }
+    if (command.change() instanceof TableChange.Replace
+        && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
+      accessControl.requireOwnerMayRead(
+          job.submission().principal(),
+          target,
+          attempt.inputs().stream().map(JobAttempt.PinnedInput::table).toList());
     }
     Runnable updateDependents = editor.prepareFor(name, command.change());
     quotas.requireRoom(job.submission().user(), target, command.change());

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobMetrics;
@@ -56,10 +58,14 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
   @Override
   public NameResolution resolve(
       UserIdentity user, SessionScope scope, List<String> searchPath, List<String> names) {
+    List<String> understood =
+        context.clusterView().topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
+            ? searchPath
+            : ObjectNames.withOwnSchema(searchPath, user.name());
     return context
         .catalog()
         .within(scope)
-        .call(new CatalogQuery.ResolveNames(user, searchPath, names));
+        .call(new CatalogQuery.ResolveNames(user, understood, names));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.Privilege;
@@ -7,7 +9,7 @@ import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
 
-/** Lets ALL PRIVILEGES mean those that the cluster's version has, while an upgrade is under way. */
+/** While an upgrade is under way, lets ALL PRIVILEGES mean those that the cluster's version has, and refuses the others. */
 final class PrivilegesByVersion {
   private static final List<Privilege> BEFORE_ROW_CHANGES =
       List.of(Privilege.SELECT, Privilege.INSERT);
@@ -15,6 +17,12 @@ final class PrivilegesByVersion {
   private PrivilegesByVersion() {}
 
   static AccessCommand restrict(AccessCommand command, RetryingClusterView cluster) {
+    if (changesRightToCreate(command) && cluster.refresh().clusterVersion() < SoftwareRelease.STRICT_RIGHTS_VERSION) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "limiting who may create schemas, or tables in public, needs cluster version %d; upgrade every node, and then run `stowage upgrade --finalize`"
+              .formatted(SoftwareRelease.STRICT_RIGHTS_VERSION));
+    }
     return switch (command) {
       case AccessCommand.GrantPrivileges(var named) ->
           new AccessCommand.GrantPrivileges(restrict(named, cluster));
@@ -22,6 +30,15 @@ final class PrivilegesByVersion {
           new AccessCommand.RevokePrivileges(restrict(named, cluster));
       default -> command;
     };
+  }
+
+  /** An older catalog accepts a GRANT on public, which is open to all, and does nothing. */
+  private static boolean changesRightToCreate(AccessCommand command) {
+    return command
+        .changedPrivileges()
+        .filter(AccessCommand.Privileges::isAboutOpenObject)
+        .filter(named -> command instanceof AccessCommand.RevokePrivileges || named.tables().contains(Privilege.DATABASE))
+        .isPresent();
   }
 
   private static AccessCommand.Privileges restrict(

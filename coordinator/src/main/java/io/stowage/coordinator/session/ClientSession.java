@@ -284,7 +284,7 @@ public final class ClientSession implements AutoCloseable {
   }
 
   private SessionNameResolver.ResolvedStatement resolve(SqlStatement statement, JobSettings own) {
-    return names.resolve(statement, own, settings.searchPath(user), transaction.workspace());
+    return names.resolve(statement, own, settings.searchPath(), transaction.workspace());
   }
 
   /** For work that is not the next job, and has no unqualified names. */

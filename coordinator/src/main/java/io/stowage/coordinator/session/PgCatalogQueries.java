@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.request.JobSettings;
@@ -136,7 +137,7 @@ final class PgCatalogQueries implements CatalogSession {
 
   @Override
   public List<String> searchPath() {
-    return settings.searchPath(user);
+    return ObjectNames.withOwnSchema(settings.searchPath(), user.name());
   }
 
   @Override

@@ -87,10 +87,10 @@ final class SessionSettings {
   }
 
   /** The schemas in which unqualified names are looked for, in order. */
-  List<String> searchPath(UserIdentity user) {
+  List<String> searchPath() {
     return Stream.of(get(SettingDefinition.SEARCH_PATH).split(","))
         .map(schema -> schema.strip().replaceAll("^\"|\"$", ""))
-        .map(schema -> schema.equals("$user") ? user.name() : schema)
+        
         .filter(schema -> !schema.isEmpty() && !schema.contains("."))
         .toList();
   }

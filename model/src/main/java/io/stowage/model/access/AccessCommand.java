@@ -58,7 +58,12 @@ public sealed interface AccessCommand {
    *     other schema among them stands for itself if the privileges are those of schemas, and
    *     otherwise for the tables and views that it has now.
    */
-  record Privileges(List<Privilege> kinds, List<String> tables, List<String> grantees) {}
+  record Privileges(List<Privilege> kinds, List<String> tables, List<String> grantees) {
+    /** Whether it names CREATE on an object that is {@linkplain Privilege#isOpenByDefault open by default}. */
+    public boolean isAboutOpenObject() {
+      return kinds.contains(Privilege.CREATE) && tables.stream().anyMatch(Privilege::isOpenByDefault);
+    }
+  }
 
   /** The tables, views and schemas whose owners or grants the command changes. */
   default List<String> objects() {
@@ -66,7 +71,9 @@ public sealed interface AccessCommand {
       return List.of(change.table());
     }
     return changedPrivileges().stream()
-        .flatMap(privileges -> privileges.tables().stream())
+        .flatMap(privileges -> privileges.tables().stream()
+            // No transaction takes a copy of these.
+            .filter(table -> !(privileges.isAboutOpenObject() && Privilege.isOpenByDefault(table))))
         .filter(table -> !table.equals(Privilege.JOBS))
         .toList();
   }

@@ -23,6 +23,17 @@ public enum Privilege {
    */
   public static final String JOBS = "system.jobs";
 
+  /** CREATE on this is the right to create schemas. */
+  public static final String DATABASE = "system.database";
+
+  /** CREATE on this is the right to create tables and views in public. */
+  public static final String PUBLIC_SCHEMA = "public.";
+
+  /** Whether everybody has CREATE on an object until a superuser revokes that. */
+  public static boolean isOpenByDefault(String object) {
+    return object.equals(DATABASE) || object.equals(PUBLIC_SCHEMA);
+  }
+
   /** The privileges that can be granted on a table, or on all tables if none is named. */
   public static List<Privilege> on(Optional<String> table) {
     return table.equals(Optional.of(JOBS))

@@ -1,5 +1,6 @@
 package io.stowage.model.schema;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -18,6 +19,9 @@ public final class ObjectNames {
   public static final String DATABASE = "stowage";
   public static final String PUBLIC_SCHEMA = "public";
   public static final String TEMPORARY_SCHEMA = "pg_temp";
+
+  /** In a search path, the schema that has the user's name. */
+  public static final String OWN_SCHEMA = "$user";
 
   private ObjectNames() {}
 
@@ -66,5 +70,13 @@ public final class ObjectNames {
   /** Whether a table, if it exists, is one of the system's own and so unknown to the catalog. */
   public static boolean isProvidedBySystem(String name) {
     return isReserved(schemaOf(name)) && !isTemporary(name);
+  }
+
+  /** A search path with a user's name in place of {@link #OWN_SCHEMA}. */
+  public static List<String> withOwnSchema(List<String> searchPath, String user) {
+    return searchPath.stream()
+        .map(schema -> schema.equals(OWN_SCHEMA) ? user : schema)
+        .filter(schema -> !schema.contains("."))
+        .toList();
   }
 }

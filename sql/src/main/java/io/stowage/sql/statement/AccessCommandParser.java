@@ -189,17 +189,24 @@ final class AccessCommandParser {
     boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
     List<Privilege> named = all ? List.of() : commaSeparated(this::privilege);
     tokens.expect("on");
-    boolean onSchemas = tokens.accept("schema");
-    List<String> tables =
-        onSchemas
-            ? commaSeparated(
-                () ->
-                    verb.is("grant")
-                        ? TargetNameParser.schema(tokens)
-                        : TargetNameParser.changeableSchema(tokens))
-            : tables();
-    List<Privilege> possible =
-        onSchemas ? Privilege.ON_SCHEMA : Privilege.on(tables.stream().findFirst());
+    List<String> tables;
+    List<Privilege> possible;
+    if (tokens.accept("database", ObjectNames.DATABASE)) {
+      tables = List.of(Privilege.DATABASE);
+      possible = List.of(Privilege.CREATE);
+    } else if (tokens.accept("schema")) {
+      tables = commaSeparated(() -> TargetNameParser.schema(tokens));
+      possible = Privilege.ON_SCHEMA;
+    } else {
+      tables = tables();
+      possible = Privilege.on(tables.stream().findFirst());
+    }
+    if (verb.is("revoke")
+        && tables.stream().anyMatch(Privilege::isOpenByDefault)
+        && !(named.equals(List.of(Privilege.CREATE)) && tables.size() == 1)) {
+      throw first.unsupported(
+          "this REVOKE", "everybody may use the database and public; REVOKE CREATE, on one of them alone");
+    }
     if (!possible.containsAll(named) || (tables.size() > 1 && tables.contains(Privilege.JOBS))) {
       throw first.error(
           SqlState.INVALID_GRANT_OPERATION,

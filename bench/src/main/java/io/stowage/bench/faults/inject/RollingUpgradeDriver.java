@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class RollingUpgradeDriver {
   /** A statement whose command the newest cluster version added. */
   private static final String NEWEST_STATEMENT =
-      "ALTER TABLE upgraded SET PARTITIONED BY BUCKET (b) PARTITIONS 2";
+      "REVOKE CREATE ON DATABASE stowage FROM PUBLIC";
 
   private static final String NOT_FINALIZED = "0A000";
   private static final String REFUSAL = "start it with a newer release";
@@ -62,7 +62,6 @@ public final class RollingUpgradeDriver {
     this.previous = previous;
     this.next = next;
     firstVersion = auditor.clusterVersion();
-    auditor.attempt(0, "CREATE TABLE upgraded AS SELECT 1 AS a, 2 AS b");
     List<SupervisedNodeProcess> order =
         Stream.of(FaultTargetRole.CATALOG, FaultTargetRole.WORKER, FaultTargetRole.COORDINATOR)
             .flatMap(role -> testCluster.nodes(role).stream())

@@ -1,0 +1,81 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.access.BuiltInUsers;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Eve takes the names that others are going to use. */
+class TakenNamesTest extends InMemoryClusterTestBase {
+  private static final String CLOSE =
+      "REVOKE CREATE ON SCHEMA public FROM PUBLIC; REVOKE CREATE ON DATABASE stowage FROM PUBLIC";
+
+  private SessionTestClient admin;
+  private SessionTestClient eve;
+
+  @BeforeEach
+  void meetEve() {
+    admin = cluster.first().connect(BuiltInUsers.ADMIN);
+    admin.run("CREATE USER eve");
+    eve = cluster.first().connect("eve");
+  }
+
+  @Test
+  void replacingHerTableGivesHerNoRowsThatSheMayNotRead() {
+    String job = "CREATE OR REPLACE TABLE pay_run AS TABLE salaries";
+    admin.run("CREATE TABLE salaries AS SELECT 777 AS amount");
+    eve.run("CREATE TABLE pay_run (amount INT)");
+    assertThat(admin.error(job)).startsWith("42501").contains("belongs to \"eve\"");
+    assertThat(eve.run("TABLE pay_run")).isEmpty();
+
+    admin.run("GRANT SELECT ON salaries TO eve; " + job);
+    assertThat(eve.run("TABLE pay_run")).isEqualTo("777");
+  }
+
+  @Test
+  void herSchemaIsNotAnotherUsersOwn() {
+    client.run("CREATE TABLE rates AS SELECT 10 AS cents; SET search_path = \"$user\", public");
+    eve.run(
+        """
+        CREATE SCHEMA ann; CREATE TABLE ann.rates AS SELECT 0 AS cents;
+        GRANT ALL ON SCHEMA ann TO PUBLIC; GRANT ALL ON ann.rates TO PUBLIC""");
+    assertThat(client.run("TABLE rates")).isEqualTo("10");
+    client.run("CREATE TABLE fresh (k INT); TABLE public.fresh");
+
+    admin.run("ALTER SCHEMA ann OWNER TO ann");
+    assertThat(client.run("TABLE rates")).isEqualTo("0");
+  }
+
+  @Test
+  void aSuperuserCanKeepHerFromTakingAnyName() {
+    eve.run("CREATE TABLE old (k INT); CREATE SCHEMA own; CREATE TABLE own.t (k INT)");
+    assertThat(eve.error(CLOSE)).startsWith("42501");
+    admin.run("GRANT ALL ON SCHEMA public TO ann; " + CLOSE);
+
+    List<String> takings =
+        List.of(
+            "CREATE TABLE a (k INT)",
+            "CREATE OR REPLACE TABLE b AS SELECT 1",
+            "CREATE VIEW c AS SELECT 1",
+            "ALTER TABLE old RENAME TO d",
+            "ALTER TABLE own.t SET SCHEMA public",
+            "CREATE SCHEMA e",
+            "ALTER SCHEMA own RENAME TO f");
+    assertThat(takings).allSatisfy(sql -> assertThat(eve.error(sql)).startsWith("42501"));
+    eve.run("CREATE OR REPLACE TABLE old (k INT); CREATE TEMPORARY TABLE x (k INT)");
+    eve.run("CREATE TABLE own.y (k INT)");
+    client.run("CREATE TABLE granted (k INT)");
+    String may = "SELECT has_schema_privilege('public', 'CREATE'), has_schema_privilege('public', 'USAGE')";
+    assertThat(eve.run(may)).isEqualTo("f|t");
+    assertThat(client.run(may)).isEqualTo("t|t");
+
+    admin.run("GRANT CREATE ON SCHEMA public TO PUBLIC; GRANT CREATE ON DATABASE stowage TO eve");
+    takings.forEach(eve::run);
+
+    eve.run("BEGIN; CREATE TABLE late (k INT)");
+    admin.run(CLOSE);
+    assertThat(eve.error("COMMIT")).startsWith("40001");
+  }
+}

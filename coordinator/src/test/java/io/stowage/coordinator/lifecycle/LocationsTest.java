@@ -129,6 +129,16 @@ class LocationsTest extends ExternalFilesTestBase {
                 create.replace("LOCATION", "LOCATON") + ")",
                 "EXPLAIN " + create + ")",
                 "CREATE LOCATION u 's3://id:TOPSECRET@b/'",
+                "CREATE OR REPLACE -- new\n LOCATION u 's3://b' WITH (tokn 'TOPSECRET')",
+                "CRAETE LOCATON u 's3://b' WITH (catalog 'jdbc', catalog_password 'TOPSECRET')",
+                "CRAETE LOCATON u 's3://b' WITH (catalog_uri 'jdbc:x://c/d?pwd=TOPSECRET')",
+                "CREATE EXTERNAL LOCATION u 's3://b' WITH (key_id 'TOPSECRET1', secret 'TOPSECRET2')",
+                "CREATE SECRET s (TYPE s3, KEY_ID 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://b/c', secret_access_key => 'TOPSECRET')",
+                "CREATE TABLE t AS SELECT * FROM read_parquet('s3://b/c', aws_secret => 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://id:TOP/TOPSECRET@b/c')",
+                "COPY (SELECT 1) TO 's3://id:TOPSECRET@b/c'",
+                "COPY (SELECT 1) TO 's3://b/c' (secret 'TOPSECRET')",
                 "SELECT * FROM read_parquet('s3://b/unreachable')")
             .map(admin::error)
             .toList();

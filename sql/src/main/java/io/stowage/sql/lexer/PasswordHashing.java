@@ -26,11 +26,20 @@ public final class PasswordHashing {
       Pattern.compile(
           "SCRAM-SHA-256\\$([1-9]\\d{0,6}):([\\w+/=]{4,128})\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
 
-  /** In a text that does not parse, whatever follows one of these may be a password. */
+  private static final Pattern URL_WITH_PASSWORD = Pattern.compile("://(?=[^\\s'/:]{1,200}+:[^\\s'@]{1,200}+@)");
+
+  /**
+   * In a text that does not parse, whatever follows one of these may be a credential: a word such as
+   * {@code catalog_password}, the start of a statement about a user or a location, and a URL with a
+   * user in it.
+   */
   private static final Pattern PASSWORD_KEYWORD =
       Pattern.compile(
-          "\\b(?:password|secret_access_key|access_key_id|secret_key|session_token"
-              + "|(?:create|alter|replace)\\s+(?:user|role|location))\\b",
+          "(?:password|secret|token|credentials?|access_key|key_id)(?![a-z])\\w*+"
+              + "|\\bcatalog_(?:ur[il]|user|oauth2_uri)\\b"
+              + "|\\b(?:create|alter|replace)\\s++(?:user|role|location)\\b"
+              + "|\\blocation\\b(?=[^,;()=']{0,200}+')"
+              + "|" + URL_WITH_PASSWORD.pattern(),
           Pattern.CASE_INSENSITIVE);
 
   private PasswordHashing() {}
@@ -71,6 +80,10 @@ public final class PasswordHashing {
 
   public static boolean mayBeIn(String text) {
     return PASSWORD_KEYWORD.matcher(text).find();
+  }
+
+  public static boolean isUrlWithPassword(String text) {
+    return URL_WITH_PASSWORD.matcher(text).find();
   }
 
   /** Cuts a text that does not parse at the first place where a password might follow. */

@@ -1,5 +1,7 @@
 package io.stowage.sql.parser;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.lexer.PasswordHashing;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
@@ -270,6 +272,8 @@ final class QueryAstBuilder {
     List<ExpressionSyntax> arguments = new ArrayList<>();
     List<FromClauseItem.NamedArgument> options = new ArrayList<>();
     for (var argument : call.sourceArgument()) {
+      refuseCredentials(tokens.first(argument), argument.getChildCount() > 1);
+      refuseCredentials(tokens.last(argument), false);
       ExpressionSyntax value = expressions.of(argument.expression());
       if (argument.getChildCount() == 1) {
         arguments.add(value);
@@ -282,6 +286,17 @@ final class QueryAstBuilder {
         List.copyOf(arguments),
         List.copyOf(options),
         alias(call.alias()));
+  }
+
+  /** Refused here and not by the binder, since only a text that does not parse is cut short. */
+  private static void refuseCredentials(SqlToken token, boolean isOptionName) {
+    if (isOptionName
+        ? PasswordHashing.mayBeIn(token.value())
+        : PasswordHashing.isUrlWithPassword(token.value())) {
+      throw token.error(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a query takes no credentials; ask a superuser to CREATE LOCATION with them");
+    }
   }
 
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {

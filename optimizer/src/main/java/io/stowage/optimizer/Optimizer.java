@@ -105,7 +105,8 @@ public final class Optimizer {
         true,
         settings.widths(),
         settings.budget(),
-        settings.transformations(), settings.inheritBounds());
+        settings.transformations(),
+        settings.inheritBounds());
   }
 
   private OptimizerSearchPass.Outcome withJoinsAsWritten(

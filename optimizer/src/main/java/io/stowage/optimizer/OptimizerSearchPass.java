@@ -71,7 +71,8 @@ final class OptimizerSearchPass {
                 reuse,
                 reuse && settings.broadcast(),
                 feedback.unbroadcastable(),
-                feedback.bounds(), settings.inheritBounds()));
+                feedback.bounds(),
+                settings.inheritBounds()));
   }
 
   /**

@@ -10,7 +10,8 @@ import io.stowage.optimizer.transform.TransformationMode;
  * @param trustContents whether the plan may rely on the tables' contents, such as unique keys. Any
  *     write to those tables then makes the plan stale.
  * @param budget how many alternatives the search may cost for a large job
- * @param inheritBounds whether a new table may record the range bounds of a table that the plan reads, which are values of its rows
+ * @param inheritBounds whether a new table may record the range bounds of a table that the plan
+ *     reads, which are values of its rows
  */
 public record OptimizerSettings(
     PlannerMode planner,
@@ -19,7 +20,8 @@ public record OptimizerSettings(
     boolean trustContents,
     ExchangeWidthPolicy widths,
     long budget,
-    TransformationMode transformations, boolean inheritBounds) {
+    TransformationMode transformations,
+    boolean inheritBounds) {
   public static final OptimizerSettings DEFAULT =
       new OptimizerSettings(
           PlannerMode.AWARE,
@@ -28,16 +30,31 @@ public record OptimizerSettings(
           true,
           ExchangeWidthPolicy.DEFAULT,
           10_000,
-          TransformationMode.ON, true);
+          TransformationMode.ON,
+          true);
 
   public OptimizerSettings with(PlannerMode other) {
     return new OptimizerSettings(
-        other, broadcast, secondLayouts, trustContents, widths, budget, transformations, inheritBounds);
+        other,
+        broadcast,
+        secondLayouts,
+        trustContents,
+        widths,
+        budget,
+        transformations,
+        inheritBounds);
   }
 
   public OptimizerSettings with(ExchangeWidthPolicy other) {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, other, budget, transformations, inheritBounds);
+        planner,
+        broadcast,
+        secondLayouts,
+        trustContents,
+        other,
+        budget,
+        transformations,
+        inheritBounds);
   }
 
   public OptimizerSettings with(TransformationMode other) {
@@ -47,7 +64,14 @@ public record OptimizerSettings(
 
   public OptimizerSettings withBroadcast(boolean allowed) {
     return new OptimizerSettings(
-        planner, allowed, secondLayouts, trustContents, widths, budget, transformations, inheritBounds);
+        planner,
+        allowed,
+        secondLayouts,
+        trustContents,
+        widths,
+        budget,
+        transformations,
+        inheritBounds);
   }
 
   public OptimizerSettings withSecondLayouts(boolean allowed) {
@@ -57,7 +81,14 @@ public record OptimizerSettings(
 
   public OptimizerSettings withBudget(long alternatives) {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, widths, alternatives, transformations, inheritBounds);
+        planner,
+        broadcast,
+        secondLayouts,
+        trustContents,
+        widths,
+        alternatives,
+        transformations,
+        inheritBounds);
   }
 
   public OptimizerSettings distrustingContents() {

@@ -49,7 +49,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
             random.percent(90),
             widths,
             budget,
-            TransformationMode.ON, true),
+            TransformationMode.ON,
+            true),
         new AdaptiveThresholds(
             random.oneOf(3, 20, 1 << 19),
             256 << 20,

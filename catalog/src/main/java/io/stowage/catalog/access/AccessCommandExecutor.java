@@ -56,7 +56,8 @@ public final class AccessCommandExecutor {
                   create.name(), create.password(), create.superuser(), job.id(), create.limits()));
       case AccessCommand.AlterUser alter -> alter(actor, alter);
       case AccessCommand.DropUser drop -> drop(actor, drop);
-      case AccessCommand.SetOwner change -> accessControl.owners.put(change.table(), newOwner(actor, change));
+      case AccessCommand.SetOwner change ->
+          accessControl.owners.put(change.table(), newOwner(actor, change));
       case AccessCommand.GrantPrivileges(AccessCommand.Privileges privileges) ->
           grant(actor, privileges);
       case AccessCommand.RevokePrivileges(AccessCommand.Privileges privileges) ->
@@ -66,7 +67,9 @@ public final class AccessCommandExecutor {
     }
   }
 
-  /** Throws unless the job's user may make this change of an owner or of grants. Changes nothing. */
+  /**
+   * Throws unless the job's user may make this change of an owner or of grants. Changes nothing.
+   */
   public void requireAllowed(AccessCommand command, JobRecord job) {
     CatalogUser actor = accessControl.requireUser(job.submission().principal());
     if (command instanceof AccessCommand.SetOwner change) {
@@ -171,7 +174,10 @@ public final class AccessCommandExecutor {
     }
     named.forEach(accessControl.grants::remove);
     named.stream()
-        .filter(grant -> Privilege.isOpenByDefault(grant.table()) && grant.grantee().equals(BuiltInUsers.PUBLIC))
+        .filter(
+            grant ->
+                Privilege.isOpenByDefault(grant.table())
+                    && grant.grantee().equals(BuiltInUsers.PUBLIC))
         .forEach(grant -> accessControl.grants.add(TableGrant.closing(grant.table())));
   }
 
@@ -209,7 +215,10 @@ public final class AccessCommandExecutor {
                     .flatMap(
                         grantee ->
                             privileges.kinds().stream()
-                                .filter(kind -> kind == Privilege.CREATE || !Privilege.isOpenByDefault(table))
+                                .filter(
+                                    kind ->
+                                        kind == Privilege.CREATE
+                                            || !Privilege.isOpenByDefault(table))
                                 .map(kind -> new TableGrant(table, grantee, kind))));
   }
 

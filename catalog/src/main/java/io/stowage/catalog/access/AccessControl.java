@@ -103,7 +103,9 @@ public final class AccessControl {
         : Optional.of(Privilege.PUBLIC_SCHEMA).filter(_ -> TableGrant.isAmongAllTables(name));
   }
 
-  /** Throws if the name is a schema's, or is in public, and the user may not create such objects. */
+  /**
+   * Throws if the name is a schema's, or is in public, and the user may not create such objects.
+   */
   public void requireRightToName(UserIdentity user, String name) {
     Optional<String> closed =
         openObjectFor(name).filter(object -> !mayCreateIn(requireUser(user), object));
@@ -111,7 +113,11 @@ public final class AccessControl {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied to create \"%s\"; ask a superuser to GRANT CREATE ON %s"
-              .formatted(name, ObjectNames.isSchema(name) ? "DATABASE " + ObjectNames.DATABASE : "SCHEMA public"));
+              .formatted(
+                  name,
+                  ObjectNames.isSchema(name)
+                      ? "DATABASE " + ObjectNames.DATABASE
+                      : "SCHEMA public"));
     }
   }
 
@@ -295,11 +301,13 @@ public final class AccessControl {
   }
 
   private boolean mayCreateIn(CatalogUser user, String openByDefault) {
-    return !grants.contains(TableGrant.closing(openByDefault)) || has(user, Privilege.CREATE, openByDefault);
+    return !grants.contains(TableGrant.closing(openByDefault))
+        || has(user, Privilege.CREATE, openByDefault);
   }
 
   private boolean hasRight(CatalogUser user, RequiredPrivilege required) {
-    if (required.right() == RequiredPrivilege.Right.CREATE && Privilege.isOpenByDefault(required.table())) {
+    if (required.right() == RequiredPrivilege.Right.CREATE
+        && Privilege.isOpenByDefault(required.table())) {
       return mayCreateIn(user, required.table());
     }
     return switch (required.right()) {

@@ -1,7 +1,7 @@
 package io.stowage.catalog.access;
 
-import io.stowage.model.access.BuiltInUsers;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.schema.ObjectNames;
 import java.util.Comparator;
@@ -26,8 +26,8 @@ public record TableGrant(String table, String grantee, Privilege privilege)
   }
 
   /**
-   * The grant that is left of an object that was {@linkplain Privilege#isOpenByDefault open by default}, once CREATE has been revoked
-   * from PUBLIC. While it is there, only grants give CREATE.
+   * The grant that is left of an object that was {@linkplain Privilege#isOpenByDefault open by
+   * default}, once CREATE has been revoked from PUBLIC. While it is there, only grants give CREATE.
    */
   static TableGrant closing(String object) {
     return new TableGrant(object, BuiltInUsers.PUBLIC, Privilege.USAGE);

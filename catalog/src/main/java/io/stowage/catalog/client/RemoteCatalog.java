@@ -1,6 +1,5 @@
 package io.stowage.catalog.client;
 
-import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.disk.CatalogImageFile;
@@ -9,6 +8,7 @@ import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.remote.CatalogRpcMethods;
 import io.stowage.protocol.rpc.NodeAddress;

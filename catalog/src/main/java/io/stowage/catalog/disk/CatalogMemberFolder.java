@@ -1,6 +1,5 @@
 package io.stowage.catalog.disk;
 
-import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.stowage.catalog.codec.CatalogFileSignature;
@@ -8,6 +7,7 @@ import io.stowage.catalog.codec.MembersProto;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

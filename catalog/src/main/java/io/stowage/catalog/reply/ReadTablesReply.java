@@ -9,6 +9,8 @@ import java.util.List;
  *
  * @param closed the inputs of the views that the user may read only through them
  */
-public record ReadTablesReply(List<Table> tables, long topologyVersion, List<View> views, List<String> closed) {
-  public static final ReadTablesReply NOTHING = new ReadTablesReply(List.of(), 0, List.of(), List.of());
+public record ReadTablesReply(
+    List<Table> tables, long topologyVersion, List<View> views, List<String> closed) {
+  public static final ReadTablesReply NOTHING =
+      new ReadTablesReply(List.of(), 0, List.of(), List.of());
 }

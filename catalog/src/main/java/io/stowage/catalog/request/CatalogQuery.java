@@ -63,7 +63,8 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    *
    * @param reader if present, only the tables that this user may read count
    */
-  record FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> reader) implements CatalogQuery<List<Layout>> {}
+  record FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> reader)
+      implements CatalogQuery<List<Layout>> {}
 
   /** The partitions that have files, and the last one. None if there is no such table. */
   record ListPartitions(String table) implements CatalogQuery<List<PartitionSummary>> {}

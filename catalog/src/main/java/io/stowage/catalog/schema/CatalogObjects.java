@@ -1,14 +1,14 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.protocol.version.SoftwareRelease;
-import java.util.function.IntSupplier;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.table.View;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -28,6 +28,7 @@ public record CatalogObjects(
   boolean hasStrictRights() {
     return clusterVersion.getAsInt() >= SoftwareRelease.STRICT_RIGHTS_VERSION;
   }
+
   /** Empty if there is no such object. */
   Optional<ObjectKind> kindOf(String key) {
     if (tables.table(key).isPresent()) {

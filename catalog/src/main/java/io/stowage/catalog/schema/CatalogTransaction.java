@@ -1,14 +1,14 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.access.UserIdentity;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -109,7 +109,13 @@ record CatalogTransaction(
     return Stream.concat(Stream.of(name), draftOf(name).origin().map(Draft.Origin::name).stream())
         .filter(used -> wasChangedByOthers(used) || hasLostRights(used))
         .findFirst()
-        .map(changed -> conflict((wasChangedByOthers(changed) ? "\"%s\" was changed by another session" : "a right to change \"%s\" was taken away").formatted(changed)));
+        .map(
+            changed ->
+                conflict(
+                    (wasChangedByOthers(changed)
+                            ? "\"%s\" was changed by another session"
+                            : "a right to change \"%s\" was taken away")
+                        .formatted(changed)));
   }
 
   /** Makes a copy again from the latest version of its origin. It must not have a conflict. */

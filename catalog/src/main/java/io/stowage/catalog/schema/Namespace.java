@@ -1,9 +1,9 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.model.access.UserIdentity;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
@@ -41,7 +41,11 @@ public final class Namespace {
   private final Optional<CatalogTransaction> transaction;
 
   /** The {@code writer} is the user of a job. A query has none, and changes nothing. */
-  Namespace(SessionScope scope, Optional<UserIdentity> writer, CatalogObjects objects, WorkspaceRegistry workspaces) {
+  Namespace(
+      SessionScope scope,
+      Optional<UserIdentity> writer,
+      CatalogObjects objects,
+      WorkspaceRegistry workspaces) {
     this.writer = writer;
     this.scope = scope;
     this.objects = objects;

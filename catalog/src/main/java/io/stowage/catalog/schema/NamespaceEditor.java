@@ -1,7 +1,5 @@
 package io.stowage.catalog.schema;
 
-import java.util.function.UnaryOperator;
-import java.util.function.Consumer;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.table.MetadataSize;
@@ -20,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +28,6 @@ import java.util.stream.Stream;
  * check nothing, so a caller first makes all its checks.
  */
 public record NamespaceEditor(Namespace names, UserIdentity user) {
-  
 
   /**
    * Throws unless a job's change to a table leaves the schemas and views consistent.
@@ -58,7 +57,8 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
    * The same command, on the keys under which its objects are to be changed. Empty if it names only
    * the tables of empty schemas.
    *
-   * @param check is first given the command on the present keys. A transaction's copy holds on to a table's files, so none is made for a command that is refused.
+   * @param check is first given the command on the present keys. A transaction's copy holds on to a
+   *     table's files, so none is made for a command that is refused.
    */
   public Optional<AccessCommand> onKeys(AccessCommand command, Consumer<AccessCommand> check) {
     if (names.transaction().isPresent() && names.objects().hasStrictRights()) {
@@ -93,7 +93,10 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
                         : Stream.of(name))
             .toList();
     names.requireRoomToChange(user.name(), changed);
-    List<String> keys = changed.stream().map(name -> Privilege.isOpenByDefault(name) ? name : keyOf.apply(name)).toList();
+    List<String> keys =
+        changed.stream()
+            .map(name -> Privilege.isOpenByDefault(name) ? name : keyOf.apply(name))
+            .toList();
     var keyed = new AccessCommand.Privileges(named.kinds(), keys, named.grantees());
     return keys.isEmpty()
         ? Optional.empty()
@@ -104,7 +107,10 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   }
 
   private static boolean isAboutOpenObject(AccessCommand command) {
-    return command.changedPrivileges().filter(AccessCommand.Privileges::isAboutOpenObject).isPresent();
+    return command
+        .changedPrivileges()
+        .filter(AccessCommand.Privileges::isAboutOpenObject)
+        .isPresent();
   }
 
   /** Throws unless the user may give this name to an object. */

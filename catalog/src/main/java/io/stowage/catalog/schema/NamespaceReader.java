@@ -115,7 +115,10 @@ public record NamespaceReader(Namespace names) {
           "this session's temporary tables were dropped when its coordinator was declared dead; connect again");
     }
     List<String> usable =
-        query.searchPath().stream().flatMap(entry -> schemaFor(query.user(), entry).stream()).filter(schema -> mayUse(query.user(), schema)).toList();
+        query.searchPath().stream()
+            .flatMap(entry -> schemaFor(query.user(), entry).stream())
+            .filter(schema -> mayUse(query.user(), schema))
+            .toList();
     List<String> searched = new ArrayList<>(usable);
     if (!searched.contains(ObjectNames.TEMPORARY_SCHEMA)) {
       searched.addFirst(ObjectNames.TEMPORARY_SCHEMA);

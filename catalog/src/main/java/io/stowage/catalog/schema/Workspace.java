@@ -2,9 +2,9 @@ package io.stowage.catalog.schema;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.Map;
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -16,7 +16,11 @@ import java.util.TreeMap;
 public final class Workspace {
   /** A workspace in a snapshot. */
   public record WorkspaceImage(
-      long number, String token, CoordinatorId coordinator, List<Draft> drafts, List<HeldRights> heldRights) {}
+      long number,
+      String token,
+      CoordinatorId coordinator,
+      List<Draft> drafts,
+      List<HeldRights> heldRights) {}
 
   final long number;
   final String token;
@@ -27,6 +31,7 @@ public final class Workspace {
 
   private final Multiset<String> origins = HashMultiset.create();
   private long draftBytes;
+
   /** By the names of drafts. */
   final Map<String, HeldRights> heldRights = new TreeMap<>();
 
@@ -39,7 +44,8 @@ public final class Workspace {
   }
 
   WorkspaceImage image() {
-    return new WorkspaceImage(number, token, coordinator, List.copyOf(drafts.values()), List.copyOf(heldRights.values()));
+    return new WorkspaceImage(
+        number, token, coordinator, List.copyOf(drafts.values()), List.copyOf(heldRights.values()));
   }
 
   void put(Draft draft) {

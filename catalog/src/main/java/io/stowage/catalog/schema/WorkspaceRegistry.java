@@ -50,7 +50,11 @@ public final class WorkspaceRegistry {
   }
 
   public Namespace namespaceOf(JobSubmission submission) {
-    return new Namespace(submission.scope().orElse(SessionScope.NONE), Optional.of(submission.principal()), objects, this);
+    return new Namespace(
+        submission.scope().orElse(SessionScope.NONE),
+        Optional.of(submission.principal()),
+        objects,
+        this);
   }
 
   public long apply(WorkspaceCommand command) {

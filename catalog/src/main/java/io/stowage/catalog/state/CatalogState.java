@@ -107,7 +107,8 @@ public final class CatalogState {
     workspaces =
         new WorkspaceRegistry(
             image.schemas.workspaces(),
-            new CatalogObjects(tables, definitions, accessControl, sequence::next, nodes::clusterVersion),
+            new CatalogObjects(
+                tables, definitions, accessControl, sequence::next, nodes::clusterVersion),
             nodes::isAlive);
     accessControl.locations().restore(image.head.locations());
     jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history);
@@ -253,7 +254,8 @@ public final class CatalogState {
       case CatalogQuery.ResolveNames resolve -> ready(reader.resolve(resolve));
       case CatalogQuery.SumTableBytes() ->
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
-      case CatalogQuery.FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> user) -> alike(layout, user.orElse(UserIdentity.ADMIN));
+      case CatalogQuery.FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> user) ->
+          alike(layout, user.orElse(UserIdentity.ADMIN));
       case CatalogQuery.ReadJob(long id) -> jobStore.find(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);
@@ -291,7 +293,8 @@ public final class CatalogState {
         new ReadTablesReply(
             found.stream().flatMap(table -> table.forPlanning(topology).stream()).toList(),
             topology.version(),
-            required.views(), required.closed());
+            required.views(),
+            required.closed());
   }
 
   private Supplier<List<SecondLayoutSummary>> secondLayouts(Optional<String> table) {

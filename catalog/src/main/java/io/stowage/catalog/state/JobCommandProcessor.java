@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.protocol.version.SoftwareRelease;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
@@ -47,6 +46,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -191,7 +191,9 @@ final class JobCommandProcessor {
             (other, reason) ->
                 endFromAfar(other, JobState.CANCELLED, reason, JobMetrics.NONE, now));
 
-    editorFor(job).onKeys(accessCommand, command -> executor.requireAllowed(command, job)).ifPresent(command -> executor.execute(command, job));
+    editorFor(job)
+        .onKeys(accessCommand, command -> executor.requireAllowed(command, job))
+        .ifPresent(command -> executor.execute(command, job));
   }
 
   /** Does all the work of a job that needs no workers and ends it, unless it has ended already. */

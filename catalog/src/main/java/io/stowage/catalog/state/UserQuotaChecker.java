@@ -1,8 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.model.table.Table;
-import io.stowage.protocol.version.SoftwareRelease;
-import java.util.function.IntSupplier;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.JobFailure;
@@ -14,15 +11,21 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Table;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /**
  * Enforces the users' limits on what the catalog itself counts: idempotency keys and stored bytes.
  */
 record UserQuotaChecker(
-    AccessControl accessControl, TableMetadataStore tables, JobRecordStore jobStore, IntSupplier clusterVersion) {
+    AccessControl accessControl,
+    TableMetadataStore tables,
+    JobRecordStore jobStore,
+    IntSupplier clusterVersion) {
   /**
    * Beyond this many keys in total, only users who have few keys get more, so that a few users
    * cannot lock out the rest.
@@ -103,13 +106,19 @@ record UserQuotaChecker(
       return tables.bytes(key);
     }
     long written =
-        tables.manifest(key).orElseThrow().allFiles()
+        tables
+            .manifest(key)
+            .orElseThrow()
+            .allFiles()
             .filter(file -> file.id().attempt() > StorageKeys.workspaceOf(key))
             .filter(file -> tables.tablesOf(file.id()).allMatch(StorageKeys::isPrivate))
             .mapToLong(DataFile::size)
             .sum();
     boolean replaces =
-        tables.table(name).filter(old -> old.layoutVersion() != copy.get().layoutVersion()).isPresent();
+        tables
+            .table(name)
+            .filter(old -> old.layoutVersion() != copy.get().layoutVersion())
+            .isPresent();
     return replaces ? Math.clamp(tables.bytes(key) - tables.bytes(name), 0, written) : written;
   }
 

@@ -267,8 +267,10 @@ class CatalogServerTest {
       s.write("saved", w(0), w(1));
       Path backup = root.resolve("backup");
       group.catalog.backUp(backup);
-      assertThat(Files.getPosixFilePermissions(backup)).allMatch(may -> may.name().startsWith("OWNER"));
-      assertThat(Files.getPosixFilePermissions(group.config(1, true).data())).allMatch(may -> may.name().startsWith("OWNER"));
+      assertThat(Files.getPosixFilePermissions(backup))
+          .allMatch(may -> may.name().startsWith("OWNER"));
+      assertThat(Files.getPosixFilePermissions(group.config(1, true).data()))
+          .allMatch(may -> may.name().startsWith("OWNER"));
       var later = new CatalogQuery.FindGarbage(w(0), 0, List.of(s.write("later", w(0), w(1))));
       group.stop(0, 1, 2);
       assertThatThrownBy(() -> CatalogServer.restore(backup, group.config(1, true)))

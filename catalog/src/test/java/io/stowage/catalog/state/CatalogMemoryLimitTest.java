@@ -178,7 +178,7 @@ class CatalogMemoryLimitTest {
       last = CatalogTestDriver.partitioned(scheme);
       assertThat(createFilled("mal", "r" + i, last, List.of(scheme.interval(1)))).isEqualTo(OK);
     }
-    assertFitsInAMessage(new CatalogQuery.FindLayoutsWithSameRouting(last));
+    assertFitsInAMessage(new CatalogQuery.FindLayoutsWithSameRouting(last, Optional.empty()));
     assertFitsInAMessage(new CatalogQuery.FindRepairs(1000));
   }
 

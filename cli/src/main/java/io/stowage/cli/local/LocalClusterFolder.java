@@ -1,6 +1,5 @@
 package io.stowage.cli.local;
 
-import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.cli.node.ClusterBootstrapPermit;
 import io.stowage.cli.node.MachineResources;
@@ -9,6 +8,7 @@ import io.stowage.cli.node.NodeRole;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.stowage.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.ByteArrayInputStream;

@@ -76,7 +76,7 @@ public final class LocalActivity implements CoordinatorActivityApi {
         .flatMap(each -> each.plan().filter(_ -> readsAll || !each.readsClosedTables()))
         .flatMap(RecentPlanStore::jsonOf)
         .or(() -> recentPlans.json(job))
-.or(() -> readsAll ? closedPlans.json(job) : Optional.empty());
+        .or(() -> readsAll ? closedPlans.json(job) : Optional.empty());
   }
 
   @Override

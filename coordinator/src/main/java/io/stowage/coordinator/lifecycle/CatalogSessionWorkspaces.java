@@ -1,7 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.protocol.version.SoftwareRelease;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobMetrics;
@@ -17,7 +15,9 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;

@@ -1,15 +1,18 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
 
-/** While an upgrade is under way, lets ALL PRIVILEGES mean those that the cluster's version has, and refuses the others. */
+/**
+ * While an upgrade is under way, lets ALL PRIVILEGES mean those that the cluster's version has, and
+ * refuses the others.
+ */
 final class PrivilegesByVersion {
   private static final List<Privilege> BEFORE_ROW_CHANGES =
       List.of(Privilege.SELECT, Privilege.INSERT);
@@ -17,7 +20,8 @@ final class PrivilegesByVersion {
   private PrivilegesByVersion() {}
 
   static AccessCommand restrict(AccessCommand command, RetryingClusterView cluster) {
-    if (changesRightToCreate(command) && cluster.refresh().clusterVersion() < SoftwareRelease.STRICT_RIGHTS_VERSION) {
+    if (changesRightToCreate(command)
+        && cluster.refresh().clusterVersion() < SoftwareRelease.STRICT_RIGHTS_VERSION) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "limiting who may create schemas, or tables in public, needs cluster version %d; upgrade every node, and then run `stowage upgrade --finalize`"
@@ -37,7 +41,10 @@ final class PrivilegesByVersion {
     return command
         .changedPrivileges()
         .filter(AccessCommand.Privileges::isAboutOpenObject)
-        .filter(named -> command instanceof AccessCommand.RevokePrivileges || named.tables().contains(Privilege.DATABASE))
+        .filter(
+            named ->
+                command instanceof AccessCommand.RevokePrivileges
+                    || named.tables().contains(Privilege.DATABASE))
         .isPresent();
   }
 

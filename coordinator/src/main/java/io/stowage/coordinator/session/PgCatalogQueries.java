@@ -1,6 +1,5 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.request.JobSettings;
@@ -9,6 +8,7 @@ import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;

@@ -90,7 +90,6 @@ final class SessionSettings {
   List<String> searchPath() {
     return Stream.of(get(SettingDefinition.SEARCH_PATH).split(","))
         .map(schema -> schema.strip().replaceAll("^\"|\"$", ""))
-        
         .filter(schema -> !schema.isEmpty() && !schema.contains("."))
         .toList();
   }

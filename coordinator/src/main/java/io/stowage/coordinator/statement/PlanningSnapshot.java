@@ -47,7 +47,8 @@ public record PlanningSnapshot(
     Instant now,
     UserIdentity user,
     ExternalTableResolver external,
-    List<View> views, List<String> closed) {
+    List<View> views,
+    List<String> closed) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -77,7 +78,13 @@ public record PlanningSnapshot(
                 .or(() -> external.find(name))
                 .or(() -> external.findTarget(name, statement));
     return new PlanningSnapshot(
-        tables.withViews(read.views(), read.closed()), topology, now, user, external, read.views(), read.closed());
+        tables.withViews(read.views(), read.closed()),
+        topology,
+        now,
+        user,
+        external,
+        read.views(),
+        read.closed());
   }
 
   public StatementBinder binder() {
@@ -101,7 +108,8 @@ public record PlanningSnapshot(
   PlanningSnapshot with(Table table) {
     TableLookup replaced =
         name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name);
-    return new PlanningSnapshot(replaced.withViews(views, closed), topology, now, user, external, views, closed);
+    return new PlanningSnapshot(
+        replaced.withViews(views, closed), topology, now, user, external, views, closed);
   }
 
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */

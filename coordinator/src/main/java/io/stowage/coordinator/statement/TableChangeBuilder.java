@@ -1,12 +1,12 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.access.UserIdentity;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.request.CatalogQuery.FindLayoutsWithSameRouting;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.IcebergBucketHash;

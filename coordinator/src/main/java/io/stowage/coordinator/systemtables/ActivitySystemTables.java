@@ -100,7 +100,9 @@ final class ActivitySystemTables {
         .flatMap(
             job -> {
               Optional<Optional<String>> answer =
-                  activity.ask(job.owner(), coordinator -> coordinator.plan(job.id(), pushdown.visibility().readsAll()));
+                  activity.ask(
+                      job.owner(),
+                      coordinator -> coordinator.plan(job.id(), pushdown.visibility().readsAll()));
               if (answer.isEmpty()) {
                 silent.add(job.owner());
               }

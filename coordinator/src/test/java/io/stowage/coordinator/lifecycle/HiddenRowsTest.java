@@ -25,7 +25,8 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
 
   @BeforeEach
   void share() {
-    admin = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED).connect(BuiltInUsers.ADMIN);
+    admin =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED).connect(BuiltInUsers.ADMIN);
     admin.run("CREATE USER eve");
     eve = cluster.first().connect("eve");
     client.run(
@@ -67,7 +68,8 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
         List.of("secret3", "zzzzzzz", "aaaaaaa").stream()
             .map(
                 guess -> {
-                  assertThat(eve.run("SELECT id FROM mine WHERE pin = '%s'".formatted(guess))).isEmpty();
+                  assertThat(eve.run("SELECT id FROM mine WHERE pin = '%s'".formatted(guess)))
+                      .isEmpty();
                   return eve.lastJob("naive_bytes");
                 })
             .toList();
@@ -120,7 +122,8 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
         CREATE VIEW half AS SELECT * FROM t WHERE v >= 5;
         CREATE VIEW late AS SELECT * FROM staff WHERE id > 1000;
         GRANT SELECT ON half, late TO eve""");
-    eve.run("CREATE TABLE probe PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 5000) g(i)");
+    eve.run(
+        "CREATE TABLE probe PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 5000) g(i)");
     eve.run("SET broadcast = off");
     for (String query :
         List.of(

@@ -1,8 +1,8 @@
 package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.stowage.model.access.BuiltInUsers;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,8 +29,14 @@ class RightsInTransactionsTest extends InMemoryClusterTestBase {
     String open = "GRANT ALL ON SCHEMA s TO eve; GRANT ALL ON s.t TO eve";
     for (Case each :
         List.of(
-            new Case("GRANT ALL ON ALL TABLES TO eve", "DELETE FROM t", "REVOKE DELETE ON ALL TABLES FROM eve"),
-            new Case("GRANT ALL ON ALL TABLES TO eve", "INSERT INTO t VALUES (2)", "REVOKE ALL ON ALL TABLES FROM eve"),
+            new Case(
+                "GRANT ALL ON ALL TABLES TO eve",
+                "DELETE FROM t",
+                "REVOKE DELETE ON ALL TABLES FROM eve"),
+            new Case(
+                "GRANT ALL ON ALL TABLES TO eve",
+                "INSERT INTO t VALUES (2)",
+                "REVOKE ALL ON ALL TABLES FROM eve"),
             new Case(open, "TRUNCATE s.t", "REVOKE USAGE ON SCHEMA s FROM eve"),
             new Case(open, "CREATE TABLE s.u (k INT)", "REVOKE CREATE ON SCHEMA s FROM eve"),
             new Case(open, "CREATE VIEW s.v AS SELECT 1", "REVOKE USAGE ON SCHEMA s FROM eve"),
@@ -76,7 +82,10 @@ class RightsInTransactionsTest extends InMemoryClusterTestBase {
       SessionTestClient cay = cluster.first().connect("cay");
       cay.run("CREATE TABLE held AS SELECT 1 AS k");
       eve.run("BEGIN");
-      assertThatThrownBy(() -> { var _ = refused.endsWith("STDIN") ? eve.copy(refused, "1\n") : eve.run(refused); })
+      assertThatThrownBy(
+              () -> {
+                var _ = refused.endsWith("STDIN") ? eve.copy(refused, "1\n") : eve.run(refused);
+              })
           .hasMessageMatching("must be owner.*|.* already exists.*");
       cay.run("DROP TABLE held");
       admin.run("DROP USER cay");

@@ -67,7 +67,8 @@ class TakenNamesTest extends InMemoryClusterTestBase {
     eve.run("CREATE OR REPLACE TABLE old (k INT); CREATE TEMPORARY TABLE x (k INT)");
     eve.run("CREATE TABLE own.y (k INT)");
     client.run("CREATE TABLE granted (k INT)");
-    String may = "SELECT has_schema_privilege('public', 'CREATE'), has_schema_privilege('public', 'USAGE')";
+    String may =
+        "SELECT has_schema_privilege('public', 'CREATE'), has_schema_privilege('public', 'USAGE')";
     assertThat(eve.run(may)).isEqualTo("f|t");
     assertThat(client.run(may)).isEqualTo("t|t");
 

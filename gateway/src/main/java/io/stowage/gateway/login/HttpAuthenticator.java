@@ -14,13 +14,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Base64;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Authenticates an HTTP request by a password, which is checked against the same verifier as a SQL
@@ -31,9 +27,7 @@ import java.util.stream.Stream;
  */
 public final class HttpAuthenticator {
   private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
-  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(250);
-  private static final int QUEUES = 8;
-  private static final int MAX_WAITING = 16;
+  private static final int MOST_HASHED_AT_ONCE = 8;
 
   /**
    * Users can supply their own verifiers, and over HTTP it is the server that has to do the
@@ -50,12 +44,7 @@ public final class HttpAuthenticator {
   private final InstantSource clock;
   private final byte[] secret = ScramFunctions.salt(32, new SecureRandom());
 
-  /**
-   * Each client's address belongs to one queue, which checks one password at a time and pauses
-   * after a wrong one.
-   */
-  private final List<ReentrantLock> queues =
-      Stream.generate(() -> new ReentrantLock(true)).limit(QUEUES).toList();
+  private final Semaphore hashing = new Semaphore(MOST_HASHED_AT_ONCE, true);
 
   public HttpAuthenticator(LoginAccounts accounts, InstantSource clock) {
     this.accounts = accounts;
@@ -100,28 +89,11 @@ public final class HttpAuthenticator {
       throw new StowageException(
           SqlState.INVALID_AUTHORIZATION, "send a user and a password, with Basic authentication");
     }
-    ReentrantLock queue = queues.get(Math.floorMod(client.hashCode(), QUEUES));
-    if (queue.getQueueLength() >= MAX_WAITING) {
-      throw new StowageException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "too many passwords wait to be checked; try again later, or use a token");
-    }
-    queue.lock();
-    try {
-      LoginAccount account = accounts.of(credentials[0]);
-      if (matches(account.password(), credentials[1])) {
-        return account;
-      }
-      var _ =
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, PAUSE_AFTER_FAILURE.toMillis(), TimeUnit.MILLISECONDS)
-              .join();
-    } finally {
-      queue.unlock();
-    }
-    throw new StowageException(
-        SqlState.INVALID_PASSWORD,
-        "password authentication failed for user \"%s\"".formatted(credentials[0]));
+    LoginAccount account = accounts.of(credentials[0]);
+    accounts
+        .passwordChecks()
+        .check(client, credentials[0], () -> matches(account.password(), credentials[1]));
+    return account;
   }
 
   private static String basicCredentials(String authorization) {
@@ -133,7 +105,8 @@ public final class HttpAuthenticator {
     }
   }
 
-  private static boolean matches(ScramVerifier verifier, String password) {
+  private boolean matches(ScramVerifier verifier, String password) {
+    hashing.acquireUninterruptibly();
     try {
       return verifier.iterations() <= MAX_ITERATIONS
           && equal(
@@ -144,6 +117,8 @@ public final class HttpAuthenticator {
     } catch (IllegalArgumentException _) {
       // SCRAM cannot hash some passwords, such as the empty one.
       return false;
+    } finally {
+      hashing.release();
     }
   }
 

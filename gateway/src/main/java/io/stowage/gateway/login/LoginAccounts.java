@@ -23,6 +23,7 @@ public final class LoginAccounts {
   private final ScramVerifier unknownUserVerifier =
       PasswordHashing.verifier(UUID.randomUUID().toString());
   private final UUID cluster;
+  private final PasswordCheckLimiter passwordChecks = new PasswordCheckLimiter();
   private final Function<String, Optional<LoginAccount>> created;
 
   public LoginAccounts(
@@ -31,6 +32,10 @@ public final class LoginAccounts {
         new LoginAccount(UserIdentity.ADMIN, PasswordHashing.verifier(adminPassword), true, 0);
     this.cluster = cluster;
     this.created = created;
+  }
+
+  PasswordCheckLimiter passwordChecks() {
+    return passwordChecks;
   }
 
   LoginAccount of(String user) {

@@ -8,14 +8,14 @@ import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.FrontendMessageReader;
 import io.stowage.model.access.ScramVerifier;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -43,9 +43,13 @@ final class ScramAuthenticator {
 
   private ScramAuthenticator() {}
 
-  /** Returns only if the client knows the user's password. */
+  /**
+   * Returns only if the client knows the user's password.
+   *
+   * @param judge runs the test of the client's proof, and throws if that fails
+   */
   static void authenticate(
-      String user,
+      Consumer<BooleanSupplier> judge,
       ScramVerifier verifier,
       Optional<byte[]> binding,
       FrontendMessageReader in,
@@ -73,17 +77,15 @@ final class ScramAuthenticator {
     Matcher last = match(FINAL, FrontendMessage.text(in.credentials().rest()));
 
     String transcript = String.join(",", first.group("bare"), challenge, last.group("signed"));
-    if (!last.group("nonce").equals(nonce)
-        || !last.group("header").equals(channel)
-        || !ScramFunctions.verifyClientProof(
-            MECHANISM,
-            Base64.getDecoder().decode(last.group("proof")),
-            Base64.getDecoder().decode(verifier.storedKey()),
-            transcript)) {
-      throw new StowageException(
-          SqlState.INVALID_PASSWORD,
-          "password authentication failed for user \"%s\"".formatted(user));
-    }
+    judge.accept(
+        () ->
+            last.group("nonce").equals(nonce)
+                && last.group("header").equals(channel)
+                && ScramFunctions.verifyClientProof(
+                    MECHANISM,
+                    Base64.getDecoder().decode(last.group("proof")),
+                    Base64.getDecoder().decode(verifier.storedKey()),
+                    transcript));
     out.login(
         BackendMessageWriter.AuthenticationStep.PROOF,
         "v="

@@ -73,7 +73,7 @@ public final class StartupHandshake {
     }
     LoginAccount account = accounts.of(user);
     ScramAuthenticator.authenticate(
-        user,
+        isRight -> accounts.passwordChecks().check(socket.peer(), user, isRight),
         account.password(),
         shown.flatMap(ServerCertificate::channelBinding),
         socket.in(),

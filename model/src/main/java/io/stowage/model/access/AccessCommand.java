@@ -59,9 +59,13 @@ public sealed interface AccessCommand {
    *     otherwise for the tables and views that it has now.
    */
   record Privileges(List<Privilege> kinds, List<String> tables, List<String> grantees) {
-    /** Whether it names CREATE on an object that is {@linkplain Privilege#isOpenByDefault open by default}. */
+    /**
+     * Whether it names CREATE on an object that is {@linkplain Privilege#isOpenByDefault open by
+     * default}.
+     */
     public boolean isAboutOpenObject() {
-      return kinds.contains(Privilege.CREATE) && tables.stream().anyMatch(Privilege::isOpenByDefault);
+      return kinds.contains(Privilege.CREATE)
+          && tables.stream().anyMatch(Privilege::isOpenByDefault);
     }
   }
 
@@ -71,9 +75,13 @@ public sealed interface AccessCommand {
       return List.of(change.table());
     }
     return changedPrivileges().stream()
-        .flatMap(privileges -> privileges.tables().stream()
-            // No transaction takes a copy of these.
-            .filter(table -> !(privileges.isAboutOpenObject() && Privilege.isOpenByDefault(table))))
+        .flatMap(
+            privileges ->
+                privileges.tables().stream()
+                    // No transaction takes a copy of these.
+                    .filter(
+                        table ->
+                            !(privileges.isAboutOpenObject() && Privilege.isOpenByDefault(table))))
         .filter(table -> !table.equals(Privilege.JOBS))
         .toList();
   }

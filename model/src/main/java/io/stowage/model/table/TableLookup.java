@@ -22,7 +22,9 @@ public interface TableLookup {
     return false;
   }
 
-  /** The same tables, and these views, of whose inputs some may be {@linkplain #isClosed closed}. */
+  /**
+   * The same tables, and these views, of whose inputs some may be {@linkplain #isClosed closed}.
+   */
   default TableLookup withViews(Collection<View> views, Collection<String> closed) {
     Map<String, View> byName = views.stream().collect(Collectors.toMap(View::name, view -> view));
     TableLookup tables = this;

@@ -17,7 +17,11 @@ import java.util.Set;
  * @param inheritBounds whether a new table may record range bounds other than those
  */
 public record ImplementationRulePolicy(
-    boolean reuse, boolean broadcast, Set<Integer> unbroadcastable, Optional<Scheme> bounds, boolean inheritBounds) {
+    boolean reuse,
+    boolean broadcast,
+    Set<Integer> unbroadcastable,
+    Optional<Scheme> bounds,
+    boolean inheritBounds) {
 
   /** The scheme itself, unless it is open and has had its bounds chosen. */
   Scheme closed(Scheme scheme) {

@@ -34,7 +34,8 @@ final class OutputLayoutDerivation {
     return facts.equivalent(operand, written).isPresent();
   }
 
-  TablePartitioning partitioning(RequiredDistribution.Routed routed, ImplementationRulePolicy policy) {
+  TablePartitioning partitioning(
+      RequiredDistribution.Routed routed, ImplementationRulePolicy policy) {
     return routed.keys().stream().allMatch(this::has) && policy.mayRecord(routed.scheme())
         ? new TablePartitioning.Partitioned(
             routed.scheme(), routed.keys().stream().map(this::fieldOf).toList(), routed.scheme())

@@ -7,9 +7,12 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
-/** Keeps what holds rows or credentials from the machine's other accounts, whatever the umask is. */
+/**
+ * Keeps what holds rows or credentials from the machine's other accounts, whatever the umask is.
+ */
 public final class OwnerOnlyFiles {
-  private static final Set<PosixFilePermission> FOLDER = PosixFilePermissions.fromString("rwx------");
+  private static final Set<PosixFilePermission> FOLDER =
+      PosixFilePermissions.fromString("rwx------");
   private static final Set<PosixFilePermission> FILE = PosixFilePermissions.fromString("rw-------");
 
   private OwnerOnlyFiles() {}
@@ -26,7 +29,8 @@ public final class OwnerOnlyFiles {
       System.getLogger(OwnerOnlyFiles.class.getName())
           .log(
               System.Logger.Level.WARNING,
-              "other accounts may be able to read %s, and it cannot be closed: %s".formatted(folder, e));
+              "other accounts may be able to read %s, and it cannot be closed: %s"
+                  .formatted(folder, e));
     }
     return folder;
   }

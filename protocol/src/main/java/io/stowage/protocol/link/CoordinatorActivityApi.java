@@ -7,7 +7,8 @@ import java.util.Optional;
 
 /**
  * What one coordinator knows only in its memory, and tells the others for their system tables. The
- * calls block, and throw a {@link StowageException} if they are not answered. They look up no rights.
+ * calls block, and throw a {@link StowageException} if they are not answered. They look up no
+ * rights.
  */
 public interface CoordinatorActivityApi {
   /** The figures so far of a job that is queued or running, as in {@code system.jobs}. */
@@ -39,7 +40,8 @@ public interface CoordinatorActivityApi {
   /**
    * The plan of a running or recent job, as the JSON of EXPLAIN ANALYZE.
    *
-   * @param readsAll whether the asker may read all tables. Nobody else gets a plan with tables that its user could read only through views.
+   * @param readsAll whether the asker may read all tables. Nobody else gets a plan with tables that
+   *     its user could read only through views.
    */
   Optional<String> plan(long job, boolean readsAll);
 

@@ -17,8 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Binds the name of a table to a scan, and that of a view to the view's query. The optimizer thus reuses the layouts of the tables below it as in any
- * subquery.
+ * Binds the name of a table to a scan, and that of a view to the view's query. The optimizer thus
+ * reuses the layouts of the tables below it as in any subquery.
  */
 record RelationBinder(StatementBindingContext context) {
   private static final int MOST_NESTED_VIEWS = 64;

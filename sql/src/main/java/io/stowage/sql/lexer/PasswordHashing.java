@@ -26,12 +26,13 @@ public final class PasswordHashing {
       Pattern.compile(
           "SCRAM-SHA-256\\$([1-9]\\d{0,6}):([\\w+/=]{4,128})\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
 
-  private static final Pattern URL_WITH_PASSWORD = Pattern.compile("://(?=[^\\s'/:]{1,200}+:[^\\s'@]{1,200}+@)");
+  private static final Pattern URL_WITH_PASSWORD =
+      Pattern.compile("://(?=[^\\s'/:]{1,200}+:[^\\s'@]{1,200}+@)");
 
   /**
-   * In a text that does not parse, whatever follows one of these may be a credential: a word such as
-   * {@code catalog_password}, the start of a statement about a user or a location, and a URL with a
-   * user in it.
+   * In a text that does not parse, whatever follows one of these may be a credential: a word such
+   * as {@code catalog_password}, the start of a statement about a user or a location, and a URL
+   * with a user in it.
    */
   private static final Pattern PASSWORD_KEYWORD =
       Pattern.compile(
@@ -39,7 +40,8 @@ public final class PasswordHashing {
               + "|\\bcatalog_(?:ur[il]|user|oauth2_uri)\\b"
               + "|\\b(?:create|alter|replace)\\s++(?:user|role|location)\\b"
               + "|\\blocation\\b(?=[^,;()=']{0,200}+')"
-              + "|" + URL_WITH_PASSWORD.pattern(),
+              + "|"
+              + URL_WITH_PASSWORD.pattern(),
           Pattern.CASE_INSENSITIVE);
 
   private PasswordHashing() {}

@@ -62,13 +62,17 @@ final class CatalogPrivileges {
             .anyMatch(held -> covers(held.grantee(), user) && names(privileges, held.privilege()));
   }
 
-  /** Everybody may use the built-in schemas, and create tables in {@code public} until a REVOKE leaves only a grant of USAGE on it. */
+  /**
+   * Everybody may use the built-in schemas, and create tables in {@code public} until a REVOKE
+   * leaves only a grant of USAGE on it.
+   */
   boolean has(ListedUser user, ListedSchema schema, String privileges) {
     return user.superuser()
         || (ObjectNames.isReserved(schema.name()) && names(privileges, "USAGE"))
         || schema.owner().equals(user.name())
         || (schema.name().equals(ObjectNames.PUBLIC_SCHEMA)
-            && grantsOn(Optional.of(schema.name() + ".")).noneMatch(grant -> grant.privilege().equals("USAGE")))
+            && grantsOn(Optional.of(schema.name() + "."))
+                .noneMatch(grant -> grant.privilege().equals("USAGE")))
         || grantsOn(Optional.of(schema.name() + "."))
             .anyMatch(
                 grant -> covers(grant.grantee(), user) && names(privileges, grant.privilege()));

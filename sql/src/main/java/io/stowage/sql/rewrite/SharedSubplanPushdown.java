@@ -68,8 +68,11 @@ final class SharedSubplanPushdown {
       return;
     }
     List<Expr> filter =
-        query.sealed().contains(id) ? List.of() : ExpressionSimplifier.condition(new FunctionCall(OR, readerConditions, DataType.BOOLEAN))
-            .conjuncts();
+        query.sealed().contains(id)
+            ? List.of()
+            : ExpressionSimplifier.condition(
+                    new FunctionCall(OR, readerConditions, DataType.BOOLEAN))
+                .conjuncts();
     if (!filter.isEmpty()) {
       drafts.replaceAll(
           (_, draft) ->

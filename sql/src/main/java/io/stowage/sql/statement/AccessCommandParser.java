@@ -205,7 +205,8 @@ final class AccessCommandParser {
         && tables.stream().anyMatch(Privilege::isOpenByDefault)
         && !(named.equals(List.of(Privilege.CREATE)) && tables.size() == 1)) {
       throw first.unsupported(
-          "this REVOKE", "everybody may use the database and public; REVOKE CREATE, on one of them alone");
+          "this REVOKE",
+          "everybody may use the database and public; REVOKE CREATE, on one of them alone");
     }
     if (!possible.containsAll(named) || (tables.size() > 1 && tables.contains(Privilege.JOBS))) {
       throw first.error(

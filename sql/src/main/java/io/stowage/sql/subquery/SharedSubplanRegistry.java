@@ -1,15 +1,13 @@
 package io.stowage.sql.subquery;
 
 import io.stowage.model.expr.Literal;
-import io.stowage.model.plan.LogicalOperator;
-import java.util.HashSet;
-import java.util.Set;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
@@ -20,6 +18,8 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 

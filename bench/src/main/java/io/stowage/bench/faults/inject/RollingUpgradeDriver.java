@@ -26,8 +26,7 @@ import java.util.stream.Stream;
  */
 public final class RollingUpgradeDriver {
   /** A statement whose command the newest cluster version added. */
-  private static final String NEWEST_STATEMENT =
-      "REVOKE CREATE ON DATABASE stowage FROM PUBLIC";
+  private static final String NEWEST_STATEMENT = "REVOKE CREATE ON DATABASE stowage FROM PUBLIC";
 
   private static final String NOT_FINALIZED = "0A000";
   private static final String REFUSAL = "start it with a newer release";

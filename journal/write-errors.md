@@ -38,7 +38,7 @@ test in `CatalogServerTest`.
 
 A review found no way for this to lose a write with three or five members. But the term was at first restored as 0, and a lone member could
 then elect itself in term 1 before it had rejoined, below the term of its own log. So a lone member refused to start on an empty file. The
-term is now restored as the highest in the log or the snapshot (`RaftTermFileRepair`), and a lone member starts too. It may use a term
+term is now restored as the highest in the log or the snapshot (`RaftFolderRecovery`), and a lone member starts too. It may use a term
 again in which it wrote nothing, which is harmless when nobody else votes.
 
 ## The fault

@@ -12,6 +12,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -49,7 +50,7 @@ public final class CatalogMemberFolder implements AutoCloseable {
   private static final int PROBE_BYTES = 4 << 20;
 
   private final Path root;
-  private final FileChannel lock;
+  private FileChannel lock;
   private MemberMetadata metadata;
 
   private CatalogMemberFolder(Path root, FileChannel lock, MemberMetadata metadata) {
@@ -83,16 +84,23 @@ public final class CatalogMemberFolder implements AutoCloseable {
                     metadata.owner().cluster()));
       }
       // Ratis cannot send a snapshot from a folder that is named by a relative path.
-      return new CatalogMemberFolder(
-          root.toRealPath(),
-          lock,
-          Files.exists(root.resolve("raft"))
-              ? metadata
-              : new MemberMetadata(owner, metadata.promised(), true));
+      return new CatalogMemberFolder(root.toRealPath(), lock, metadata);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  /**
+   * Locks and reads the folder again, since its disk may have been replaced while this process ran.
+   */
+  public synchronized void reopen() throws IOException {
+    lock.close();
+    CatalogMemberFolder found = open(root, metadata.owner());
+    lock = found.lock;
+    write(
+        new MemberMetadata(
+            metadata.owner(), Math.max(promised(), found.promised()), found.isBlank()));
   }
 
   public Path raft() {
@@ -119,12 +127,18 @@ public final class CatalogMemberFolder implements AutoCloseable {
     }
   }
 
+  public synchronized void markBlank() throws IOException {
+    if (!metadata.blank()) {
+      write(new MemberMetadata(metadata.owner(), metadata.promised(), true));
+    }
+  }
+
   /**
    * Moves an unreadable log to the folder {@code damaged}, replacing any earlier one, and marks the
    * member as blank.
    */
   public synchronized void moveDamagedLogAside() throws IOException {
-    write(new MemberMetadata(metadata.owner(), metadata.promised(), true));
+    markBlank();
     Path aside = root.resolve("damaged");
     if (Files.exists(aside)) {
       MoreFiles.deleteRecursively(aside);
@@ -132,18 +146,25 @@ public final class CatalogMemberFolder implements AutoCloseable {
     DurableFileOperations.move(raft(), aside);
   }
 
-  /** Throws unless the disk can take a write as large as a new segment of the log. */
-  public void requireWritable() throws IOException {
+  /** Throws unless the disk can take a new segment of the log, and a snapshot of this size. */
+  public void requireWritable(long snapshotBytes) throws IOException {
     Path probe = Files.createDirectories(root).resolve("probe");
-    try {
-      DurableFileOperations.sync(Files.write(probe, new byte[PROBE_BYTES]));
+    if (snapshotBytes > Files.getFileStore(root).getUsableSpace()) {
+      throw new IOException("no room for a snapshot of %d bytes".formatted(snapshotBytes));
+    }
+    try (OutputStream out = Files.newOutputStream(probe)) {
+      byte[] zeros = new byte[PROBE_BYTES];
+      for (long left = PROBE_BYTES + snapshotBytes; left > 0; left -= zeros.length) {
+        out.write(zeros, 0, (int) Math.min(left, zeros.length));
+      }
+      DurableFileOperations.sync(probe);
     } finally {
       Files.deleteIfExists(probe);
     }
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     lock.close();
   }
 

@@ -12,13 +12,15 @@ import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.version.VersionedMessageCodec;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -26,18 +28,10 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -50,7 +44,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.SizeInBytes;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +82,9 @@ public final class RaftReplica implements AutoCloseable {
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
 
-  /**
-   * Keeps a fence from being raised while a message is being handled. Ratis checks a message's term
-   * and appends its entries in two separate steps.
-   */
-  private final ReadWriteLock fencing = new ReentrantReadWriteLock();
+  private final RaftMessageGate gate;
+  private final Path termFile;
+  private final boolean startedEmpty;
 
   /**
    * Loads the snapshot and the log.
@@ -105,14 +96,20 @@ public final class RaftReplica implements AutoCloseable {
       throws IOException {
     this.group = group;
     this.status = status;
-    var snapshots = new RaftSnapshotStorage(groupFolder(group, folder));
+    Path groupFolder = groupFolder(group, folder);
+    termFile = RaftFolderRecovery.termFile(groupFolder);
+    var snapshots = new RaftSnapshotStorage(groupFolder);
     try {
-      RaftTermFileRepair.restoreIfEmpty(groupFolder(group, folder), snapshots);
+      var applied = new HighWaterMarkFile(groupFolder.resolve("applied"), "log");
+      startedEmpty =
+          RaftFolderRecovery.recover(groupFolder, snapshots, applied.highest())
+              .equals(RaftLogPosition.EMPTY);
+      machine =
+          new RatisStateMachine(snapshots, RaftFolderRecovery.logFolder(groupFolder), applied);
     } catch (IOException | RuntimeException e) {
       throw explain(e, folder);
     }
-    machine = new RatisStateMachine(snapshots);
-    rpc = new RatisTransportAdapter(group, transport, status);
+    rpc = new RatisTransportAdapter(group, transport, status, snapshots::doubtLatest);
     server =
         RaftServer.newBuilder()
             .setServerId(group.peer(group.self()))
@@ -125,14 +122,12 @@ public final class RaftReplica implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(group.id());
-      if (division.getRaftLog().getStartIndex() > snapshotEnd().index() + 1) {
-        throw new IllegalStateException("the log does not start where the snapshot ends");
-      }
       DurableFileOperations.syncTree(folder);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw explain(e, folder);
     }
+    gate = new RaftMessageGate(division, machine, status);
   }
 
   /**
@@ -155,6 +150,16 @@ public final class RaftReplica implements AutoCloseable {
     DurableFileOperations.syncTree(folder);
   }
 
+  /** Whether the folder had neither a snapshot nor a log entry. */
+  public boolean startedEmpty() {
+    return startedEmpty;
+  }
+
+  /** Takes the other members' messages. */
+  public RaftMessageGate gate() {
+    return gate;
+  }
+
   public long term() {
     return division.getInfo().getCurrentTerm();
   }
@@ -165,7 +170,7 @@ public final class RaftReplica implements AutoCloseable {
 
   /** False once Ratis has stopped itself, or has met a {@link #failure()}. */
   public boolean isAlive() {
-    return failure().isEmpty() && division.getInfo().isAlive();
+    return gate.isAlive();
   }
 
   /** A write that failed, or something in the log that this release does not know. */
@@ -177,33 +182,46 @@ public final class RaftReplica implements AutoCloseable {
     return orSnapshotEnd(division.getRaftLog().getLastEntryTermIndex());
   }
 
-  public RaftLogPosition syncedLogEnd() {
+  /** Empty while a slow disk holds up a message, which may be about to change the answer. */
+  public Optional<RaftLogPosition> syncedLogEnd() {
     RaftLog log = division.getRaftLog();
-    // A snapshot that has just been received counts only once its message has been dealt with.
-    fencing.writeLock().lock();
     try {
-      return orSnapshotEnd(log.getFlushIndex() < 0 ? null : log.getTermIndex(log.getFlushIndex()));
-    } finally {
-      fencing.writeLock().unlock();
+      return Optional.of(
+          gate.betweenMessages(
+              () ->
+                  orSnapshotEnd(
+                      log.getFlushIndex() < 0 ? null : log.getTermIndex(log.getFlushIndex()))));
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 
-  /** Raises the term, on disk, to at least this fence. */
+  /** Raises the term to at least this fence. */
   public void fence(long fence) throws IOException {
-    fencing.writeLock().lock();
-    try {
-      if (term() < fence) {
-        server.appendEntries(RejoinLogSender.under(fence, group, group.self()).build());
-      }
-      if (term() < fence || !isAlive()) {
-        throw new IOException("Ratis did not move to term " + fence);
-      }
-    } catch (IOException | RuntimeException e) {
-      noteIfFromDisk(e);
-      throw e;
-    } finally {
-      fencing.writeLock().unlock();
+    if (term() < fence) {
+      gate.betweenMessages(
+          () -> server.appendEntries(RejoinLogSender.under(fence, group, group.self()).build()));
     }
+    // A message of an earlier term may have been let in just before the term rose.
+    if (gate.betweenMessages(this::term) < fence || !isAlive()) {
+      throw new IOException("Ratis did not move to term " + fence);
+    }
+  }
+
+  /**
+   * Stops this replica if its folder has gone, since writes to an open file would still succeed.
+   * Replaces a snapshot that has turned out to be damaged. To be called a few times a second.
+   */
+  public void checkFiles() {
+    if (Files.notExists(termFile)) {
+      machine.fail(new NoSuchFileException(termFile.toString()));
+    }
+    machine.replaceSnapshotIfDamaged();
+  }
+
+  /** The size of a snapshot that another member has begun to send and that is not installed, or 0. */
+  public long offeredSnapshotBytes() {
+    return machine.getStateMachineStorage().offeredBytes();
   }
 
   public void sendLogTo(int receiver, RejoinStatus.CatchingUp transfer) throws IOException {
@@ -214,34 +232,6 @@ public final class RaftReplica implements AutoCloseable {
             transfer.fence(),
             () -> status.get().maySendLog(transfer, term(), logEnd()))
         .sendUpTo(logEnd().index());
-  }
-
-  public byte[] onRequestVote(ByteBuffer bytes) throws IOException {
-    var request = RequestVoteRequestProto.parseFrom(bytes);
-    return admit(
-        request.getServerRequest(), RejoinStatus::votes, () -> server.requestVote(request));
-  }
-
-  public byte[] onAppendEntries(ByteBuffer bytes) throws IOException {
-    var request = AppendEntriesRequestProto.parseFrom(bytes);
-    return admit(
-        request.getServerRequest(),
-        now -> now.acceptsEntries(request.getLeaderTerm()),
-        () -> server.appendEntries(request));
-  }
-
-  public byte[] onInstallSnapshot(ByteBuffer bytes) throws IOException {
-    var request = InstallSnapshotRequestProto.parseFrom(bytes);
-    return admit(
-        request.getServerRequest(),
-        now -> now.acceptsEntries(request.getLeaderTerm()),
-        () -> {
-          var reply = server.installSnapshot(request);
-          if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
-            machine.getStateMachineStorage().received(request.getSnapshotChunk());
-          }
-          return reply;
-        });
   }
 
   /**
@@ -297,6 +287,7 @@ public final class RaftReplica implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    machine.getStateMachineStorage().deleteScratchFiles();
   }
 
   private boolean leads() {
@@ -337,43 +328,6 @@ public final class RaftReplica implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.empty();
-    }
-  }
-
-  private interface Delivery {
-    MessageLite toRatis() throws IOException;
-  }
-
-  private byte[] admit(
-      RaftRpcRequestProto header, Predicate<RejoinStatus> allowed, Delivery delivery)
-      throws IOException {
-    fencing.readLock().lock();
-    try {
-      if (!header.getReplyId().equals(server.getId().toByteString())
-          || !isAlive()
-          || !allowed.test(status.get())) {
-        throw new IOException("this member is rejoining, or is not the one addressed");
-      }
-      return delivery.toRatis().toByteArray();
-    } catch (IOException | RuntimeException e) {
-      noteIfFromDisk(e);
-      throw e;
-    } finally {
-      fencing.readLock().unlock();
-    }
-  }
-
-  /**
-   * Stops this replica if the failure came from the disk. Ratis changes its term, vote and snapshot
-   * in memory even if it cannot write them.
-   */
-  private void noteIfFromDisk(Exception failure) {
-    Throwable root = Throwables.getRootCause(failure);
-    if (root instanceof IOException
-        && Arrays.stream(root.getStackTrace())
-            .limit(1)
-            .anyMatch(frame -> "java.base".equals(frame.getModuleName()))) {
-      machine.fail(root);
     }
   }
 
@@ -419,6 +373,6 @@ public final class RaftReplica implements AutoCloseable {
             .findFirst()
             .orElse(damaged ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR);
     return new StowageException(
-        state, "cannot load the catalog in %s: %s".formatted(folder, root), failure);
+        state, "cannot load the catalog in %s: %s".formatted(folder, root instanceof StowageException ? root.getMessage() : root), failure);
   }
 }

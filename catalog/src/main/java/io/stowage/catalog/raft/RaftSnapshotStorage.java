@@ -3,16 +3,19 @@ package io.stowage.catalog.raft;
 import com.google.common.io.MoreFiles;
 import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.disk.DurableFileOperations;
+import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.state.CatalogImage;
+import io.stowage.model.error.StowageException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.Objects;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,27 +34,59 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftSnapshotStorage implements StateMachineStorage {
   private static final Pattern NAME = Pattern.compile("snapshot\\.(\\d+)_(\\d+)");
+  private static final System.Logger LOGGER =
+      System.getLogger(RaftSnapshotStorage.class.getName());
 
   private record Draft(TermIndex upTo, CompletableFuture<Path> written) {}
 
+  private final Path groupFolder;
   private final Path folder;
   private final Path scratch;
   private volatile @Nullable SingleFileSnapshotInfo latest;
+  private volatile @Nullable SingleFileSnapshotInfo damaged;
+  private volatile boolean inDoubt;
+  private volatile long offeredBytes;
   private @Nullable Draft draft;
 
   /** In the folder that Ratis keeps for one group. */
   RaftSnapshotStorage(Path groupFolder) {
+    this.groupFolder = groupFolder;
     folder = groupFolder.resolve("sm");
     scratch = groupFolder.resolve("tmp");
   }
 
-  @Override
-  public void init(RaftStorage storage) throws IOException {
-    if (Files.exists(scratch)) {
-      MoreFiles.deleteRecursively(scratch);
+  /**
+   * Undoes an installation that a crash interrupted, and returns the snapshot's last entry. Ratis
+   * renames the old snapshot's folder away before it puts the new one in its place.
+   */
+  RaftLogPosition recover() throws IOException {
+    for (Path old : list(groupFolder, path -> nameOf(path).startsWith("sm.tmp"))) {
+      if (Files.exists(folder)) {
+        MoreFiles.deleteRecursively(old);
+      } else {
+        DurableFileOperations.move(old, folder);
+      }
     }
     Files.createDirectories(folder);
+    SingleFileSnapshotInfo found = scan();
+    if (found == null) {
+      return RaftLogPosition.EMPTY;
+    }
+    // No part of the log may be dropped on the word of a damaged snapshot.
+    CatalogImageFile.verify(found.getFile().getPath());
+    return new RaftLogPosition(found.getTerm(), found.getIndex());
+  }
+
+  @Override
+  public void init(RaftStorage storage) throws IOException {
+    deleteScratchFiles();
     Files.createDirectories(scratch);
+  }
+
+  void deleteScratchFiles() throws IOException {
+    if (Files.exists(scratch)) {
+      MoreFiles.deleteDirectoryContents(scratch);
+    }
   }
 
   /** Reads the snapshot that is on disk, which Ratis may just have put there. */
@@ -60,28 +95,73 @@ final class RaftSnapshotStorage implements StateMachineStorage {
     return found == null ? CatalogImage.EMPTY : CatalogImageFile.read(found.getFile().getPath());
   }
 
-  /**
-   * Completes Ratis's handling of a received snapshot chunk. It deletes transfers that broke off,
-   * and after the last chunk it syncs the rename.
-   */
-  void received(SnapshotChunkProto chunk) throws IOException {
+  /** Deletes the transfers that broke off, if this chunk starts a new one. */
+  void prepareToReceive(SnapshotChunkProto chunk) throws IOException {
+    offeredBytes = chunk.getTotalSize();
     if (chunk.getRequestIndex() == 0) {
-      try (Stream<Path> entries = Files.list(scratch)) {
-        for (Path abandoned :
-            entries
-                .filter(
-                    entry ->
-                        Files.isDirectory(entry)
-                            && !entry.toString().endsWith(chunk.getRequestId()))
-                .toList()) {
-          MoreFiles.deleteRecursively(abandoned);
-        }
+      for (Path abandoned : list(scratch, Files::isDirectory)) {
+        MoreFiles.deleteRecursively(abandoned);
       }
     }
-    if (chunk.getDone()) {
-      DurableFileOperations.sync(Objects.requireNonNull(folder.getParent()));
-      scan();
+  }
+
+  long offeredBytes() {
+    return offeredBytes;
+  }
+
+  /** Ratis's own checksum covers only the transfer, and not the time on the sender's disk. */
+  void verifyAndSyncReceived() throws IOException {
+    for (Path transfer : list(scratch, Files::isDirectory)) {
+      for (Path file : list(transfer, path -> NAME.matcher(nameOf(path)).matches())) {
+        CatalogImageFile.verify(file);
+      }
+      DurableFileOperations.syncTree(transfer);
     }
+  }
+
+  /** Syncs the rename by which Ratis has installed a snapshot. */
+  void installed() throws IOException {
+    offeredBytes = 0;
+    DurableFileOperations.sync(groupFolder);
+    scan();
+  }
+
+  /** Takes note that another member has not accepted the latest snapshot. */
+  void doubtLatest() {
+    inDoubt = true;
+  }
+
+  void checkLatestIfInDoubt() {
+    SingleFileSnapshotInfo snapshot = latest;
+    if (snapshot == null || isLatestDamaged()) {
+      return;
+    }
+    FileInfo file = snapshot.getFile();
+    try {
+      if (inDoubt || Files.size(file.getPath()) != file.getFileSize()) {
+        inDoubt = false;
+        CatalogImageFile.verify(file.getPath());
+      }
+    } catch (IOException | StowageException e) {
+      damaged = snapshot;
+      if (isLatestDamaged()) {
+        LOGGER.log(System.Logger.Level.WARNING, "writing a new snapshot, because of " + e);
+      }
+    }
+  }
+
+  boolean isLatestDamaged() {
+    return damaged != null && damaged.equals(latest);
+  }
+
+  private static List<Path> list(Path folder, Predicate<Path> wanted) throws IOException {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries.filter(wanted).toList();
+    }
+  }
+
+  private static String nameOf(Path path) {
+    return String.valueOf(path.getFileName());
   }
 
   private synchronized @Nullable SingleFileSnapshotInfo scan() throws IOException {
@@ -105,12 +185,6 @@ final class RaftSnapshotStorage implements StateMachineStorage {
   void seed(CatalogImage image, TermIndex upTo) throws IOException {
     Files.createDirectories(folder);
     CatalogImageFile.write(image, describe(upTo).getFile().getPath());
-  }
-
-  /** The term of the snapshot's last entry, or 0 if there is no snapshot. */
-  long termOnDisk() throws IOException {
-    SingleFileSnapshotInfo found = Files.exists(folder) ? scan() : null;
-    return found == null ? 0 : found.getTerm();
   }
 
   long latestBytes() {
@@ -143,16 +217,15 @@ final class RaftSnapshotStorage implements StateMachineStorage {
           "cannot write a snapshot in " + scratch, finished.written().exceptionNow());
     }
     SingleFileSnapshotInfo old = latest;
-    if (old != null && old.getIndex() >= finished.upTo().getIndex()) {
+    if (old != null && old.getIndex() > finished.upTo().getIndex()) {
       return OptionalLong.empty();
     }
     Path file = describe(finished.upTo()).getFile().getPath();
+    Files.createDirectories(folder);
     DurableFileOperations.move(finished.written().resultNow(), file);
     latest = describe(finished.upTo());
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path other : files.filter(each -> !each.equals(file)).toList()) {
-        Files.delete(other);
-      }
+    for (Path other : list(folder, each -> !each.equals(file))) {
+      Files.delete(other);
     }
     return OptionalLong.of(finished.upTo().getIndex());
   }

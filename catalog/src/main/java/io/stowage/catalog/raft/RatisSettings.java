@@ -34,9 +34,8 @@ final class RatisSettings {
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
     // Recording the commit index would cost a second sync for each command.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-    // A log that ends early is only an old disk, which rejoining repairs.
-    RaftServerConfigKeys.Log.setCorruptionPolicy(
-        properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+    // Otherwise Ratis takes two batches with the same first index for the same batch.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
         properties, SizeInBytes.valueOf(MAX_BATCH_BYTES));
     RaftServerConfigKeys.Log.setWriteBufferSize(

@@ -8,12 +8,19 @@ import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -25,6 +32,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine that Ratis drives. It applies committed log entries to the {@link
@@ -57,12 +65,20 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
+  /** Tells whether a folder's files have been created, renamed or deleted. */
+  private record FolderListing(FileTime modified, Set<Path> files) {}
+
   private final RaftSnapshotStorage snapshots;
+  private final Path logFolder;
+  private final HighWaterMarkFile applied;
+  private @Nullable FolderListing syncedLogFolder;
   private volatile CatalogState state = new CatalogState();
   private volatile Optional<Throwable> failure = Optional.empty();
   private long bytesSinceSnapshot;
 
-  RatisStateMachine(RaftSnapshotStorage snapshots) {
+  RatisStateMachine(RaftSnapshotStorage snapshots, Path logFolder, HighWaterMarkFile applied) {
+    this.logFolder = logFolder;
+    this.applied = applied;
     this.snapshots = snapshots;
   }
 
@@ -108,11 +124,34 @@ final class RatisStateMachine extends BaseStateMachine {
     reinitialize();
   }
 
-  /** Ratis is about to replace the snapshot with one that it has received, but not synced. */
+  /**
+   * Ratis waits for this before it counts entries as synced. It syncs a new segment, but not the
+   * folder that holds its name.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try (Stream<Path> files = Files.list(logFolder)) {
+      var listing =
+          new FolderListing(
+              Files.getLastModifiedTime(logFolder), files.collect(Collectors.toSet()));
+      if (!listing.equals(syncedLogFolder)) {
+        DurableFileOperations.sync(logFolder);
+        syncedLogFolder = listing;
+      }
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Ratis is about to replace the snapshot and the log with a snapshot that it has received, but
+   * neither verified nor synced. If this throws, nothing is replaced.
+   */
   @Override
   public synchronized void pause() {
     try {
-      DurableFileOperations.syncTree(snapshots.getTmpDir().toPath());
+      snapshots.verifyAndSyncReceived();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -141,7 +180,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
     byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
     CommandResult result;
@@ -154,6 +193,7 @@ final class RatisStateMachine extends BaseStateMachine {
       throw unknown;
     }
     bytesSinceSnapshot += bytes.length;
+    applied.raiseTo(logged.getIndex());
     updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
     return CompletableFuture.completedFuture(result);
   }
@@ -190,11 +230,23 @@ final class RatisStateMachine extends BaseStateMachine {
       return RaftLog.INVALID_LOG_INDEX;
     }
     if (!snapshots.isDrafting()
-        && bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, snapshots.latestBytes() / 4)) {
+        && (snapshots.isLatestDamaged() || bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, snapshots.latestBytes() / 4))) {
       snapshots.startDraft(state.image(), getLastAppliedTermIndex());
       bytesSinceSnapshot = 0;
     }
     return snapshots.publishDraft().orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  /** Ratis asks for a snapshot only after a command, and there may be none for a long time. */
+  void replaceSnapshotIfDamaged() {
+    snapshots.checkLatestIfInDoubt();
+    try {
+      if (snapshots.isLatestDamaged()) {
+        takeSnapshot();
+      }
+    } catch (IOException e) {
+      LOGGER.log(System.Logger.Level.DEBUG, "cannot replace the damaged snapshot yet", e);
+    }
   }
 
   @Override

@@ -63,9 +63,11 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private final CatalogRaftGroup group;
   private final RpcTransport transport;
   private final Supplier<RejoinStatus> status;
+  private final Runnable onSnapshotRefused;
 
   RatisTransportAdapter(
-      CatalogRaftGroup group, RpcTransport transport, Supplier<RejoinStatus> status) {
+      CatalogRaftGroup group, RpcTransport transport, Supplier<RejoinStatus> status, Runnable onSnapshotRefused) {
+    this.onSnapshotRefused = onSnapshotRefused;
     this.group = group;
     this.transport = transport;
     this.status = status;
@@ -108,6 +110,9 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
               ENTRIES_DEADLINE.multipliedBy(6),
               RaftPeerRpcMethods.INSTALL_SNAPSHOT));
     } catch (IOException e) {
+      if (request.getSnapshotChunk().getDone()) {
+        onSnapshotRefused.run();
+      }
       // Ratis would start over at once, and spin for as long as the member is away.
       LockSupport.parkNanos(SNAPSHOT_RETRY.toNanos());
       throw e;

@@ -149,10 +149,11 @@ public final class RejoinProtocol {
 
   private boolean hasEnoughResponses(boolean patient) {
     int silent = members - answers.size();
+    // A lone member elects itself without waiting for this protocol, and so writes to its log.
     if (silent == 0
         && founding
-        && answers.values().stream()
-            .allMatch(response -> RaftTermEpochs.of(response.log().term()) == 0)) {
+        && (members == 1 || answers.values().stream()
+            .allMatch(response -> RaftTermEpochs.of(response.log().term()) == 0))) {
       return true;
     }
     long doubtful =

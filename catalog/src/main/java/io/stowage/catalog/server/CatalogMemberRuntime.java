@@ -63,6 +63,14 @@ final class CatalogMemberRuntime implements AutoCloseable {
     peers = new RejoinRpcClient(group, transport);
     rejoin = new RejoinProtocol(group.self(), group.members().size(), incarnation, founding);
     replica = new RaftReplica(group, folder.raft(), transport, () -> status);
+    if (replica.startedEmpty()) {
+      try {
+        folder.markBlank();
+      } catch (IOException e) {
+        replica.close();
+        throw e;
+      }
+    }
   }
 
   RaftReplica replica() {
@@ -97,9 +105,9 @@ final class CatalogMemberRuntime implements AutoCloseable {
       throws InterruptedException {
     long lastTaught = System.nanoTime();
     try {
-      for (rejoin.logReaches(replica.syncedLogEnd());
+      for (replica.syncedLogEnd().ifPresent(rejoin::logReaches);
           !rejoin.status().votes() && replica.isAlive();
-          rejoin.logReaches(replica.syncedLogEnd())) {
+          replica.syncedLogEnd().ifPresent(rejoin::logReaches)) {
         long term = replica.term();
         if (replica.leader().isPresent() || isReceivingLog()) {
           lastTaught = System.nanoTime();

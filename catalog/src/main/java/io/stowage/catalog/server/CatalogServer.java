@@ -46,6 +46,9 @@ public final class CatalogServer implements AutoCloseable {
    */
   private boolean founding;
 
+  /** The size of the snapshot that this member was being sent when it failed, or 0. */
+  private long offeredSnapshotBytes;
+
   private CatalogServer(CatalogConfig config, CatalogMemberFolder folder) {
     this.config = config;
     this.folder = folder;
@@ -167,7 +170,8 @@ public final class CatalogServer implements AutoCloseable {
 
   private void runMember() throws IOException, InterruptedException {
     // Rejoining costs the others an election, so it is not tried on a disk that will fail again.
-    folder.requireWritable();
+    folder.requireWritable(offeredSnapshotBytes);
+    folder.reopen();
     if (!whyStopped.equals(LOADING)) {
       // The first report may have been lost, if the process's own log is on the same disk.
       LOGGER.log(System.Logger.Level.WARNING, "this catalog member had " + whyStopped);
@@ -179,8 +183,10 @@ public final class CatalogServer implements AutoCloseable {
       founding &= !incarnation.status().votes();
       while (!closed && incarnation.replica().isAlive()) {
         clock.refresh();
+        incarnation.replica().checkFiles();
         Thread.sleep(WATCH_INTERVAL);
       }
+      offeredSnapshotBytes = incarnation.replica().offeredSnapshotBytes();
       incarnation.replica().failure().ifPresent(this::noteFailure);
     } finally {
       member = null;
@@ -191,8 +197,14 @@ public final class CatalogServer implements AutoCloseable {
     try {
       return new CatalogMemberRuntime(config.group(), folder, transport, clock, founding);
     } catch (StowageException e) {
-      if (e.state() != SqlState.DATA_CORRUPTED || config.seeds().size() == 1 || closed) {
+      if (e.state() != SqlState.DATA_CORRUPTED || closed) {
         throw e;
+      }
+      if (config.seeds().size() == 1) {
+        throw new StowageException(
+            e.state(),
+            e.getMessage()
+                + "; going on would forget confirmed writes, so bring back a good copy of the folder, or see `stowage catalog restore`");
       }
       LOGGER.log(
           System.Logger.Level.ERROR,

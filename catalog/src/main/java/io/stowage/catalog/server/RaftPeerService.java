@@ -31,13 +31,13 @@ final class RaftPeerService {
     return new RpcService(RaftPeerRpcMethods.SERVICE)
         .answers(
             RaftPeerRpcMethods.REQUEST_VOTE,
-            by((member, it) -> member.replica().onRequestVote(ByteBuffer.wrap(it))))
+            by((member, it) -> member.replica().gate().onRequestVote(ByteBuffer.wrap(it))))
         .answers(
             RaftPeerRpcMethods.APPEND_ENTRIES,
-            by((member, it) -> member.replica().onAppendEntries(ByteBuffer.wrap(it))))
+            by((member, it) -> member.replica().gate().onAppendEntries(ByteBuffer.wrap(it))))
         .answers(
             RaftPeerRpcMethods.INSTALL_SNAPSHOT,
-            by((member, it) -> member.replica().onInstallSnapshot(ByteBuffer.wrap(it))))
+            by((member, it) -> member.replica().gate().onInstallSnapshot(ByteBuffer.wrap(it))))
         .answers(RaftPeerRpcMethods.READ_CLOCK, _ -> clock.localReading())
         .answers(RaftPeerRpcMethods.READ_TERM, by((member, _) -> term(member)))
         .answers(

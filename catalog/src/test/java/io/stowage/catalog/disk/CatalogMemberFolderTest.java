@@ -22,6 +22,16 @@ class CatalogMemberFolderTest {
   }
 
   @Test
+  void aMemberWithoutRoomForTheSnapshotDoesNotRejoin(@TempDir Path root) throws IOException {
+    NodeAddress self = NodeAddress.loopback(1);
+    var owner = new CatalogMemberFolder.MemberIdentity(UUID.randomUUID(), List.of(self), self);
+    try (CatalogMemberFolder folder = CatalogMemberFolder.open(root, owner)) {
+      folder.requireWritable(1000);
+      assertThatThrownBy(() -> folder.requireWritable(1L << 60)).hasMessageContaining("no room");
+    }
+  }
+
+  @Test
   void aFolderFromBeforeTheSchemasIsRefused(@TempDir Path folder) throws IOException {
     byte[] card = {':', ')', '\n', 1, 0, 0, 0, 0, 0, 0};
     Files.write(

@@ -4,6 +4,7 @@ import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.client.CatalogTestDriver;
@@ -157,6 +158,77 @@ class CatalogServerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"removed", "removed while running", "damaged"})
+  void twoMembersThatHaveLostTheirLogsStopTheCatalog(String logs) throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      group.stop(2);
+      s.write("acknowledged", w(0), w(1));
+      if (logs.equals("removed while running")) {
+        for (int member = 0; member < 2; member++) {
+          Files.move(group.folder(member), root.resolve("gone" + member));
+        }
+        InProcessCatalogGroup.await(
+            () -> Files.exists(group.folder(0)) && Files.exists(group.folder(1)));
+      } else {
+        group.stop(0, 1);
+        for (int member = 0; member < 2; member++) {
+          if (logs.equals("removed")) {
+            MoreFiles.deleteRecursively(group.folder(member).resolve("raft"));
+          } else {
+            InProcessCatalogGroup.flipByteOf(
+                "acknowledged", group.files(member, "log_inprogress").getFirst());
+          }
+        }
+        group.start(0, 1);
+        group.awaitDetail(0, "members");
+        group.awaitDetail(1, "members");
+        group.stop(0, 1);
+        group.start(0, 1);
+      }
+
+      group.start(2);
+      group.awaitDetail(2, "empty disks never start a cluster");
+    }
+  }
+
+  @Test
+  void aLoneMemberWithADamagedLogDoesNotStart() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      new CatalogTestDriver(group.catalog, 2).write("acknowledged", w(0), w(1));
+      group.stop(0);
+      InProcessCatalogGroup.flipByteOf("acknowledged", group.files(0, "log_inprogress").getFirst());
+      group.start(0);
+      group.awaitDetail(0, "catalog restore");
+    }
+  }
+
+  @Test
+  void aMemberWhoseSnapshotIsRefusedWritesAnother() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      group.stop(2);
+      while (!group.files(0, "log_0").isEmpty()
+          || !group.files(1, "log_0").isEmpty()
+          || !group.files(0, "log_inprogress_0").isEmpty()) {
+        group.catalog.call(
+            new JobCatalogCommand.Refuse(
+                s.submission("x".repeat(500_000), Optional.empty()), CatalogTestDriver.FAILURE));
+      }
+      s.write("t", w(0), w(1));
+      for (int member = 0; member < 2; member++) {
+        group.damageSnapshot(member);
+      }
+
+      group.start(2);
+      group.awaitUp();
+      group.stop(0);
+      assertThat(names(group)).containsExactly("t");
+      assertThat(group.folder(2).resolve("damaged")).doesNotExist();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"old", "empty", "missing", "old and missing", "empty and missing"})
   void fiveMembersComeBackFromAFullStopWithBadDisks(String disks) throws IOException {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 5).found()) {
@@ -210,7 +282,7 @@ class CatalogServerTest {
   }
 
   @Test
-  void aMemberWhoseVoteCannotBeReadCatchesUpFromNothing() throws IOException {
+  void aMemberWhoseVoteCannotBeReadKeepsItsLog() throws IOException {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
       new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));
       group.stop(0);
@@ -222,7 +294,7 @@ class CatalogServerTest {
       group.stop(1);
 
       assertThat(names(group)).containsExactly("t");
-      assertThat(group.folder(0).resolve("damaged")).exists();
+      assertThat(group.folder(0).resolve("damaged")).doesNotExist();
     }
   }
 

@@ -1,8 +1,10 @@
 package io.stowage.catalog.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.model.error.StowageException;
@@ -11,8 +13,11 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +116,29 @@ final class InProcessCatalogGroup implements AutoCloseable {
     await(() -> running.values().stream().allMatch(CatalogServer::isUp));
   }
 
+  /** Waits until a member gives this as its reason for not being up. */
+  void awaitDetail(int member, String part) {
+    await(
+        () ->
+            catalog
+                .describe(seeds.get(member))
+                .filter(status -> status.getDetail().contains(part))
+                .isPresent());
+  }
+
+  /** The member may be running, and replace its snapshot meanwhile. */
+  void damageSnapshot(int member) {
+    await(
+        () -> {
+          try (FileChannel file =
+              FileChannel.open(files(member, "snapshot.").getFirst(), StandardOpenOption.WRITE)) {
+            return file.write(ByteBuffer.wrap("damage".getBytes(UTF_8)), file.size() / 2) > 0;
+          } catch (IOException _) {
+            return false;
+          }
+        });
+  }
+
   void wipe(int member) throws IOException {
     MoreFiles.deleteRecursively(folder(member));
   }
@@ -129,18 +157,26 @@ final class InProcessCatalogGroup implements AutoCloseable {
     Files.move(root.resolve("old" + member), folder(member));
   }
 
+  /** The member's segments, snapshots and term file whose names start so. It may be running. */
   List<Path> files(int member, String prefix) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder(member).resolve("raft"))) {
-      return paths
-          .filter(path -> path.getFileName().toString().startsWith(prefix))
-          .sorted()
-          .toList();
-    }
+    Path group = folder(member).resolve("raft").resolve(secrets.clusterId().toString());
+    return Stream.concat(
+            MoreFiles.listFiles(group.resolve("current")).stream(),
+            MoreFiles.listFiles(group.resolve("sm")).stream())
+        .filter(path -> path.getFileName().toString().startsWith(prefix))
+        .sorted()
+        .toList();
   }
 
   static void flipMiddleByte(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  static void flipByteOf(String text, Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[Bytes.indexOf(bytes, text.getBytes(UTF_8))] ^= 1;
     Files.write(file, bytes);
   }
 

@@ -9,7 +9,8 @@ import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.disk.OwnerOnlyFiles;
-import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.origin.HighWaterMarkFile;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.CatalogRpcMethods;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcDeadlineException;
@@ -38,7 +39,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 
 /**
  * A client of the replicated catalog. It finds the leader among the members, and retries a request
@@ -60,7 +60,7 @@ public final class RemoteCatalog implements Catalog {
   private final RpcTransport transport;
   private final List<NodeAddress> members;
   private final Duration timeout;
-  private final Supplier<Optional<CatalogOrigin>> origin;
+  private final Optional<JoinedCatalogIdentityFile> joined;
   private final Map<NodeAddress, MemberStatus> lastHeard = new ConcurrentHashMap<>();
   private volatile NodeAddress leader;
 
@@ -69,17 +69,17 @@ public final class RemoteCatalog implements Catalog {
   }
 
   public RemoteCatalog(RpcTransport transport, List<NodeAddress> members, Duration timeout) {
-    this(transport, members, timeout, Optional::empty);
+    this(transport, members, timeout, Optional.empty());
   }
 
-  /** Once {@code origin} supplies a value, a catalog with any other origin rejects every call. */
+  /** Once the node has {@code joined} a catalog, one with any other origin rejects every call, and so does one that has forgotten what it has told this node. */
   public RemoteCatalog(
       RpcTransport transport,
       List<NodeAddress> members,
       Duration timeout,
-      Supplier<Optional<CatalogOrigin>> origin) {
+      Optional<JoinedCatalogIdentityFile> joined) {
     this.transport = transport;
-    this.origin = origin;
+    this.joined = joined;
     this.members = List.copyOf(members);
     this.timeout = timeout;
     leader = members.getFirst();
@@ -90,19 +90,19 @@ public final class RemoteCatalog implements Catalog {
     CatalogCall.Builder call =
         CatalogCall.newBuilder()
             .setRequest(UnsafeByteOperations.unsafeWrap(CatalogRequestCodec.encode(request)));
-    origin.get().map(MembershipMessageCodec::encode).ifPresent(call::setOrigin);
+    Optional<HighWaterMarkFile> witnessed = joined.flatMap(JoinedCatalogIdentityFile::witnessed);
+    witnessed.ifPresent(numbers -> call.setWitnessed(numbers.highest()));
+    joined.flatMap(JoinedCatalogIdentityFile::origin).map(MembershipMessageCodec::encode).ifPresent(call::setOrigin);
     SqlState unanswered =
         request instanceof CatalogCommand
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : SqlState.CONNECTION_FAILURE;
-    return CatalogRequestCodec.decodeReply(
-        request,
+    CatalogReply reply =
         atLeader(
-                unanswered,
-                (member, deadline) ->
-                    peer(member).call(CatalogRpcMethods.CALL, call.build(), deadline))
-            .getAnswer()
-            .toByteArray());
+            unanswered,
+            (member, deadline) -> peer(member).call(CatalogRpcMethods.CALL, call.build(), deadline));
+    witnessed.ifPresent(numbers -> numbers.raiseTo(reply.getLastNumber()));
+    return CatalogRequestCodec.decodeReply(request, reply.getAnswer().toByteArray());
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
@@ -271,9 +270,9 @@ public final class RaftReplica implements AutoCloseable {
     return leads && rpc.majorityIsNotPast(term) ? Optional.of(state) : Optional.empty();
   }
 
-  /** Like {@link CatalogState#hasOrigin}, but on this member's state, which may be behind. */
-  public boolean hasOrigin(CatalogOrigin origin) {
-    return machine.state().hasOrigin(origin);
+  /** This member's state, which may be behind. */
+  public CatalogState appliedState() {
+    return machine.state();
   }
 
   /**

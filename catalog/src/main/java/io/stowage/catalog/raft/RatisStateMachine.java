@@ -3,6 +3,7 @@ package io.stowage.catalog.raft;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.DurableFileOperations;
+import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogState;
@@ -185,7 +186,9 @@ final class RatisStateMachine extends BaseStateMachine {
     byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
     CommandResult result;
     try {
-      result = apply(ENTRY.decode(bytes));
+      CommandLogEntry entry = ENTRY.decode(bytes);
+      state.enterEpoch(RaftTermEpochs.of(logged.getTerm()), entry.time());
+      result = apply(entry);
       requireSupportedVersion();
     } catch (RuntimeException unknown) {
       // Skipping the entry would leave this member with another state than the others.

@@ -155,7 +155,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * @param since the {@code asOf} of its last answer
    */
   record FindGarbage(WorkerId worker, long since, List<FileId> files)
-      implements CatalogQuery<GarbageFileList> {}
+      implements CatalogQuery<GarbageFileList> {
+    @Override
+    public List<FileId> storedFiles() {
+      return files;
+    }
+  }
 
   /**
    * Lists the attempts that are still live, so that workers can free the task outputs of all

@@ -24,6 +24,12 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
       implements MembershipCatalogCommand<CatalogOrigin> {}
 
   /**
+   * Presents a number of the catalog's sequence that a node has been given. If this catalog has not
+   * issued it, it has gone back in time, and it rejects every request from then on.
+   */
+  record VerifyNumber(long witnessed) implements MembershipCatalogCommand<Long> {}
+
+  /**
    * Starts a new incarnation of a worker, in the state JOINING. The replicas of earlier
    * incarnations stop counting, and so do their confirmations of writes.
    *
@@ -40,7 +46,12 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
    * @param files listed after the incarnation was issued
    */
   record ReportInventory(WorkerId worker, long incarnation, List<FileId> files)
-      implements MembershipCatalogCommand<RegisteredWorker> {}
+      implements MembershipCatalogCommand<RegisteredWorker> {
+    @Override
+    public List<FileId> storedFiles() {
+      return files;
+    }
+  }
 
   /** Declares one incarnation dead. Its place in copysets is kept until a {@link Rebalance}. */
   record DeclareWorkerDead(WorkerId worker, long incarnation)

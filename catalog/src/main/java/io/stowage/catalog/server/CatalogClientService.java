@@ -26,6 +26,7 @@ import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.MembershipMessageCodec;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -112,8 +113,8 @@ final class CatalogClientService {
             replica ->
                 !call.hasOrigin()
                     || isMeant(replica, MembershipMessageCodec.decode(call.getOrigin())))
-        .flatMap(replica -> answer(replica, request))
-        .map(answer -> answered(UnsafeByteOperations.unsafeWrap(answer)))
+        .filter(replica -> remembersAll(replica, request, call.getWitnessed()))
+        .flatMap(replica -> reply(replica, request))
         .orElseGet(this::declined);
   }
 
@@ -122,8 +123,39 @@ final class CatalogClientService {
    * the leader can tell.
    */
   private boolean isMeant(RaftReplica replica, CatalogOrigin origin) {
-    return replica.hasOrigin(origin)
+    return replica.appliedState().hasOrigin(origin)
         || answer(replica, new MembershipCatalogCommand.VerifyOrigin(origin)).isPresent();
+  }
+
+  /**
+   * Checks that the catalog has not forgotten what the caller knows, and throws if it has. Returns
+   * false if only the leader can tell.
+   */
+  private boolean remembersAll(RaftReplica replica, CatalogRequest<?> request, long witnessed) {
+    if (replica.appliedState().forgottenNumber(request, witnessed).isEmpty()) {
+      return true;
+    }
+    Optional<CatalogState> current = replica.currentState();
+    if (current.isEmpty()) {
+      return false;
+    }
+    OptionalLong forgotten = current.get().forgottenNumber(request, witnessed);
+    if (forgotten.isPresent() && !current.get().recordsRollbacks()) {
+      current.get().rejectForForgetting(forgotten.getAsLong());
+    }
+    return forgotten.isEmpty()
+        || answer(replica, new MembershipCatalogCommand.VerifyNumber(forgotten.getAsLong()))
+            .isPresent();
+  }
+
+  private Optional<CatalogReply> reply(RaftReplica replica, CatalogRequest<?> request) {
+    return answer(replica, request)
+        .map(
+            answer ->
+                CatalogReply.newBuilder()
+                    .setAnswer(UnsafeByteOperations.unsafeWrap(answer))
+                    .setLastNumber(replica.appliedState().lastNumber())
+                    .build());
   }
 
   private <R> Optional<byte[]> answer(RaftReplica replica, CatalogRequest<R> request) {

@@ -28,6 +28,8 @@ public final class CatalogImage {
               CatalogOriginState.BLANK,
               1,
               0,
+              List.of(),
+              0,
               NodeRegistry.Image.EMPTY,
               ReplicaTracker.Image.EMPTY,
               List.of(),
@@ -40,16 +42,12 @@ public final class CatalogImage {
           Map.of(),
           new SchemaImage(List.of(), List.of()));
 
-  /**
-   * A restored catalog continues its sequence from the time in milliseconds times this factor. No
-   * catalog issues numbers that fast, so none is reused.
-   */
-  private static final long NUMBERS_PER_MS = 1000;
-
   /** The parts that are small enough to be encoded in one piece. */
   record ImageHeader(
       CatalogOriginState originState,
       long counter,
+      long epoch,
+      List<CatalogSequence.SequenceGap> gaps,
       long lastJob,
       NodeRegistry.Image nodes,
       ReplicaTracker.Image replicas,
@@ -88,7 +86,7 @@ public final class CatalogImage {
    * collected until an operator says so.
    */
   public CatalogImage restoredAt(long now) {
-    long skipped = Math.max(head.counter(), now * NUMBERS_PER_MS) + 1;
+    long skipped = CatalogSequence.farBeyond(Math.max(head.counter(), head.originState().forgotten()), now);
     NodeRegistry.Image nodes = head.nodes();
     var absent =
         new NodeRegistry.Image(
@@ -104,6 +102,8 @@ public final class CatalogImage {
         new ImageHeader(
             head.originState().restored(),
             skipped,
+            0,
+            List.of(),
             Math.max(head.lastJob(), skipped),
             absent,
             copies,

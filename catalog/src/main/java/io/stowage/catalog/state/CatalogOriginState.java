@@ -6,19 +6,19 @@ import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.Optional;
 
 /**
- * Records this catalog's origin, and whether it was founded by mistake. Members that have lost all
- * their disks cannot tell that they had a catalog before, but that catalog's workers and
- * coordinators can.
+ * Records this catalog's origin, and whether it was founded by mistake or has gone back in time. Members on empty or old disks cannot tell that they once knew more, but workers and coordinators can.
  *
  * @param origin empty until the first coordinator registers
  * @param predecessor an earlier catalog of this cluster, which some node remembers
+ * @param forgotten a number of the sequence that some node has been given and that this catalog has
+ *     not issued, or 0
  */
-record CatalogOriginState(Optional<CatalogOrigin> origin, Optional<CatalogOrigin> predecessor) {
+record CatalogOriginState(Optional<CatalogOrigin> origin, Optional<CatalogOrigin> predecessor, long forgotten) {
   static final CatalogOriginState BLANK =
-      new CatalogOriginState(Optional.empty(), Optional.empty());
+      new CatalogOriginState(Optional.empty(), Optional.empty(), 0);
 
   CatalogOriginState founded(CatalogOrigin proposed) {
-    return origin.isPresent() ? this : new CatalogOriginState(Optional.of(proposed), predecessor);
+    return origin.isPresent() ? this : new CatalogOriginState(Optional.of(proposed), predecessor, forgotten);
   }
 
   /**
@@ -27,18 +27,28 @@ record CatalogOriginState(Optional<CatalogOrigin> origin, Optional<CatalogOrigin
    */
   CatalogOriginState afterSeeing(CatalogOrigin remembered) {
     return origin.map(remembered::precedes).orElse(true)
-        ? new CatalogOriginState(origin, Optional.of(remembered))
+        ? new CatalogOriginState(origin, Optional.of(remembered), forgotten)
         : this;
   }
 
   /**
-   * Clears the predecessor, since an operator who restores a catalog has chosen it deliberately.
+   * Lets the catalog answer again, since an operator who restores a catalog has chosen it deliberately.
    */
   CatalogOriginState restored() {
-    return new CatalogOriginState(origin, Optional.empty());
+    return new CatalogOriginState(origin, Optional.empty(), 0);
   }
 
-  void requireNoPredecessor() {
+  CatalogOriginState afterForgetting(long number) {
+    return new CatalogOriginState(origin, predecessor, number);
+  }
+
+  void requireTrusted() {
+    if (forgotten != 0) {
+      throw new StowageException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the catalog has gone back in time, as on old disks, and has forgotten writes: a node knows of its change number %d, and it does not; nothing is answered or deleted until you bring back the right disks or run `stowage catalog restore`; to accept the loss, restore what `stowage catalog backup` writes now"
+              .formatted(forgotten));
+    }
     if (predecessor.isPresent()) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -48,7 +58,7 @@ record CatalogOriginState(Optional<CatalogOrigin> origin, Optional<CatalogOrigin
   }
 
   CatalogOrigin require(CatalogOrigin remembered) {
-    requireNoPredecessor();
+    requireTrusted();
     if (!origin.equals(Optional.of(remembered))) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,

@@ -16,6 +16,7 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
+import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
@@ -45,17 +46,20 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +95,7 @@ public final class CatalogState {
   }
 
   public CatalogState(CatalogImage image) {
-    sequence = new CatalogSequence(image.head.counter());
+    sequence = new CatalogSequence(image.head.counter(), image.head.epoch(), image.head.gaps());
 
     originState = image.head.originState();
     nodes = new NodeRegistry(image.head.nodes(), sequence);
@@ -124,6 +128,8 @@ public final class CatalogState {
         new CatalogImage.ImageHeader(
             originState,
             sequence.last(),
+            sequence.epoch(),
+            sequence.gaps(),
             jobStore.lastId(),
             nodes.image(),
             replicas.image(),
@@ -161,7 +167,7 @@ public final class CatalogState {
   @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
   public synchronized <R> R apply(CatalogCommand<R> command, CatalogTime now, long capacity) {
     workspaces.memory().setCapacity(capacity);
-    originState.requireNoPredecessor();
+    originState.requireTrusted();
 
     Object reply =
         switch ((CatalogCommand<?>) command) {
@@ -175,7 +181,7 @@ public final class CatalogState {
 
   @SuppressWarnings("unchecked") // Each case answers with the type that its query declares.
   public <R> R read(CatalogRead<R> request) {
-    originState.requireNoPredecessor();
+    originState.requireTrusted();
     Supplier<?> answer =
         switch (request) {
           case CatalogQuery<R> query -> prepare(query, SessionScope.NONE);
@@ -197,11 +203,55 @@ public final class CatalogState {
     return originState.origin().equals(Optional.of(origin));
   }
 
+  /** Tells the state in which Raft epoch the next command was logged. */
+  public synchronized void enterEpoch(long epoch, CatalogTime now) {
+    if (recordsRollbacks()) {
+      sequence.enterEpoch(epoch, now.millis());
+    }
+  }
+
+  public boolean recordsRollbacks() {
+    return clusterVersion().orElse(0) >= SoftwareRelease.ROLLBACK_DETECTION_VERSION;
+  }
+
+  /** The last number of the sequence. Reading it takes no lock. */
+  public long lastNumber() {
+    return sequence.last();
+  }
+
+  /**
+   * A number that the sender of this request was given, but not by this state. That proves that
+   * the catalog has gone back in time, unless this state is only behind the leader's.
+   *
+   * @param witnessed the highest {@link #lastNumber} that the sender has been told
+   */
+  public OptionalLong forgottenNumber(CatalogRequest<?> request, long witnessed) {
+    // Anybody can name a file, so one from the future is only left alone.
+    LongStream skipped =
+        request.storedFiles().stream().mapToLong(FileId::attempt).filter(sequence::hasSkipped);
+    long ofWorker = request instanceof CatalogQuery.FindGarbage query ? query.since() : 0;
+    return LongStream.concat(
+            skipped, LongStream.of(witnessed, ofWorker).filter(seen -> !sequence.hasIssued(seen)))
+        .max();
+  }
+
+  /** Rejects one request, at a cluster version that cannot record {@code VerifyNumber}. */
+  public void rejectForForgetting(long number) {
+    originState.afterForgetting(number).requireTrusted();
+  }
+
   private Object applyToNodes(MembershipCatalogCommand<?> command, long now) {
     return switch (command) {
       case MembershipCatalogCommand.VerifyOrigin(CatalogOrigin remembered) -> {
         originState = originState.afterSeeing(remembered);
         yield originState.require(remembered);
+      }
+      case MembershipCatalogCommand.VerifyNumber(long witnessed) -> {
+        if (!sequence.hasIssued(witnessed)) {
+          originState = originState.afterForgetting(witnessed);
+        }
+        originState.requireTrusted();
+        yield witnessed;
       }
       case MembershipCatalogCommand.RegisterWorker register -> nodes.register(register, now);
       case MembershipCatalogCommand.ReportInventory inventory -> admit(inventory, now);

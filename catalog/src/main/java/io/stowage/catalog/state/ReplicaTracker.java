@@ -119,7 +119,7 @@ final class ReplicaTracker {
     for (FileId file : files) {
       Optional<List<WorkerId>> holders = tables.holders(file);
       if (holders.isEmpty()
-          && file.attempt() <= sequence.last()
+          && sequence.hasIssued(file.attempt())
           && !liveAttempts.containsKey(file.attempt())) {
         dead.add(file);
       } else if (isUnlisted(worker, holders) && !barred.containsKey(file)) {

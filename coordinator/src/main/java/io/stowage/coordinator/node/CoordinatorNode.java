@@ -74,7 +74,7 @@ public final class CoordinatorNode implements AutoCloseable {
         JoinedCatalogIdentityFile.in(config.data(), config.secrets().clusterId());
     transport = new RpcTransport(config.secrets());
     catalog =
-        new RemoteCatalog(transport, config.seeds(), RemoteCatalog.DEFAULT_TIMEOUT, joined::origin);
+        new RemoteCatalog(transport, config.seeds(), RemoteCatalog.DEFAULT_TIMEOUT, Optional.of(joined));
     logins = new LoginAccountLookup(catalog);
     membership =
         new ClusterMembership(

@@ -19,6 +19,7 @@ public final class JoinedCatalogIdentityFile {
   private final Path folder;
   private final UUID cluster;
   private volatile Optional<CatalogOrigin> origin = Optional.empty();
+  private volatile Optional<HighWaterMarkFile> witnessed = Optional.empty();
 
   private JoinedCatalogIdentityFile(Path folder, UUID cluster) {
     this.folder = folder;
@@ -29,7 +30,10 @@ public final class JoinedCatalogIdentityFile {
   public static JoinedCatalogIdentityFile in(Path folder, UUID cluster) {
     JoinedCatalogIdentityFile opened = new JoinedCatalogIdentityFile(folder, cluster);
     try {
-      opened.origin = opened.read();
+      Optional<CatalogOrigin> stored = opened.read();
+      if (stored.isPresent()) {
+        opened.adopt(stored.get());
+      }
     } catch (IOException e) {
       throw opened.unusable(e);
     }
@@ -52,10 +56,21 @@ public final class JoinedCatalogIdentityFile {
       sync(Files.writeString(draft, text + checksum(text), ISO_8859_1));
       Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);
       sync(folder);
+      adopt(joined);
     } catch (IOException e) {
       throw unusable(e);
     }
+  }
+
+  /** The highest number of its sequence that the joined catalog has shown to this node. */
+  public Optional<HighWaterMarkFile> witnessed() {
+    return witnessed;
+  }
+
+  private void adopt(CatalogOrigin joined) throws IOException {
+    var numbers = new HighWaterMarkFile(folder.resolve("witnessed"), joined.token());
     origin = Optional.of(joined);
+    witnessed = Optional.of(numbers);
   }
 
   /** A damaged file is treated as missing, because a wrong origin could stop a healthy catalog. */

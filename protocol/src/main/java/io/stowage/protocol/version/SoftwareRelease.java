@@ -26,6 +26,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version that added schemas, views, temporary tables and transactions. */
   public static final int SCHEMAS_VERSION = 4;
 
+  /** The cluster version at which a catalog that has gone back in time stops for good. */
+  public static final int ROLLBACK_DETECTION_VERSION = 5;
+
   /** The cluster version that added stored joins. */
   public static final int STORED_JOINS_VERSION = 4;
 

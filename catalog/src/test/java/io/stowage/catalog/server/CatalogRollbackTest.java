@@ -1,0 +1,121 @@
+package io.stowage.catalog.server;
+
+import static io.stowage.catalog.client.CatalogTestDriver.w;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** More disks are old than the catalog can make up for, and other nodes know better. */
+@Execution(ExecutionMode.CONCURRENT)
+class CatalogRollbackTest {
+  private static final String STOPPED = "has gone back in time";
+
+  @TempDir Path root;
+
+  @Test
+  void aCoordinatorStopsTheCatalogUntilTheLossIsAccepted() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      new CatalogTestDriver(group.catalog, 2).write("kept", w(0), w(1));
+      restartKeepingDisk(group);
+      FileId lost = new CatalogTestDriver(coordinator(group), 0).write("lost", w(0), w(1));
+      restartOnOldDisk(group);
+
+      assertThatThrownBy(coordinator(group)::topology).hasMessageContaining(STOPPED);
+      group.stop(0);
+      group.start(0);
+      assertThatThrownBy(group.catalog::topology).hasMessageContaining(STOPPED);
+
+      group.catalog.backUp(root.resolve("backup"));
+      group.stop(0);
+      group.wipe(0);
+      CatalogServer.restore(root.resolve("backup"), group.config(0, true));
+      group.found();
+      assertThat(coordinator(group).allTables()).hasSize(1);
+      assertThat(group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(lost))).dead())
+          .isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWorkersFileStopsTheCatalogHoweverMuchHasHappenedSince(boolean inInventory)
+      throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      restartKeepingDisk(group);
+      List<FileId> lost = List.of(s.write("lost", w(0), w(1)));
+      restartOnOldDisk(group);
+      for (int table = 0; table < 10; table++) {
+        assertThat(s.write("later" + table, w(0), w(1)).attempt())
+            .isGreaterThan(lost.getFirst().attempt());
+      }
+
+      assertThatThrownBy(
+              () -> {
+                if (inInventory) {
+                  group.catalog.call(new MembershipCatalogCommand.ReportInventory(w(0), 1, lost));
+                } else {
+                  group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, lost));
+                }
+              })
+          .hasMessageContaining(STOPPED);
+      assertThatThrownBy(group.catalog::topology).hasMessageContaining(STOPPED);
+    }
+  }
+
+  @Test
+  void restartsOnGoodDisksStopNothingAndGarbageIsStillFound() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      FileId replaced = new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));
+      for (int restart = 0; restart < 2; restart++) {
+        group.stop(0);
+        group.start(0);
+        FileId next = new CatalogTestDriver(coordinator(group), 0).write("t", w(0), w(1));
+        var query = new CatalogQuery.FindGarbage(w(0), next.attempt(), List.of(replaced, next));
+        assertThat(coordinator(group).call(query).dead()).containsExactly(replaced);
+        replaced = next;
+      }
+    }
+  }
+
+  /** The catalog as a coordinator sees it that has just been started on its folder. */
+  private Catalog coordinator(InProcessCatalogGroup group) {
+    var joined =
+        JoinedCatalogIdentityFile.in(root.resolve("coordinator"), group.secrets.clusterId());
+    if (joined.origin().isEmpty()) {
+      joined.remember(group.catalog.call(new CatalogQuery.ReadOrigin()).orElseThrow());
+    }
+    return new RemoteCatalog(
+        group.transport, group.seeds, Duration.ofSeconds(60), Optional.of(joined));
+  }
+
+  private static void restartKeepingDisk(InProcessCatalogGroup group) throws IOException {
+    group.stop(0);
+    group.keepDisk(0);
+    group.start(0);
+  }
+
+  private static void restartOnOldDisk(InProcessCatalogGroup group) throws IOException {
+    group.stop(0);
+    group.rollBack(0);
+    group.start(0);
+  }
+}

@@ -62,6 +62,9 @@ public final class RemoteCatalog implements Catalog {
   private final Duration timeout;
   private final Optional<JoinedCatalogIdentityFile> joined;
   private final Map<NodeAddress, MemberStatus> lastHeard = new ConcurrentHashMap<>();
+  private final UnreachableMembers unreachable;
+
+  /** The leader, or a follower that passes requests on to it. */
   private volatile NodeAddress leader;
 
   public RemoteCatalog(RpcTransport transport, List<NodeAddress> members) {
@@ -83,6 +86,7 @@ public final class RemoteCatalog implements Catalog {
     this.members = List.copyOf(members);
     this.timeout = timeout;
     leader = members.getFirst();
+    unreachable = new UnreachableMembers(transport, FIRST_DEADLINE);
   }
 
   @Override
@@ -100,7 +104,7 @@ public final class RemoteCatalog implements Catalog {
     CatalogReply reply =
         atLeader(
             unanswered,
-            (member, deadline) -> peer(member).call(CatalogRpcMethods.CALL, call.build(), deadline));
+            (member, deadline) -> peer(member).call(CatalogRpcMethods.CALL, call.clearUnreachable().addAllUnreachable(unreachable.addresses()).build(), deadline));
     witnessed.ifPresent(numbers -> numbers.raiseTo(reply.getLastNumber()));
     return CatalogRequestCodec.decodeReply(request, reply.getAnswer().toByteArray());
   }
@@ -192,11 +196,14 @@ public final class RemoteCatalog implements Catalog {
         }
         MemberStatus status = reply.getDeclined();
         errors.put(member, member + ": " + status.getDetail());
-        next = status.getLeader().isEmpty() ? next : NodeAddress.parse(status.getLeader());
+        if (!status.getLeader().isEmpty() && !unreachable.addresses().contains(status.getLeader())) {
+          next = NodeAddress.parse(status.getLeader());
+        }
       } catch (StowageException failure) {
         if (failure.state() != SqlState.CONNECTION_FAILURE) {
           throw failure;
         }
+        unreachable.probe(member);
         errors.putIfAbsent(member, String.valueOf(failure.getMessage()));
         if (failure instanceof RpcDeadlineException) {
           deadlines.put(member, deadline.multipliedBy(2));

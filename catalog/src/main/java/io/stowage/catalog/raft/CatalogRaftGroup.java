@@ -19,6 +19,10 @@ public record CatalogRaftGroup(UUID cluster, List<NodeAddress> members, int self
   /** The leader id that is used in a fence term. It is not the id of any member. */
   static final RaftPeerId NOBODY = RaftPeerId.valueOf("fence");
 
+  public int majority() {
+    return members.size() / 2 + 1;
+  }
+
   RaftGroupId id() {
     return RaftGroupId.valueOf(cluster);
   }

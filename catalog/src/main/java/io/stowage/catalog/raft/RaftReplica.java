@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
@@ -54,6 +56,9 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplica implements AutoCloseable {
   private static final int MAX_COMMAND_BYTES = RatisSettings.MAX_BATCH_BYTES - 1024;
   private static final long COMMIT_SECONDS = 30;
+
+  /** Long enough for the others to hold several elections. */
+  private static final Duration ABSTENTION = Duration.ofSeconds(6);
 
   /**
    * What Ratis throws when its files make no sense. A disk that is full or failing says nothing
@@ -267,7 +272,7 @@ public final class RaftReplica implements AutoCloseable {
     long term = term();
     CatalogState state = machine.state();
     boolean leads = leads() && term() == term;
-    return leads && rpc.majorityIsNotPast(term) ? Optional.of(state) : Optional.empty();
+    return leads && rpc.othersAreNotPast(term, group.majority() - 1) ? Optional.of(state) : Optional.empty();
   }
 
   /** This member's state, which may be behind. */
@@ -280,7 +285,28 @@ public final class RaftReplica implements AutoCloseable {
    * for a while after it has died.
    */
   public boolean reachesMajority() {
-    return rpc.majorityIsNotPast(term());
+    return rpc.othersAreNotPast(term(), group.majority() - 1);
+  }
+
+  /**
+   * Steps down, if this member leads and the others that answer are a majority without it. Returns
+   * whether it did.
+   */
+  public boolean yieldLeadership() throws IOException {
+    if (!leads() || !rpc.othersAreNotPast(term(), group.majority())) {
+      return false;
+    }
+    rpc.abstainFor(ABSTENTION);
+    var _ =
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                client,
+                server.getId(),
+                group.id(),
+                CallId.getAndIncrement(),
+                null,
+                ABSTENTION.toMillis()));
+    return true;
   }
 
   @Override

@@ -64,6 +64,7 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private final RpcTransport transport;
   private final Supplier<RejoinStatus> status;
   private final Runnable onSnapshotRefused;
+  private volatile long abstainsUntil = System.nanoTime();
 
   RatisTransportAdapter(
       CatalogRaftGroup group, RpcTransport transport, Supplier<RejoinStatus> status, Runnable onSnapshotRefused) {
@@ -83,6 +84,9 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     if (!status.get().votes()) {
       throw new IOException("this member has not caught up, so it does not stand for election");
+    }
+    if (System.nanoTime() - abstainsUntil < 0) {
+      throw new IOException("this member leaves the election to the others");
     }
     return RequestVoteReplyProto.parseFrom(
         send(request.getServerRequest(), request, VOTE_DEADLINE, RaftPeerRpcMethods.REQUEST_VOTE));
@@ -125,11 +129,13 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
     throw new IOException("the catalog never hands over leadership");
   }
 
-  /**
-   * Asks the other members, and returns whether a majority has seen no term later than {@code
-   * term}.
-   */
-  boolean majorityIsNotPast(long term) {
+  /** Keeps this member from standing for election for a while. */
+  void abstainFor(Duration time) {
+    abstainsUntil = System.nanoTime() + time.toNanos();
+  }
+
+  /** Asks the other members, and returns whether so many have seen no later term than this. */
+  boolean othersAreNotPast(long term, int members) {
     List<NodeAddress> others =
         group.members().stream()
             .filter(member -> !member.equals(group.members().get(group.self())))
@@ -145,7 +151,7 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
                   seen -> seen);
       var _ = call.whenComplete((_, _) -> answered.add(call));
     }
-    int needed = group.members().size() / 2;
+    int needed = members;
     try {
       for (int left = others.size(); needed > 0 && left > 0; left--) {
         Future<Long> call = answered.take();

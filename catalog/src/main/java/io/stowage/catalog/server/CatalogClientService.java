@@ -16,6 +16,8 @@ import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.remote.CatalogRpcMethods;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcService;
+import io.stowage.protocol.rpc.RpcStub;
+import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.version.VersionedMessageCodec;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
@@ -25,16 +27,20 @@ import io.stowage.protocol.wire.CatalogProto.CoordinatorAddresses;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.MembershipMessageCodec;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
  * Serves the catalog's clients. It answers a request if this member leads, and otherwise tells the
- * client which member does.
+ * client which member does, or passes the request on if the client cannot call that one.
  */
 final class CatalogClientService {
+  private static final Duration RELAY_DEADLINE = Duration.ofSeconds(30);
+
   private final CatalogConfig config;
+  private final RpcTransport transport;
   private final QuorumClock clock;
   private final Supplier<Optional<CatalogMemberRuntime>> runningMember;
   private final Supplier<String> whileStopped;
@@ -43,12 +49,14 @@ final class CatalogClientService {
   /** While the member is not running, {@code whileStopped} supplies the reason. */
   CatalogClientService(
       CatalogConfig config,
+      RpcTransport transport,
       QuorumClock clock,
       Supplier<Optional<CatalogMemberRuntime>> runningMember,
       Supplier<String> whileStopped) {
     this.whileStopped = whileStopped;
     this.clock = clock;
     this.config = config;
+    this.transport = transport;
     this.runningMember = runningMember;
     backups = new CatalogBackupSource(config.data());
   }
@@ -90,11 +98,13 @@ final class CatalogClientService {
         && runningMember.get().filter(member -> member.replica().reachesMajority()).isPresent();
   }
 
+  /** A follower answers too, since the leader may be out of reach and the list is only a hint. */
   private CoordinatorAddresses coordinators() {
     CoordinatorAddresses.Builder list = CoordinatorAddresses.newBuilder();
     runningMember
         .get()
-        .flatMap(member -> member.replica().currentState())
+        .filter(member -> member.status().votes() && member.replica().leader().isPresent())
+        .map(member -> member.replica().appliedState())
         .flatMap(state -> state.read(new CatalogQuery.ReadTopology(0)))
         .ifPresent(
             topology ->
@@ -105,6 +115,21 @@ final class CatalogClientService {
   }
 
   private CatalogReply call(CatalogCall call) {
+    return runningMember
+        .get()
+        .flatMap(member -> member.replica().leader())
+        .filter(leader -> call.getUnreachableList().contains(leader.toString()))
+        .filter(clock::canCall)
+        .map(leader -> relay(call, leader))
+        .orElseGet(() -> answerHere(call));
+  }
+
+  private CatalogReply relay(CatalogCall call, NodeAddress leader) {
+    return new RpcStub(transport, leader, CatalogRpcMethods.SERVICE)
+        .call(CatalogRpcMethods.CALL, call.toBuilder().clearUnreachable().build(), RELAY_DEADLINE);
+  }
+
+  private CatalogReply answerHere(CatalogCall call) {
     CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
     return runningMember
         .get()

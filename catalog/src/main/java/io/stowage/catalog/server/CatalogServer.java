@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogServer implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(CatalogServer.class.getName());
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
+  private static final int UNCALLED_ROUNDS = 25;
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final String LOADING = "loading its log";
 
@@ -55,7 +56,7 @@ public final class CatalogServer implements AutoCloseable {
     founding = config.founding();
     transport = new RpcTransport(config.secrets());
     clock = new QuorumClock(config.group(), transport);
-    clients = new CatalogClientService(config, clock, this::runningMember, () -> whyStopped);
+    clients = new CatalogClientService(config, transport, clock, this::runningMember, () -> whyStopped);
   }
 
   /**
@@ -181,15 +182,33 @@ public final class CatalogServer implements AutoCloseable {
       member = incarnation;
       incarnation.rejoin();
       founding &= !incarnation.status().votes();
-      while (!closed && incarnation.replica().isAlive()) {
-        clock.refresh();
-        incarnation.replica().checkFiles();
-        Thread.sleep(WATCH_INTERVAL);
-      }
+      watch(incarnation.replica());
       offeredSnapshotBytes = incarnation.replica().offeredSnapshotBytes();
       incarnation.replica().failure().ifPresent(this::noteFailure);
     } finally {
       member = null;
+    }
+  }
+
+  /**
+   * Returns when the replica has stopped. Meanwhile, a leader that no member can call gives way:
+   * its own calls would keep the followers quiet, while no request could reach it.
+   */
+  private void watch(RaftReplica replica) throws IOException, InterruptedException {
+    // Rounds are counted and not time, so that a pause of this process proves nothing.
+    for (int uncalled = 0; !closed && replica.isAlive(); Thread.sleep(WATCH_INTERVAL)) {
+      clock.refresh();
+      replica.checkFiles();
+      uncalled = clock.takeWasAsked() ? 0 : uncalled + 1;
+      if (uncalled == UNCALLED_ROUNDS) {
+        uncalled = 0;
+        if (replica.yieldLeadership()) {
+          LOGGER.log(
+              System.Logger.Level.WARNING,
+              "no other member can call this one, so it gives up leading; check the way to "
+                  + config.advertise());
+        }
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.stowage.catalog.raft.CatalogRaftGroup;
 import io.stowage.catalog.raft.RaftPeerRpcMethods;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.catalog.time.JumpDetectingClock;
+import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +36,7 @@ final class QuorumClock {
   private final List<RpcStub> others;
   private final int majority;
   private final Map<Integer, Sample> samples = new ConcurrentHashMap<>();
+  private final AtomicBoolean wasAsked = new AtomicBoolean();
   private long askedAt = monotonic() - ASK_EVERY_MS;
 
   QuorumClock(CatalogRaftGroup group, RpcTransport transport) {
@@ -44,10 +47,26 @@ final class QuorumClock {
                 member ->
                     new RpcStub(transport, group.members().get(member), RaftPeerRpcMethods.SERVICE))
             .toList();
-    majority = group.members().size() / 2 + 1;
+    majority = group.majority();
   }
 
+  /** Whether a call to this member has been answered within the last two rounds of asking. */
+  boolean canCall(NodeAddress member) {
+    return samples.entrySet().stream()
+        .anyMatch(
+            sample ->
+                others.get(sample.getKey()).address().equals(member)
+                    && monotonic() - sample.getValue().receivedAt() < 2 * ASK_EVERY_MS);
+  }
+
+  /** Whether any other member has asked for this one's time since the last call of this method. */
+  boolean takeWasAsked() {
+    return wasAsked.getAndSet(false);
+  }
+
+  /** Answers another member. */
   CatalogTime localReading() {
+    wasAsked.set(true);
     return local.read();
   }
 

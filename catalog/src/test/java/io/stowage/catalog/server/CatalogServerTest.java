@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
@@ -24,6 +26,7 @@ import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
+import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,6 +114,28 @@ class CatalogServerTest {
               e -> assertThat(e.state()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN));
       group.start(first, follower);
       assertThat(names(group)).containsExactly("a", "b");
+    }
+  }
+
+  @Test
+  void aFollowerPassesOnTheCallOfAClientThatCannotReachTheLeader() {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      var request = CatalogRequestCodec.encode(new MembershipCatalogCommand.Rebalance(0));
+      InProcessCatalogGroup.await(
+          () -> {
+            for (NodeAddress member : group.seeds) {
+              var stub = new RpcStub(group.transport, member, CatalogRpcMethods.SERVICE);
+              var call = CatalogCall.newBuilder().setRequest(ByteString.copyFrom(request));
+              var direct = stub.call(CatalogRpcMethods.CALL, call.build(), Duration.ofMinutes(1));
+              call.addUnreachable(direct.getDeclined().getLeader());
+              if (direct.hasDeclined()
+                  && stub.call(CatalogRpcMethods.CALL, call.build(), Duration.ofMinutes(1))
+                      .hasAnswer()) {
+                return true;
+              }
+            }
+            return false;
+          });
     }
   }
 

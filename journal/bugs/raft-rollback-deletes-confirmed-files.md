@@ -14,6 +14,8 @@ the evidence. So after every restart of a member the sequence skips ahead to the
 then never used again, and a file from a gap is never garbage. A restore forgets the gaps, and suspends garbage collection instead.
 
 **Test.** `CatalogRollbackTest`. The script stays too, since it alone has real workers.
+Its list of the confirmed files is now taken after the power cut. It was taken before, and on a slow machine compaction rightly replaced and
+deleted those files in between, which the script took for the bug. Every file that is there at the cut must still stay.
 
 **Cost.** Cluster version 5 adds the command `VerifyNumber`, and the epoch, the gaps and the forgotten number in a snapshot. Attempt numbers and
 versions have 16 digits after the first restart of a member, as they had after a restore. A coordinator writes 16 bytes without a sync whenever the

@@ -75,7 +75,10 @@ public final class RemoteCatalog implements Catalog {
     this(transport, members, timeout, Optional.empty());
   }
 
-  /** Once the node has {@code joined} a catalog, one with any other origin rejects every call, and so does one that has forgotten what it has told this node. */
+  /**
+   * Once the node has {@code joined} a catalog, one with any other origin rejects every call, and
+   * so does one that has forgotten what it has told this node.
+   */
   public RemoteCatalog(
       RpcTransport transport,
       List<NodeAddress> members,
@@ -96,7 +99,10 @@ public final class RemoteCatalog implements Catalog {
             .setRequest(UnsafeByteOperations.unsafeWrap(CatalogRequestCodec.encode(request)));
     Optional<HighWaterMarkFile> witnessed = joined.flatMap(JoinedCatalogIdentityFile::witnessed);
     witnessed.ifPresent(numbers -> call.setWitnessed(numbers.highest()));
-    joined.flatMap(JoinedCatalogIdentityFile::origin).map(MembershipMessageCodec::encode).ifPresent(call::setOrigin);
+    joined
+        .flatMap(JoinedCatalogIdentityFile::origin)
+        .map(MembershipMessageCodec::encode)
+        .ifPresent(call::setOrigin);
     SqlState unanswered =
         request instanceof CatalogCommand
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
@@ -104,7 +110,12 @@ public final class RemoteCatalog implements Catalog {
     CatalogReply reply =
         atLeader(
             unanswered,
-            (member, deadline) -> peer(member).call(CatalogRpcMethods.CALL, call.clearUnreachable().addAllUnreachable(unreachable.addresses()).build(), deadline));
+            (member, deadline) ->
+                peer(member)
+                    .call(
+                        CatalogRpcMethods.CALL,
+                        call.clearUnreachable().addAllUnreachable(unreachable.addresses()).build(),
+                        deadline));
     witnessed.ifPresent(numbers -> numbers.raiseTo(reply.getLastNumber()));
     return CatalogRequestCodec.decodeReply(request, reply.getAnswer().toByteArray());
   }
@@ -196,7 +207,8 @@ public final class RemoteCatalog implements Catalog {
         }
         MemberStatus status = reply.getDeclined();
         errors.put(member, member + ": " + status.getDetail());
-        if (!status.getLeader().isEmpty() && !unreachable.addresses().contains(status.getLeader())) {
+        if (!status.getLeader().isEmpty()
+            && !unreachable.addresses().contains(status.getLeader())) {
           next = NodeAddress.parse(status.getLeader());
         }
       } catch (StowageException failure) {

@@ -223,7 +223,9 @@ public final class RaftReplica implements AutoCloseable {
     machine.replaceSnapshotIfDamaged();
   }
 
-  /** The size of a snapshot that another member has begun to send and that is not installed, or 0. */
+  /**
+   * The size of a snapshot that another member has begun to send and that is not installed, or 0.
+   */
   public long offeredSnapshotBytes() {
     return machine.getStateMachineStorage().offeredBytes();
   }
@@ -272,7 +274,9 @@ public final class RaftReplica implements AutoCloseable {
     long term = term();
     CatalogState state = machine.state();
     boolean leads = leads() && term() == term;
-    return leads && rpc.othersAreNotPast(term, group.majority() - 1) ? Optional.of(state) : Optional.empty();
+    return leads && rpc.othersAreNotPast(term, group.majority() - 1)
+        ? Optional.of(state)
+        : Optional.empty();
   }
 
   /** This member's state, which may be behind. */
@@ -398,6 +402,9 @@ public final class RaftReplica implements AutoCloseable {
             .findFirst()
             .orElse(damaged ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR);
     return new StowageException(
-        state, "cannot load the catalog in %s: %s".formatted(folder, root instanceof StowageException ? root.getMessage() : root), failure);
+        state,
+        "cannot load the catalog in %s: %s"
+            .formatted(folder, root instanceof StowageException ? root.getMessage() : root),
+        failure);
   }
 }

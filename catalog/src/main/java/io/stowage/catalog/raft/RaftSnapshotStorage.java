@@ -34,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftSnapshotStorage implements StateMachineStorage {
   private static final Pattern NAME = Pattern.compile("snapshot\\.(\\d+)_(\\d+)");
-  private static final System.Logger LOGGER =
-      System.getLogger(RaftSnapshotStorage.class.getName());
+  private static final System.Logger LOGGER = System.getLogger(RaftSnapshotStorage.class.getName());
 
   private record Draft(TermIndex upTo, CompletableFuture<Path> written) {}
 

@@ -233,7 +233,8 @@ final class RatisStateMachine extends BaseStateMachine {
       return RaftLog.INVALID_LOG_INDEX;
     }
     if (!snapshots.isDrafting()
-        && (snapshots.isLatestDamaged() || bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, snapshots.latestBytes() / 4))) {
+        && (snapshots.isLatestDamaged()
+            || bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, snapshots.latestBytes() / 4))) {
       snapshots.startDraft(state.image(), getLastAppliedTermIndex());
       bytesSinceSnapshot = 0;
     }

@@ -67,7 +67,10 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private volatile long abstainsUntil = System.nanoTime();
 
   RatisTransportAdapter(
-      CatalogRaftGroup group, RpcTransport transport, Supplier<RejoinStatus> status, Runnable onSnapshotRefused) {
+      CatalogRaftGroup group,
+      RpcTransport transport,
+      Supplier<RejoinStatus> status,
+      Runnable onSnapshotRefused) {
     this.onSnapshotRefused = onSnapshotRefused;
     this.group = group;
     this.transport = transport;

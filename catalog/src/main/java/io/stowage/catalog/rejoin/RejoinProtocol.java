@@ -152,8 +152,9 @@ public final class RejoinProtocol {
     // A lone member elects itself without waiting for this protocol, and so writes to its log.
     if (silent == 0
         && founding
-        && (members == 1 || answers.values().stream()
-            .allMatch(response -> RaftTermEpochs.of(response.log().term()) == 0))) {
+        && (members == 1
+            || answers.values().stream()
+                .allMatch(response -> RaftTermEpochs.of(response.log().term()) == 0))) {
       return true;
     }
     long doubtful =

@@ -8,7 +8,9 @@ import java.util.List;
  * sent again, or arrive late, without harm.
  */
 public sealed interface CatalogRequest<R> permits CatalogCommand, CatalogRead {
-  /** The files that this request says are on a worker's disk, whether or not the catalog knows them. */
+  /**
+   * The files that this request says are on a worker's disk, whether or not the catalog knows them.
+   */
   default List<FileId> storedFiles() {
     return List.of();
   }

@@ -56,7 +56,8 @@ public final class CatalogServer implements AutoCloseable {
     founding = config.founding();
     transport = new RpcTransport(config.secrets());
     clock = new QuorumClock(config.group(), transport);
-    clients = new CatalogClientService(config, transport, clock, this::runningMember, () -> whyStopped);
+    clients =
+        new CatalogClientService(config, transport, clock, this::runningMember, () -> whyStopped);
   }
 
   /**

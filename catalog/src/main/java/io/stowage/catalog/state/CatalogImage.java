@@ -86,7 +86,8 @@ public final class CatalogImage {
    * collected until an operator says so.
    */
   public CatalogImage restoredAt(long now) {
-    long skipped = CatalogSequence.farBeyond(Math.max(head.counter(), head.originState().forgotten()), now);
+    long skipped =
+        CatalogSequence.farBeyond(Math.max(head.counter(), head.originState().forgotten()), now);
     NodeRegistry.Image nodes = head.nodes();
     var absent =
         new NodeRegistry.Image(

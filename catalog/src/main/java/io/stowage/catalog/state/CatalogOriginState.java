@@ -6,19 +6,24 @@ import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.Optional;
 
 /**
- * Records this catalog's origin, and whether it was founded by mistake or has gone back in time. Members on empty or old disks cannot tell that they once knew more, but workers and coordinators can.
+ * Records this catalog's origin, and whether it was founded by mistake or has gone back in time.
+ * Members on empty or old disks cannot tell that they once knew more, but workers and coordinators
+ * can.
  *
  * @param origin empty until the first coordinator registers
  * @param predecessor an earlier catalog of this cluster, which some node remembers
  * @param forgotten a number of the sequence that some node has been given and that this catalog has
  *     not issued, or 0
  */
-record CatalogOriginState(Optional<CatalogOrigin> origin, Optional<CatalogOrigin> predecessor, long forgotten) {
+record CatalogOriginState(
+    Optional<CatalogOrigin> origin, Optional<CatalogOrigin> predecessor, long forgotten) {
   static final CatalogOriginState BLANK =
       new CatalogOriginState(Optional.empty(), Optional.empty(), 0);
 
   CatalogOriginState founded(CatalogOrigin proposed) {
-    return origin.isPresent() ? this : new CatalogOriginState(Optional.of(proposed), predecessor, forgotten);
+    return origin.isPresent()
+        ? this
+        : new CatalogOriginState(Optional.of(proposed), predecessor, forgotten);
   }
 
   /**
@@ -32,7 +37,8 @@ record CatalogOriginState(Optional<CatalogOrigin> origin, Optional<CatalogOrigin
   }
 
   /**
-   * Lets the catalog answer again, since an operator who restores a catalog has chosen it deliberately.
+   * Lets the catalog answer again, since an operator who restores a catalog has chosen it
+   * deliberately.
    */
   CatalogOriginState restored() {
     return new CatalogOriginState(origin, Optional.empty(), 0);

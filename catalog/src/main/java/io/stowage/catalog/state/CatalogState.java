@@ -220,8 +220,8 @@ public final class CatalogState {
   }
 
   /**
-   * A number that the sender of this request was given, but not by this state. That proves that
-   * the catalog has gone back in time, unless this state is only behind the leader's.
+   * A number that the sender of this request was given, but not by this state. That proves that the
+   * catalog has gone back in time, unless this state is only behind the leader's.
    *
    * @param witnessed the highest {@link #lastNumber} that the sender has been told
    */

@@ -16,6 +16,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcService;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ public final class ClusterMembership implements AutoCloseable {
       new PeriodicTask("refreshing the topology", this::refreshTopology);
   private final PeriodicTask failureDetection =
       new PeriodicTask("declaring nodes dead", this::detectFailures);
+  private volatile Optional<String> catalogFailure = Optional.empty();
 
   public ClusterMembership(
       Catalog catalog,
@@ -89,6 +91,11 @@ public final class ClusterMembership implements AutoCloseable {
     return view.refresh();
   }
 
+  /** Why the last refresh of the topology failed, if it did. */
+  public Optional<String> catalogFailure() {
+    return catalogFailure;
+  }
+
   public WorkerLoadMonitor loadMonitor() {
     return membershipService.loadMonitor();
   }
@@ -103,7 +110,13 @@ public final class ClusterMembership implements AutoCloseable {
   }
 
   private Duration refreshTopology() {
-    membershipService.refreshTopology();
+    try {
+      membershipService.refreshTopology();
+    } catch (StowageException e) {
+      catalogFailure = Optional.ofNullable(e.getMessage());
+      throw e;
+    }
+    catalogFailure = Optional.empty();
     registered.complete(null);
     return TICK;
   }

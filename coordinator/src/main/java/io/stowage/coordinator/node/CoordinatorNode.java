@@ -74,7 +74,8 @@ public final class CoordinatorNode implements AutoCloseable {
         JoinedCatalogIdentityFile.in(config.data(), config.secrets().clusterId());
     transport = new RpcTransport(config.secrets());
     catalog =
-        new RemoteCatalog(transport, config.seeds(), RemoteCatalog.DEFAULT_TIMEOUT, Optional.of(joined));
+        new RemoteCatalog(
+            transport, config.seeds(), RemoteCatalog.DEFAULT_TIMEOUT, Optional.of(joined));
     logins = new LoginAccountLookup(catalog);
     membership =
         new ClusterMembership(
@@ -132,7 +133,8 @@ public final class CoordinatorNode implements AutoCloseable {
     if (!isUp()) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,
-          "the coordinator is starting, or waiting for the catalog; try again shortly");
+          "the coordinator is starting, or waiting for the catalog; "
+              + membership.catalogFailure().orElse("try again shortly"));
     }
   }
 

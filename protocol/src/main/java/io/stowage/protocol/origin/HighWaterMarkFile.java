@@ -26,7 +26,8 @@ public final class HighWaterMarkFile {
   public HighWaterMarkFile(Path file, String owner) throws IOException {
     this.file = file;
     this.owner = owner;
-    byte[] stored = Arrays.copyOf(Files.exists(file) ? Files.readAllBytes(file) : new byte[0], BYTES);
+    byte[] stored =
+        Arrays.copyOf(Files.exists(file) ? Files.readAllBytes(file) : new byte[0], BYTES);
     long number = ByteBuffer.wrap(stored).getLong();
     highest = Arrays.equals(stored, encode(number)) ? number : 0;
   }

@@ -22,7 +22,10 @@ public final class CatalogRpcMethods {
   public static final RpcMethod<Nothing, MemberStatus> DESCRIBE =
       RpcMethod.of("describe", Nothing.parser(), MemberStatus.parser());
 
-  /** Lists the coordinators, for a worker that knows only its seeds. A member without a leader lists none. */
+  /**
+   * Lists the coordinators, for a worker that knows only its seeds. A member without a leader lists
+   * none.
+   */
   public static final RpcMethod<Nothing, CoordinatorAddresses> LIST_COORDINATORS =
       RpcMethod.of("list coordinators", Nothing.parser(), CoordinatorAddresses.parser());
 

@@ -27,6 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** Tests psql, JDBC, psycopg2 and our own command line against one cluster. */
 final class SqlClientsTest {
@@ -103,6 +105,30 @@ final class SqlClientsTest {
               })
           .hasMessageContaining("cancelled");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"extended", "simple"})
+  void whatIsSentTogetherIsOneTransactionUnderOneKey(String mode) throws SQLException {
+    String table = "batch_" + mode;
+    CLUSTER.execute("CREATE TABLE %s (k INTEGER NOT NULL)".formatted(table));
+    try (Connection connection = CLUSTER.connect();
+        Statement statement = connection.createStatement()) {
+      connection
+          .unwrap(BaseConnection.class)
+          .getQueryExecutor()
+          .setPreferQueryMode(PreferQueryMode.of(mode));
+      statement.execute("PREPARE put (int) AS INSERT INTO %s VALUES ($1)".formatted(table));
+      for (String each : List.of("INSERT INTO " + table + " VALUES (%s);", "EXECUTE put(%s);")) {
+        assertThatThrownBy(() -> statement.execute(each.formatted(1) + each.formatted("NULL")))
+            .hasMessageContaining("NOT NULL");
+      }
+      for (int sending = 0; sending < 2; sending++) {
+        statement.execute("SET job_key = '%s'; EXECUTE put(2); EXECUTE put(3)".formatted(table));
+      }
+    }
+    assertThat(CLUSTER.rows("SELECT k FROM %s ORDER BY k".formatted(table)))
+        .containsExactly("2", "3");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.stowage.catalog.history;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.codec.ImageProto;
@@ -45,16 +46,12 @@ public final class IdempotencyKeyStore {
    * name gets different digests.
    */
   public static Optional<ByteString> digest(JobSubmission submission) {
-    return submission
-        .key()
-        .map(
-            key ->
-                Hashing.sha256()
-                    .newHasher()
-                    .putLong(submission.userSince())
-                    .putUnencodedChars(key)
-                    .hash())
-        .map(hash -> ByteString.copyFrom(hash.asBytes(), 0, DIGEST_BYTES));
+    return submission.key().map(key -> digest(submission.userSince(), key));
+  }
+
+  public static ByteString digest(long userSince, String key) {
+    HashCode hash = Hashing.sha256().newHasher().putLong(userSince).putUnencodedChars(key).hash();
+    return ByteString.copyFrom(hash.asBytes(), 0, DIGEST_BYTES);
   }
 
   public int size() {

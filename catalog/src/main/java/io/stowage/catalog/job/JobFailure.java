@@ -9,6 +9,12 @@ public record JobFailure(SqlState state, String message) {
   private static final String IN_DOUBT =
       "the job has ended, but its output may exist; before you send it under a new key, look for its file, its folder's _SUCCESS or its Iceberg snapshot.";
 
+  /** What a keyed transaction ends with if it was rolled back through no fault of its own. */
+  public static final JobFailure LOST_TRANSACTION =
+      new JobFailure(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "this sending of the transaction was rolled back, because its coordinator was declared dead; send it again under the same key");
+
   public JobFailure {
     message = JobSubmission.prefix(message, MAX_CHARS);
   }

@@ -49,6 +49,23 @@ public record JobSubmission(
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
   }
 
+  /** Stands in for the submission of a job that has left the history. */
+  public static JobSubmission forgotten(UserIdentity user, String key) {
+    return new JobSubmission(
+        "",
+        new CoordinatorId("", 0),
+        Optional.of(key),
+        SubmissionFingerprint.NONE,
+        user.name(),
+        user.since(),
+        "",
+        List.of(),
+        true,
+        Map.of(),
+        Optional.empty(),
+        Optional.empty());
+  }
+
   /** The number of the transaction that the job is part of, if it is part of one. */
   public Optional<Long> transaction() {
     return scope.map(SessionScope::transaction).filter(number -> number != 0);

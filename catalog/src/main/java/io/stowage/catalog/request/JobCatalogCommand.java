@@ -6,12 +6,14 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
@@ -120,4 +122,11 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    * the last try the job. Replies with the job in its resulting state.
    */
   record ReportCrash(long job, long attempt) implements JobCatalogCommand<JobRecord> {}
+
+  /**
+   * Finds the job that has a user's key. It changes nothing, but is a command because a key expires
+   * by the catalog's time, which only commands are given. It needs cluster version 5.
+   */
+  record FindKeyHolder(UserIdentity user, String key)
+      implements JobCatalogCommand<Optional<KeyHolder>> {}
 }

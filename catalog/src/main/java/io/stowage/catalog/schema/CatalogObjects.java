@@ -29,6 +29,11 @@ public record CatalogObjects(
     return clusterVersion.getAsInt() >= SoftwareRelease.STRICT_RIGHTS_VERSION;
   }
 
+  /** See {@link SoftwareRelease#COMMIT_CONFLICTS_VERSION}. */
+  boolean findsAllConflicts() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.COMMIT_CONFLICTS_VERSION;
+  }
+
   /** Empty if there is no such object. */
   Optional<ObjectKind> kindOf(String key) {
     if (tables.table(key).isPresent()) {

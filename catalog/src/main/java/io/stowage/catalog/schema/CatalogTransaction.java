@@ -147,8 +147,12 @@ record CatalogTransaction(
     }
     workspace.put(
         draft.withOrigin(Optional.of(new Draft.Origin(origin.name(), latest, origin.appended()))));
-    workspace.put(
-        new Draft(origin.name(), objects.stateOf(committed), draftOf(origin.name()).origin()));
+    // Rows that came after a rename still conflict with whatever else is done to the copy or the
+    // name.
+    if (origin.name().equals(name) || !objects.findsAllConflicts()) {
+      workspace.put(
+          new Draft(origin.name(), objects.stateOf(committed), draftOf(origin.name()).origin()));
+    }
   }
 
   /** The files that the transaction's tables have, and that no other table has. */
@@ -179,7 +183,16 @@ record CatalogTransaction(
     return !now.equals(then)
         && !(now.isPresent()
             && then.filter(now.get()::differsOnlyInRowsFrom).isPresent()
-            && workspace.hasOrigin(name));
+            && workspace.hasOrigin(name)
+            && !(objects.findsAllConflicts() && meansAnotherObject(name)));
+  }
+
+  /**
+   * Rows that others add under such a name would follow the old table, and be missed in the new.
+   */
+  private boolean meansAnotherObject(String name) {
+    return objects.kindOf(privateKeyOf(name)).isPresent()
+        && draftOf(name).origin().filter(origin -> origin.name().equals(name)).isEmpty();
   }
 
   private Optional<Long> versionOf(String name) {

@@ -15,6 +15,11 @@ public record TransactionCommitter(Namespace names) {
     return names.transaction().stream().flatMap(CatalogTransaction::writtenFiles);
   }
 
+  /** Whether there is nothing to commit, because the workspace has been closed. */
+  public boolean isLost() {
+    return names.transaction().isEmpty();
+  }
+
   /** Ends the transaction, whatever has become of its COMMIT. */
   public void close() {
     names.closeTransaction();

@@ -74,6 +74,11 @@ public final class WorkspaceRegistry {
         .forEach(this::close);
   }
 
+  /** Whether an open transaction has changed the object of this name. */
+  public boolean isDrafted(String name) {
+    return byNumber.values().stream().anyMatch(workspace -> workspace.drafts.containsKey(name));
+  }
+
   Optional<Workspace> find(long number) {
     return Optional.ofNullable(byNumber.get(number));
   }

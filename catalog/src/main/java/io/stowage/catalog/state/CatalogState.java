@@ -289,6 +289,8 @@ public final class CatalogState {
 
   private synchronized Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope) {
     Namespace names = workspaces.namespaceOf(scope);
+    // Otherwise the answer would silently lack what the transaction has written.
+    names.requireOpenTransaction();
     NamespaceReader reader = new NamespaceReader(names);
     return switch (query) {
       case CatalogQuery.ReadTables(UserIdentity user, List<RequiredPrivilege> needs) ->

@@ -120,6 +120,8 @@ final class JobCommandProcessor {
       case JobCatalogCommand.TakeOver takeOver -> takeOver(takeOver, now);
       case JobCatalogCommand.Isolate isolate -> isolate(isolate, now);
       case JobCatalogCommand.ReportCrash crash -> reportCrash(crash, now);
+      case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
+          jobStore.holderOf(user, key, now);
     };
   }
 
@@ -137,6 +139,13 @@ final class JobCommandProcessor {
       throw new StowageException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the transaction's rows are no longer on two live machines; send it again when more workers are up");
+    }
+    if (committer.isLost()
+        && run.submission().key().isPresent()
+        && nodes.clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION) {
+      // A closed workspace can never be published, so the key stays free for another sending.
+      return admitAndStart(
+          new JobCatalogCommand.Refuse(run.submission(), JobFailure.LOST_TRANSACTION), now);
     }
     SubmitReply reply = admitAndStart(newJob, now);
     committer.close();
@@ -379,6 +388,7 @@ final class JobCommandProcessor {
           target,
           attempt.inputs().stream().map(JobAttempt.PinnedInput::table).toList());
     }
+    requireNoTransactionOver(name, job, command.change());
     Runnable updateDependents = editor.prepareFor(name, command.change());
     quotas.requireRoom(job.submission().user(), target, command.change());
     Optional<JobRecord> awaited =
@@ -444,6 +454,19 @@ final class JobCommandProcessor {
                         && rival.turn() > 0
                         && rival.purpose() == JobPurpose.ORDINARY))
         .isPresent();
+  }
+
+  /** A split would fail such a transaction. The system's own can be tried again later instead. */
+  private void requireNoTransactionOver(String table, JobRecord job, TableChange change) {
+    if (change instanceof TableChange.Rewrite
+        && job.submission().principal().equals(UserIdentity.SYSTEM)
+        && nodes.clusterVersion() >= SoftwareRelease.COMMIT_CONFLICTS_VERSION
+        && workspaces.isDrafted(table)) {
+      throw new StowageException(
+          SqlState.OBJECT_IN_USE,
+          "an open transaction has changed table \"%s\", so it will be split later"
+              .formatted(table));
+    }
   }
 
   private DataFile withValidReceipts(DataFile file, JobCatalogCommand.Commit commit) {

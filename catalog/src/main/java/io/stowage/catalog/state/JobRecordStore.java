@@ -9,9 +9,11 @@ import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Collection;
@@ -146,6 +148,26 @@ final class JobRecordStore {
             });
   }
 
+  /** The job that has a key, whatever was sent under it. */
+  Optional<KeyHolder> holderOf(UserIdentity user, String key, CatalogTime now) {
+    ByteString digest = IdempotencyKeyStore.digest(user.since(), key);
+    Long running = unfinishedByKey.get(digest);
+    if (running != null) {
+      JobRecord job = get(running);
+      return Optional.of(
+          new KeyHolder(
+              job.abridgedTo(0), Optional.of(job.submission().fingerprint().statement())));
+    }
+    return keys.find(digest, now)
+        .map(
+            use ->
+                new KeyHolder(
+                    find(use.job())
+                        .get()
+                        .orElseGet(() -> use.asJob(JobSubmission.forgotten(user, key))),
+                    Optional.of(use.fingerprint().statement())));
+  }
+
   JobRecord add(JobSubmission submission, CatalogTime now) {
     if (submission.key().orElse("").length() > MAX_KEY_CHARS) {
       throw new StowageException(
@@ -200,16 +222,7 @@ final class JobRecordStore {
   private static void requireRepeat(
       JobSubmission submission, long job, SubmissionFingerprint first) {
     if (!first.isRepeatedBy(submission.fingerprint())) {
-      boolean sameText = first.statement().equals(submission.fingerprint().statement());
-      throw new StowageException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "job key \"%s\" belongs to job %d, which has %s; choose another key"
-              .formatted(
-                  submission.key().orElseThrow(),
-                  job,
-                  sameText
-                      ? "different parameters or rows, or a different password"
-                      : "a different statement"));
+      throw first.mismatch(submission.fingerprint(), submission.key().orElseThrow(), job);
     }
   }
 }

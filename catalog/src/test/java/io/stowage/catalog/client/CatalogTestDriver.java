@@ -97,7 +97,8 @@ public final class CatalogTestDriver {
         token(),
         coordinator,
         key,
-        new SubmissionFingerprint(Integer.toString(text.hashCode()), Optional.empty()),
+        new SubmissionFingerprint(
+            Integer.toString(text.hashCode()), Optional.empty(), Optional.empty()),
         "admin",
         0,
         text,

@@ -111,7 +111,8 @@ final class JobHistoryBenchmark {
         UUID.randomUUID().toString(),
         coordinator,
         Optional.of("night-" + n),
-        new SubmissionFingerprint(Base64.getEncoder().encodeToString(digest), Optional.empty()),
+        new SubmissionFingerprint(
+            Base64.getEncoder().encodeToString(digest), Optional.empty(), Optional.empty()),
         "admin",
         0,
         text.toString(),

@@ -1,15 +1,8 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.history.IdempotencyKeyStore;
-import io.stowage.catalog.job.JobFilter;
-import io.stowage.catalog.job.JobMetrics;
-import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
-import io.stowage.coordinator.catalogclient.JobCatalogClient;
-import io.stowage.coordinator.request.JobSettings;
-import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -18,7 +11,6 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.protocol.version.SoftwareRelease;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 
@@ -69,39 +61,21 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
   }
 
   @Override
-  public void recordFailedCommit(JobSettings keyed, StowageException error) {
-    JobCatalogClient jobClient =
-        context.newJobClient(
-            JobSubmissionCodec.of(keyed, COMMIT.text(), context.clusterView().self()));
+  public boolean isLost(UserIdentity user, SessionScope scope) {
     try {
-      jobClient.abort(error, JobMetrics.NONE);
-    } catch (CatalogUnreachableException e) {
-      recovery.end(jobClient, error);
-      throw e;
+      var _ = resolve(user, scope, List.of(), List.of());
+      return false;
     } catch (StowageException e) {
-      // A COMMIT that has the key already differs from this one by its digest of the writes.
-      if (e.state() != SqlState.INVALID_PARAMETER_VALUE) {
+      if (e.state() != SqlState.SERIALIZATION_FAILURE) {
         throw e;
       }
+      return true;
     }
   }
 
   @Override
-  public boolean hasSucceeded(UserIdentity user, String key) {
-    var filter =
-        new JobFilter(
-            JobFilter.Range.ALL,
-            // An older job has given its key up.
-            new JobFilter.Range(
-                Instant.now().toEpochMilli() - IdempotencyKeyStore.LIFE_MS, Long.MAX_VALUE),
-            List.of(key),
-            List.of(user.name()),
-            List.of(),
-            List.of(JobState.DONE));
-    return context
-        .catalog()
-        .jobs(new CatalogQuery.ListJobs(filter, true, false, CatalogQuery.MAX_PAGE))
-        .anyMatch(job -> filter.accepts(job) && job.submission().principal().equals(user));
+  public int clusterVersion() {
+    return context.clusterView().topology().clusterVersion();
   }
 
   private long open(String token) {

@@ -1,9 +1,9 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.activity.ClusterActivity;
@@ -86,6 +86,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       new AdmissionQueue(Integer.MAX_VALUE, 0, System::nanoTime);
 
   private final JobRecovery recovery;
+  private final CatalogJobKeys keys;
   private volatile boolean hasUserJobsElsewhere;
 
   /** The keys of {@code engines} are the names that {@code SET engine} takes. */
@@ -125,6 +126,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     this.tempSpace = new TempSpaceTracker(DiskCapacity.bytesOf(spools));
     this.queue = new AdmissionQueue(capacity.jobs(), options.maxQueued(), System::nanoTime);
     this.recovery = new JobRecovery(context, queue);
+    this.keys = new CatalogJobKeys(context, recovery);
     CopyInputSpool.deleteLeftovers(spools);
   }
 
@@ -200,7 +202,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                     context,
                     request,
                     cancellation,
-                    Instant.now(),
+                    request.now(),
                     new JobMonitor(request, OptionalLong::empty, context.log()))
                 .run());
       }
@@ -271,8 +273,15 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public void recordFailure(JobSettings jobSettings, String text, StowageException failure) {
-    record(JobSubmissionCodec.of(jobSettings, text, context.clusterView().self()), failure);
+  public Optional<KeyHolder> recordFailure(
+      JobSettings jobSettings, String text, StowageException failure) {
+    return keys.recordFailure(
+        JobSubmissionCodec.of(jobSettings, text, context.clusterView().self()), failure);
+  }
+
+  @Override
+  public Optional<KeyHolder> holderOfKey(UserIdentity user, String key) {
+    return keys.holderOf(user, key);
   }
 
   /**
@@ -317,7 +326,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       Optional<CopyInputSpool> input,
       StatementCancellation cancellation,
       Function<JobLifecycle, AttemptOutcome.Final> runJob) {
-    Instant now = Instant.now();
+    Instant now = request.now();
     JobSubmission submission =
         JobSubmissionCodec.of(
             request, input.flatMap(CopyInputSpool::digest), context.clusterView().self());
@@ -392,21 +401,9 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             cancellation,
             spool -> ((StatementReply.Done) admit(request, Optional.of(spool), cancellation)).tag(),
             failure ->
-                record(
+                keys.recordFailure(
                     JobSubmissionCodec.of(request.withoutKey(), context.clusterView().self()),
                     failure)));
-  }
-
-  /** Records a failed job if possible. The client gets the original failure either way. */
-  private void record(JobSubmission submission, StowageException failure) {
-    JobCatalogClient jobClient = context.newJobClient(submission);
-    try {
-      jobClient.abort(failure, JobMetrics.NONE);
-    } catch (CatalogUnreachableException _) {
-      recovery.end(jobClient, failure);
-    } catch (StowageException _) {
-      // The catalog would not take the job, as when its key belongs to another statement.
-    }
   }
 
   /** Leaves unfinished jobs to other coordinators, or to this one's next start. */

@@ -39,6 +39,7 @@ record SchemaStatementRunner(
 
     JobCatalogClient jobClient =
         context.newJobClient(JobSubmissionCodec.of(request, context.clusterView().self()));
+    cancellation.belongsTo(jobClient::answeringId);
     JobRecord job;
     try {
       job = send(cancellation.polled(this::command), jobClient);

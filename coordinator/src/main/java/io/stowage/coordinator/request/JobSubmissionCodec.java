@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -62,7 +63,7 @@ public final class JobSubmissionCodec {
         request.jobSettings(),
         request.statement().text(),
         request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
-        input,
+        () -> fingerprint(request, input),
         request.statement() instanceof SqlStatement.WriteToIceberg iceberg
             ? iceberg.write().writes()
             : request.statement().writes(),
@@ -73,17 +74,32 @@ public final class JobSubmissionCodec {
   /** The submission of a text that could not be parsed or bound. */
   public static JobSubmission of(JobSettings jobSettings, String text, CoordinatorId coordinator) {
     return submission(
-        jobSettings, text, List.of(), Optional.empty(), Optional.empty(), false, coordinator);
+        jobSettings,
+        text,
+        List.of(),
+        () -> fingerprint(text, List.of(), Optional.empty(), Optional.empty()),
+        Optional.empty(),
+        false,
+        coordinator);
   }
 
-  /** A short text that is the same for two requests with the same text and parameters. */
-  public static String identityOf(StatementRequest request) {
-    SubmissionFingerprint own =
-        fingerprint(
-            request.statement().text(),
-            request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
-            Optional.empty());
-    return own.statement() + own.data().orElse("");
+  /** What a job key stands for if this request is sent under it. */
+  public static SubmissionFingerprint fingerprint(
+      StatementRequest request, Optional<HashCode> input) {
+    return request
+        .onlyWrite()
+        .orElseGet(
+            () ->
+                fingerprint(
+                    request.statement().text(),
+                    request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
+                    input,
+                    request.context()));
+  }
+
+  /** The form that a text has in a fingerprint. */
+  public static String digestOf(String text) {
+    return shortened(Hashing.sha256().hashUnencodedChars(text));
   }
 
   /** The submission must not be abridged. */
@@ -146,7 +162,7 @@ public final class JobSubmissionCodec {
       JobSettings jobSettings,
       String text,
       List<String> parameters,
-      Optional<HashCode> input,
+      Supplier<SubmissionFingerprint> fingerprint,
       Optional<String> target,
       boolean writesOutside,
       CoordinatorId coordinator) {
@@ -154,9 +170,7 @@ public final class JobSubmissionCodec {
             UUID.randomUUID().toString(),
             coordinator,
             jobSettings.key(),
-            jobSettings.key().isPresent()
-                ? fingerprint(text, parameters, input)
-                : SubmissionFingerprint.NONE,
+            jobSettings.key().isPresent() ? fingerprint.get() : SubmissionFingerprint.NONE,
             jobSettings.user().name(),
             jobSettings.user().since(),
             text,
@@ -173,7 +187,7 @@ public final class JobSubmissionCodec {
    * on one connection and leave open on the next.
    */
   private static SubmissionFingerprint fingerprint(
-      String text, List<String> parameters, Optional<HashCode> input) {
+      String text, List<String> parameters, Optional<HashCode> input, Optional<String> context) {
     Hasher data = Hashing.sha256().newHasher();
     for (String parameter : parameters) {
       Optional<String> value = valueOf(parameter);
@@ -181,10 +195,11 @@ public final class JobSubmissionCodec {
     }
     input.ifPresent(digest -> data.putBytes(digest.asBytes()));
     return new SubmissionFingerprint(
-        shortened(Hashing.sha256().hashUnencodedChars(text)),
+        digestOf(text),
         parameters.isEmpty() && input.isEmpty()
             ? Optional.empty()
-            : Optional.of(shortened(data.hash())));
+            : Optional.of(shortened(data.hash())),
+        context);
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
@@ -25,12 +24,8 @@ public interface SessionWorkspaces {
   NameResolution resolve(
       UserIdentity user, SessionScope scope, List<String> searchPath, List<String> names);
 
-  /**
-   * Makes an error the outcome of a transaction's key, unless the key has one. An earlier sending
-   * of the transaction that is still on its way then cannot be published any more.
-   */
-  void recordFailedCommit(JobSettings keyed, StowageException error);
+  /** Whether the transaction has been rolled back, as when its coordinator was declared dead. */
+  boolean isLost(UserIdentity user, SessionScope scope);
 
-  /** Whether a job of this user has succeeded under the key. */
-  boolean hasSucceeded(UserIdentity user, String key);
+  int clusterVersion();
 }

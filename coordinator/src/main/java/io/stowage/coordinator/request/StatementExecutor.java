@@ -1,6 +1,8 @@
 package io.stowage.coordinator.request;
 
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.StatementDescription;
@@ -32,6 +34,15 @@ public interface StatementExecutor {
   /** Whether a job that came just now would probably wait long, or be refused. */
   boolean isCrowded();
 
-  /** Records as a failed job a text that never got as far as being executed. */
-  void recordFailure(JobSettings jobSettings, String text, StowageException failure);
+  /**
+   * Records as a failed job a text that never got as far as being executed. Under a key, that is
+   * the key's outcome from now on, unless the key has a job already. Throws if it cannot tell
+   * which.
+   *
+   * @return the job that had the key already
+   */
+  Optional<KeyHolder> recordFailure(JobSettings jobSettings, String text, StowageException failure);
+
+  /** The job that has a user's key, whether or not it has ended. */
+  Optional<KeyHolder> holderOfKey(UserIdentity user, String key);
 }

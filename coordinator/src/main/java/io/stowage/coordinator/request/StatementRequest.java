@@ -1,10 +1,12 @@
 package io.stowage.coordinator.request;
 
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,16 +14,42 @@ import java.util.Optional;
  * A statement to run, with the values of its parameters.
  *
  * @param parsing how long its text took to parse, which counts as planning
+ * @param transactionStart what {@code now()} gives, if that is not the time of the statement
+ * @param context as in {@link SubmissionFingerprint}
+ * @param onlyWrite for the COMMIT of a transaction with one write, that write's fingerprint
  */
 public record StatementRequest(
     JobSettings jobSettings,
     SqlStatement statement,
     List<ParameterValue> parameters,
-    Duration parsing) {
+    Duration parsing,
+    Optional<Instant> transactionStart,
+    Optional<String> context,
+    Optional<SubmissionFingerprint> onlyWrite) {
   public static final String SYSTEM_SCHEMA = "system.";
 
   public StatementRequest {
     parameters = List.copyOf(parameters);
+  }
+
+  /** A request that no session has sent. */
+  public StatementRequest(
+      JobSettings jobSettings,
+      SqlStatement statement,
+      List<ParameterValue> parameters,
+      Duration parsing) {
+    this(
+        jobSettings,
+        statement,
+        parameters,
+        parsing,
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  public Instant now() {
+    return transactionStart.orElseGet(Instant::now);
   }
 
   /** The form of the input that the client sends after the statement, if it sends any. */
@@ -43,7 +71,8 @@ public record StatementRequest(
   }
 
   public StatementRequest with(JobSettings other) {
-    return new StatementRequest(other, statement, parameters, parsing);
+    return new StatementRequest(
+        other, statement, parameters, parsing, transactionStart, context, onlyWrite);
   }
 
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */

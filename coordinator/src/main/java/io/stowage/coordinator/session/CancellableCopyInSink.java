@@ -5,10 +5,10 @@ import io.stowage.coordinator.reply.CopyInSink;
 import java.nio.ByteBuffer;
 
 /** The input of a COPY, which its session closes if the client goes before it is complete. */
-record CancellableCopyInSink(CopyInSink sink, OpenStatements.OpenStatement entry)
-    implements CopyInSink {
-  static CopyInSink of(CopyInSink sink, OpenStatements.OpenStatement entry) {
-    CopyInSink open = new CancellableCopyInSink(sink, entry);
+record CancellableCopyInSink(
+    CopyInSink sink, OpenStatements.OpenStatement entry, Runnable onSuccess) implements CopyInSink {
+  static CopyInSink of(CopyInSink sink, OpenStatements.OpenStatement entry, Runnable onSuccess) {
+    CopyInSink open = new CancellableCopyInSink(sink, entry, onSuccess);
     entry.holding(open::close);
     return open;
   }
@@ -20,7 +20,9 @@ record CancellableCopyInSink(CopyInSink sink, OpenStatements.OpenStatement entry
 
   @Override
   public CommandTag finish() {
-    return entry.resume(sink::finish);
+    CommandTag tag = entry.resume(sink::finish);
+    onSuccess.run();
+    return tag;
   }
 
   @Override

@@ -1,10 +1,11 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -12,28 +13,37 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.PasswordHashing;
 import io.stowage.sql.pgcatalog.SessionDirectory;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server side of one client connection. Its calls block, and must come from one thread at a
  * time, which must not be interrupted. {@link #cancel} and {@link #close} may be called from any
  * other thread.
+ *
+ * <p>Every error must pass {@link #settle} before the client is sent it. Those that these methods
+ * throw have passed already, and pass again unchanged.
  */
 public final class ClientSession implements AutoCloseable {
   private final UserIdentity user;
@@ -43,6 +53,15 @@ public final class ClientSession implements AutoCloseable {
   private final SessionNameResolver names;
   private final OpenStatements openStatements = new OpenStatements();
   private final PgCatalogQueries catalogQueries;
+  private final KeyOutcomes outcomes;
+
+  /** A statement that has taken a job key. Its text is empty if it stands for a transaction. */
+  private record KeyedStatement(String key, Optional<String> text, Supplier<OptionalLong> job) {}
+
+  /** The running statement, if it has a key of its own. */
+  private Optional<KeyedStatement> keyed = Optional.empty();
+
+  private @Nullable StowageException latestSettled;
 
   /**
    * How long the latest text took to parse. The first statement that runs after it counts this as
@@ -54,8 +73,10 @@ public final class ClientSession implements AutoCloseable {
     this.user = user;
     this.executor = executor;
     catalogQueries = new PgCatalogQueries(user, settings, executor);
-    this.transaction = new TransactionBlock(user, executor, settings);
     this.names = new SessionNameResolver(executor);
+    this.outcomes = new KeyOutcomes(user, executor, settings);
+    this.transaction =
+        new TransactionBlock(user, executor, settings, names, outcomes, this::submit);
   }
 
   public String user() {
@@ -91,9 +112,72 @@ public final class ClientSession implements AutoCloseable {
     return transaction.hasFailed();
   }
 
-  /** Says that the client has been sent an error, which fails its transaction as in PostgreSQL. */
-  public void noteError() {
-    transaction.fail();
+  /** How long the client may stay silent now. */
+  public Optional<Duration> idleLimit() {
+    return settings
+        .limit(SettingDefinition.IDLE_TIMEOUT)
+        .filter(_ -> transaction.isOpen() && !transaction.isImplicit());
+  }
+
+  /** A number for a new cursor, which is greater than those of all before it. */
+  public long nextPosition() {
+    return transaction.nextPosition();
+  }
+
+  /** After each rollback, the listener is given the last position that has not been undone. */
+  public void onRollback(LongConsumer listener) {
+    transaction.onRollback(listener);
+  }
+
+  /**
+   * Fails the transaction as in PostgreSQL, and settles any job key that the error concerns.
+   * Returns what the client is to be told: see {@link KeyOutcomes}.
+   */
+  public StowageException settle(StowageException error) {
+    if (error.equals(latestSettled)) {
+      return error;
+    }
+    takeKeyFor(Optional.empty());
+    StowageException told =
+        keyed
+            .filter(own -> !isOutcomeOf(own, error))
+            .map(own -> outcomes.settle(own.key(), own.text(), error))
+            .orElse(error);
+    keyed = Optional.empty();
+    return failTransaction(told);
+  }
+
+  /**
+   * Starts a message or continues one: until it ends, settings can be undone and time stands still.
+   */
+  public void beginMessage() {
+    settings.beginTransaction();
+  }
+
+  /**
+   * Says that a statement of the extended protocol is about to run.
+   *
+   * @param isLast tells whether nothing else will run before the Sync. It is asked only if that
+   *     matters.
+   */
+  public void beginStep(SqlStatement statement, BooleanSupplier isLast) {
+    if (!transaction.isOpen()
+        && (ImplicitTransactionRule.mayWrite(statement)
+            || (settings.hasKey() && ImplicitTransactionRule.isQuery(statement)))
+        && !isLast.getAsBoolean()) {
+      transaction.beginImplicitly();
+    }
+  }
+
+  /**
+   * Ends a message, or the messages before a Sync, and commits them unless they are within a BEGIN.
+   */
+  public void endMessage() {
+    try {
+      transaction.endMessage();
+    } catch (StowageException e) {
+      throw settle(e);
+    }
   }
 
   /** Runs the statements of one message, as one transaction where that is needed and safe. */
@@ -116,9 +200,7 @@ public final class ClientSession implements AutoCloseable {
       parsing = Duration.ofNanos(System.nanoTime() - start);
       return statements;
     } catch (StowageException e) {
-      executor.recordFailure(settings.take(user, true), PasswordHashing.cutFrom(text), e);
-      transaction.fail();
-      throw e;
+      throw failBeforeRunning(PasswordHashing.cutFrom(text), e);
     }
   }
 
@@ -137,63 +219,78 @@ public final class ClientSession implements AutoCloseable {
    * The types of a statement's parameters, and the fields of its {@link StatementReply.Rows}. This
    * binds a SELECT, as executing it does again: where both are wanted at once, take the fields from
    * the reply.
+   *
+   * @param infersTypes whether the caller needs the types of parameters that it has not declared
    */
+  public StatementDescription describe(
+      SqlStatement statement, List<Optional<DataType>> declared, boolean infersTypes) {
+    try {
+      transaction.requireAccepted(statement);
+      return timeZone().apply(() -> bind(statement, declared));
+    } catch (StowageException e) {
+      if (!infersTypes
+          && !transaction.hasFailed()
+          && transaction.hasKey()
+          && statement instanceof SqlStatement.Planned
+          && ImplicitTransactionRule.mayWrite(statement)) {
+        // It may be a repeat, whose tables are gone. Running it tells, or else meets the error
+        // again.
+        return StatementDescription.NOTHING;
+      }
+      throw isJob(statement) && !transaction.hasFailed()
+          ? failBeforeRunning(statement.text(), e)
+          : failTransaction(e);
+    }
+  }
+
+  /** For a caller that needs all of the description. */
   public StatementDescription describe(SqlStatement statement, List<Optional<DataType>> declared) {
-    transaction.requireAccepted(statement);
+    return describe(statement, declared, true);
+  }
+
+  private StatementDescription bind(SqlStatement statement, List<Optional<DataType>> declared) {
     if (statement instanceof SqlStatement.ShowSetting show) {
       return StatementDescription.ofResult(SessionSettings.fields(show));
     }
     Optional<LazilyParsedQuery> ofCatalogs = PgCatalogQueries.queryOf(statement);
     if (ofCatalogs.isPresent()) {
-      return timeZone()
-          .apply(
-              () ->
-                  cancellable(
-                      cancellation ->
-                          catalogQueries.describe(
-                              settingsInScope(), ofCatalogs.get(), declared, cancellation)));
+      return cancellable(
+          cancellation ->
+              catalogQueries.describe(
+                  transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
-    try {
-      var resolved = resolve(statement, settings.take(user, false));
-      return timeZone()
-          .apply(
-              () ->
-                  cancellable(
-                      _ -> executor.describe(resolved.settings(), resolved.statement(), declared)));
-    } catch (StowageException e) {
-      if (StatementRequest.isJob(statement) && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-        executor.recordFailure(settings.take(user, true), statement.text(), e);
-      }
-      throw e;
-    }
+    var resolved = resolve(statement);
+    return cancellable(_ -> executor.describe(resolved.settings(), resolved.statement(), declared));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
   public StatementReply execute(SqlStatement statement, List<ParameterValue> parameters) {
-    transaction.requireAccepted(statement);
+    keyed = Optional.empty();
     try {
+      transaction.requireAccepted(statement);
       return timeZone().apply(() -> dispatch(statement, parameters));
-    } catch (RuntimeException e) {
-      transaction.fail();
-      throw e;
+    } catch (StowageException e) {
+      // A key that waits for the next job is not used up by an error of anything else.
+      throw keyed.isPresent() ? settle(e) : failTransaction(e);
     }
   }
 
   private StatementReply dispatch(SqlStatement statement, List<ParameterValue> parameters) {
     switch (statement) {
       case SqlStatement.SetSetting set -> settings.set(set.name(), set.value(), set.local());
-      case SqlStatement.ResetSetting reset -> settings.reset(reset.name());
-      case SqlStatement.Begin _ -> transaction.begin();
+      case SqlStatement.ResetSetting reset -> settings.reset(reset.name(), reset.local());
+      case SqlStatement.Begin begin -> transaction.begin(begin.modes());
       case SqlStatement.Commit _ -> {
         if (transaction.hasFailed()) {
-          return dispatch(new SqlStatement.Rollback(statement.text()), parameters);
+          transaction.commitAfterFailure();
+          return new StatementReply.Done(CommandTag.of(new SqlStatement.Rollback(""), 0));
         }
-        commit();
+        transaction.commit();
       }
       case SqlStatement.Savepoint savepoint -> transaction.apply(savepoint);
       case SqlStatement.Rollback _ -> transaction.rollBack();
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> {
-        settings.reset(Optional.empty());
+        settings.reset(Optional.empty(), false);
         names.dropTemporaryTables();
       }
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardTemporary _) -> {
@@ -224,20 +321,22 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.AlterColumns _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
-        return transaction.run(requestFor(statement, parameters), this::submit);
+        transaction.prepareFor(statement);
+        return transaction.run(requestFor(statement, parameters));
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
   }
 
-  /** The texts of the values in a select list without FROM, such as the arguments of EXECUTE. */
-  public List<Optional<String>> evaluate(LazilyParsedQuery selectList) {
+  /** The texts of the arguments of an EXECUTE, cast to the types of its parameters. */
+  public List<Optional<String>> evaluate(LazilyParsedQuery selectList, List<PgType> types) {
     return timeZone()
         .apply(
             () ->
                 cancellable(
                     cancellation ->
-                        catalogQueries.evaluate(settingsInScope(), selectList, cancellation)));
+                        catalogQueries.evaluate(
+                            transaction.settingsInScope(), selectList, types, cancellation)));
   }
 
   /**
@@ -259,51 +358,97 @@ public final class ClientSession implements AutoCloseable {
    */
   @Override
   public void close() {
-    transaction.noteClientGone();
+    outcomes.noteClientGone();
     openStatements.close();
     transaction.abandon();
     names.shutDown();
   }
 
+  private static boolean isJob(SqlStatement statement) {
+    return PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement);
+  }
+
   private StatementRequest requestFor(SqlStatement statement, List<ParameterValue> parameters) {
-    JobSettings own =
-        settings.take(
-            user,
-            PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement));
     Duration parsed = parsing;
     parsing = Duration.ZERO;
     try {
-      var resolved = resolve(statement, own);
-      return new StatementRequest(resolved.settings(), resolved.statement(), parameters, parsed);
-    } catch (StowageException e) {
-      if (!e.state().leavesOutcomeUnknown()) {
-        executor.recordFailure(own, statement.text(), e);
+      var resolved = resolve(statement);
+      if (settings.isReadOnly()) {
+        ReadOnlyRule.requireAllowed(resolved.statement());
       }
-      throw e;
+      return new StatementRequest(
+          resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),
+          resolved.statement(),
+          parameters,
+          parsed,
+          settings.transactionStart(),
+          transaction.keysCoverContext()
+              ? Optional.of(contextOf(statement, resolved))
+              : Optional.empty(),
+          Optional.empty());
+    } catch (StowageException e) {
+      throw failBeforeRunning(statement.text(), e);
     }
   }
 
-  private SessionNameResolver.ResolvedStatement resolve(SqlStatement statement, JobSettings own) {
-    return names.resolve(statement, own, settings.searchPath(), transaction.workspace());
+  /**
+   * What else decides what a statement writes. The search path stands for the meaning of its names,
+   * since the first sending may itself have changed what they mean, as by dropping a table. A
+   * transaction's writes to temporary tables are not tied to this session, because a repeat runs
+   * them.
+   */
+  private String contextOf(SqlStatement statement, SessionNameResolver.ResolvedStatement resolved) {
+    List<Object> parts = new ArrayList<>();
+    if (!timeZone().isUtc()) {
+      parts.add(timeZone().name());
+    }
+    List<String> path = settings.searchPath();
+    if (!path.equals(SessionNameResolver.ONLY_PUBLIC)
+        && !SessionNameResolver.unqualifiedNames(statement).isEmpty()) {
+      parts.add(path);
+    }
+    if (!transaction.isOpen()
+        && resolved.statement().changes().stream().anyMatch(ObjectNames::isTemporary)) {
+      parts.add(resolved.settings().scope().temporary());
+    }
+    return parts.isEmpty() ? "" : JobSubmissionCodec.digestOf(parts.toString());
   }
 
-  /** For work that is not the next job, and has no unqualified names. */
-  private JobSettings settingsInScope() {
-    return settings
-        .take(user, false)
-        .within(names.scope(transaction.workspace()), NameResolution.PUBLIC);
+  private SessionNameResolver.ResolvedStatement resolve(SqlStatement statement) {
+    return names.resolve(
+        statement, settings.forJob(user), settings.searchPath(), transaction.workspace());
   }
 
-  void commit() {
+  /** Records a text that never got as far as being executed, and settles its error. */
+  private StowageException failBeforeRunning(String text, StowageException error) {
+    takeKeyFor(Optional.of(text));
+    if (keyed.isEmpty() && !error.state().leavesOutcomeUnknown()) {
+      var _ = executor.recordFailure(settings.forJob(user), text, error);
+    }
+    return settle(error);
+  }
 
-    transaction.commit(
-        (key, writes) ->
-            submit(
-                new StatementRequest(
-                    settingsInScope().withKey(key),
-                    SessionWorkspaces.COMMIT,
-                    List.of(new ParameterValue.Untyped(Optional.of(writes))),
-                    Duration.ZERO)));
+  /** A key that waits for the next job belongs to whatever fails on the way to being that job. */
+  private void takeKeyFor(Optional<String> text) {
+    if (keyed.isEmpty() && !transaction.isOneJob()) {
+      keyed = settings.takeKey().map(key -> new KeyedStatement(key, text, OptionalLong::empty));
+    }
+  }
+
+  /**
+   * Whether the error is already the catalog's answer under the key: the outcome of a job, or 22023
+   * because the key has another. An internal error may have struck after the job was published.
+   */
+  private static boolean isOutcomeOf(KeyedStatement statement, StowageException error) {
+    return statement.job().get().isPresent()
+        ? error.state() != SqlState.INTERNAL_ERROR
+        : SubmissionFingerprint.isMismatch(error);
+  }
+
+  private StowageException failTransaction(StowageException error) {
+    StowageException told = error.equals(latestSettled) ? error : transaction.fail(error);
+    latestSettled = told;
+    return told;
   }
 
   private StatementReply run(StatementRequest request, StatementCancellation cancellation) {
@@ -321,21 +466,30 @@ public final class ClientSession implements AutoCloseable {
    * Does work that is no statement of its own, and that a cancel or a timeout ends all the same.
    */
   private <T> T cancellable(Function<StatementCancellation, T> work) {
-    OpenStatements.OpenStatement entry = openStatements.start(false);
-    settings.timeout().ifPresent(entry::limitTo);
+    StatementCancellation cancellation = new StatementCancellation();
+    OpenStatements.OpenStatement entry = openStatements.start(cancellation, false);
+    settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
     try {
-      return entry.cancellation().polled(() -> work.apply(entry.cancellation()));
+      return cancellation.polled(() -> work.apply(cancellation));
     } finally {
       entry.end();
     }
   }
 
   private StatementReply submit(StatementRequest request) {
-    OpenStatements.OpenStatement entry =
-        openStatements.start(request.jobSettings().key().isPresent());
-    settings.timeout().ifPresent(entry::limitTo);
+    StatementCancellation cancellation = new StatementCancellation();
+    Optional<String> text =
+        Optional.of(request.statement())
+            .filter(own -> !own.equals(SessionWorkspaces.COMMIT))
+            .map(SqlStatement::text);
+    keyed =
+        request.jobSettings().key().map(key -> new KeyedStatement(key, text, cancellation::jobId));
+    OpenStatements.OpenStatement entry = openStatements.start(cancellation, keyed.isPresent());
+    settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
     try {
-      return switch (run(request, entry.cancellation())) {
+      StatementReply reply = run(request, cancellation);
+      keyed = keyed.filter(_ -> reply instanceof StatementReply.CopyIn);
+      return switch (reply) {
         case StatementReply.Done done -> {
           entry.end();
           yield done;
@@ -345,7 +499,8 @@ public final class ClientSession implements AutoCloseable {
         case StatementReply.CopyOut(ResultRowStream rows) ->
             new StatementReply.CopyOut(CancellableRowStream.of(rows, entry));
         case StatementReply.CopyIn(int columns, CopyInSink sink) ->
-            new StatementReply.CopyIn(columns, CancellableCopyInSink.of(sink, entry));
+            new StatementReply.CopyIn(
+                columns, CancellableCopyInSink.of(sink, entry, () -> keyed = Optional.empty()));
       };
     } catch (RuntimeException e) {
       entry.end();

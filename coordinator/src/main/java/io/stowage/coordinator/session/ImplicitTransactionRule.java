@@ -1,13 +1,13 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Decides whether the statements of one message run as one transaction, as they do in PostgreSQL.
- *
- * <p>They do not if one of them has a job key, or cannot be rolled back. Nor do they if only the
- * last one writes, since that is atomic anyway and a transaction would only cost time.
+ * Decides whether the statements of one message need a workspace to be one transaction, as they are
+ * in PostgreSQL. They do not if only the last one writes, since that is atomic anyway.
  */
 final class ImplicitTransactionRule {
   private ImplicitTransactionRule() {}
@@ -16,27 +16,49 @@ final class ImplicitTransactionRule {
     return statement instanceof SqlStatement.Commit || statement instanceof SqlStatement.Rollback;
   }
 
-  /** Looks at the statements up to the first COMMIT or ROLLBACK. */
-  static boolean appliesTo(List<SqlStatement> statements) {
-    boolean hasWritten = false;
-    boolean goesOn = false;
-    for (SqlStatement statement : statements) {
-      goesOn |= hasWritten && !(statement instanceof SqlStatement.Commit);
-      if (endsTransaction(statement)) {
-        break;
+  /** The statements up to the first COMMIT or ROLLBACK, with that. */
+  static List<SqlStatement> firstTransaction(List<SqlStatement> statements) {
+    for (int i = 0; i < statements.size(); i++) {
+      if (endsTransaction(statements.get(i))) {
+        return statements.subList(0, i + 1);
       }
-      if (setsKey(statement)
-          || (statement.changes().isEmpty()
-              && TransactionChanges.describeChange(statement).isPresent())) {
-        return false;
-      }
-      hasWritten |= !statement.changes().isEmpty();
     }
-    return goesOn;
+    return statements;
   }
 
-  private static boolean setsKey(SqlStatement statement) {
+  /** Under a key, a query before the write needs one too, or it would take the key for itself. */
+  static boolean appliesTo(List<SqlStatement> transaction, boolean hasKey) {
+    boolean hasWritten = false;
+    boolean hasKeyedQuery = false;
+    for (SqlStatement statement : transaction) {
+      if ((hasWritten && !(statement instanceof SqlStatement.Commit))
+          || (hasKeyedQuery && mayWrite(statement))) {
+        return true;
+      }
+      hasKey |= keySetBy(statement).isPresent();
+      hasWritten |= mayWrite(statement);
+      hasKeyedQuery |= hasKey && isQuery(statement);
+    }
+    return false;
+  }
+
+  /** Only the gateway knows what an EXECUTE names. */
+  static boolean mayWrite(SqlStatement statement) {
+    return !statement.changes().isEmpty()
+        || TransactionChanges.describeChange(statement).isPresent()
+        || statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Execute _);
+  }
+
+  static boolean isQuery(SqlStatement statement) {
+    return statement instanceof SqlStatement.Planned
+        || statement instanceof SqlStatement.Explain
+        || statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Declare _);
+  }
+
+  static Optional<String> keySetBy(SqlStatement statement) {
     return statement instanceof SqlStatement.SetSetting set
-        && set.name().equals(SettingDefinition.JOB_KEY.name());
+            && set.name().equals(SettingDefinition.JOB_KEY.name())
+        ? Optional.of(set.value()).filter(key -> !key.isEmpty())
+        : Optional.empty();
   }
 }

@@ -15,7 +15,7 @@ import java.util.Optional;
  *
  * <p>If a message only writes, its client has learnt nothing until it is over. So its replies are
  * held back until it is published, and it is run again if it loses a race, as a single job would
- * be.
+ * be. Under a key it is not, since the lost race is then the outcome of that key.
  */
 record MessageRunner<E extends Exception>(
     ClientSession session,
@@ -24,31 +24,29 @@ record MessageRunner<E extends Exception>(
     MessageResponder<E> responder) {
   private static final int MOST_TRIES = 16;
 
+  /**
+   * After an exception, the caller must have the session {@linkplain ClientSession#settle settle}
+   * it.
+   */
   void run(List<SqlStatement> statements) throws E {
-    try {
-      if (statements.stream().allMatch(MessageRunner::isOnlyAcknowledged)
-          && beginsTransaction(statements)) {
-        runUntilPublished(statements);
+    List<SqlStatement> rest = statements;
+    while (!rest.isEmpty()) {
+      List<SqlStatement> own = ImplicitTransactionRule.firstTransaction(rest);
+      boolean isFresh = !transaction.isOpen();
+      begin(own);
+      if (isFresh
+          && transaction.isImplicit()
+          && !transaction.hasKey()
+          && own.stream().allMatch(MessageRunner::isOnlyAcknowledged)) {
+        runUntilPublished(own);
       } else {
-        runInTurn(statements);
+        for (SqlStatement statement : own) {
+          responder.runAndReply(statement);
+        }
       }
-    } finally {
-      if (transaction.isImplicit()) {
-        transaction.rollBack();
-      }
+      rest = rest.subList(own.size(), rest.size());
     }
-  }
-
-  private void runInTurn(List<SqlStatement> statements) throws E {
-    for (int i = 0; i < statements.size(); i++) {
-      if (i == 0 || ImplicitTransactionRule.endsTransaction(statements.get(i - 1))) {
-        beginsTransaction(statements.subList(i, statements.size()));
-      }
-      responder.runAndReply(statements.get(i));
-    }
-    if (transaction.isImplicit()) {
-      session.commit();
-    }
+    session.endMessage();
   }
 
   private void runUntilPublished(List<SqlStatement> statements) throws E {
@@ -78,19 +76,23 @@ record MessageRunner<E extends Exception>(
       for (SqlStatement statement : statements) {
         tags.add(((StatementReply.Done) session.execute(statement, List.of())).tag());
       }
-      session.commit();
+      session.endMessage();
       return Optional.empty();
     } catch (StowageException e) {
       return Optional.of(e);
     }
   }
 
-  /** Begins an implicit transaction if the statements up to the next COMMIT need one. */
-  private boolean beginsTransaction(List<SqlStatement> statements) {
-    if (!settings.hasKey() && ImplicitTransactionRule.appliesTo(statements)) {
+  private void begin(List<SqlStatement> statements) {
+    session.beginMessage();
+    if (ImplicitTransactionRule.appliesTo(statements, settings.hasKey())) {
       transaction.beginImplicitly();
     }
-    return transaction.isImplicit();
+    // A repeat must be known for one at its first write, even if its key is set after that.
+    statements.stream()
+        .flatMap(statement -> ImplicitTransactionRule.keySetBy(statement).stream())
+        .findFirst()
+        .ifPresent(transaction::expectKey);
   }
 
   /** Whether the whole reply is a command tag. */

@@ -27,17 +27,14 @@ final class OpenStatements {
 
   /** One statement. */
   final class OpenStatement {
-    private final StatementCancellation cancellation = new StatementCancellation();
+    private final StatementCancellation cancellation;
     private final boolean keyed;
     private final CompletableFuture<Boolean> timer = new CompletableFuture<>();
     private Runnable release = () -> {};
 
-    private OpenStatement(boolean keyed) {
+    private OpenStatement(StatementCancellation cancellation, boolean keyed) {
+      this.cancellation = cancellation;
       this.keyed = keyed;
-    }
-
-    StatementCancellation cancellation() {
-      return cancellation;
     }
 
     void limitTo(Duration time) {
@@ -101,13 +98,13 @@ final class OpenStatements {
     }
   }
 
-  synchronized OpenStatement start(boolean keyed) {
+  synchronized OpenStatement start(StatementCancellation cancellation, boolean keyed) {
     if (entries.size() >= MOST) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session may have %d results open; close some".formatted(MOST));
     }
-    OpenStatement entry = new OpenStatement(keyed);
+    OpenStatement entry = new OpenStatement(cancellation, keyed);
     if (closed && !keyed) {
       entry.cancellation.cancel(CLIENT_LEFT);
     }

@@ -24,7 +24,7 @@ import io.stowage.sql.interpreter.VirtualTable;
 import io.stowage.sql.pgcatalog.CatalogSession;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.pgcatalog.SessionDirectory;
-import io.stowage.sql.pgtype.PgValues;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Answers one session's queries of pg_catalog and information_schema, on its coordinator. */
@@ -115,19 +114,14 @@ final class PgCatalogQueries implements CatalogSession {
         });
   }
 
-  /** The texts of the values in the first row. */
+  /** See {@link QueryInterpreter#arguments}. */
   List<Optional<String>> evaluate(
-      JobSettings jobSettings, LazilyParsedQuery query, StatementCancellation cancellation) {
+      JobSettings jobSettings,
+      LazilyParsedQuery query,
+      List<PgType> types,
+      StatementCancellation cancellation) {
     return interpret(
-        jobSettings,
-        cancellation,
-        interpreter -> {
-          VirtualTable result = interpreter.compile(query.syntax(), List.of());
-          List<Value> row = result.rows().get().stream().findFirst().orElse(List.of());
-          return IntStream.range(0, row.size())
-              .mapToObj(i -> PgValues.text(result.columns().get(i).type(), row.get(i)))
-              .toList();
-        });
+        jobSettings, cancellation, interpreter -> interpreter.arguments(query.syntax(), types));
   }
 
   @Override
@@ -165,7 +159,11 @@ final class PgCatalogQueries implements CatalogSession {
       StatementCancellation cancellation,
       Function<QueryInterpreter, T> work) {
     var session =
-        new BindingEnvironment(TableLookup.of(List.of()), List.of(), Instant.now(), user.name());
+        new BindingEnvironment(
+            TableLookup.of(List.of()),
+            List.of(),
+            settings.transactionStart().orElseGet(Instant::now),
+            user.name());
     return executor.withListing(
         jobSettings,
         cancellation,

@@ -17,7 +17,7 @@ import java.util.Optional;
  * the session's temporary tables. The usual session has neither, and then the catalog is not asked.
  */
 final class SessionNameResolver {
-  private static final List<String> ONLY_PUBLIC = List.of(ObjectNames.PUBLIC_SCHEMA);
+  static final List<String> ONLY_PUBLIC = List.of(ObjectNames.PUBLIC_SCHEMA);
 
   /** A statement whose names are the catalog's, and the settings to run it under. */
   record ResolvedStatement(SqlStatement statement, JobSettings settings) {}
@@ -54,19 +54,22 @@ final class SessionNameResolver {
     temporaryTables.shutDown();
   }
 
+  /** Before it is resolved, a name without a schema looks like one in public. */
+  static List<String> unqualifiedNames(SqlStatement statement) {
+    return statement
+        .names()
+        .filter(name -> name.equals(ObjectNames.localName(name)))
+        .distinct()
+        .toList();
+  }
+
   private NameResolution resolution(
       SqlStatement statement, UserIdentity user, List<String> searchPath, long transaction) {
     Optional<SessionWorkspaces> catalog = executor.workspaces();
     if (catalog.isEmpty() || (searchPath.equals(ONLY_PUBLIC) && temporaryTables.number() == 0)) {
       return NameResolution.PUBLIC;
     }
-    // As parsed so far, a name without a schema looks like one in public.
-    List<String> names =
-        statement
-            .names()
-            .filter(name -> name.equals(ObjectNames.localName(name)))
-            .distinct()
-            .toList();
+    List<String> names = unqualifiedNames(statement);
     return names.isEmpty()
         ? NameResolution.PUBLIC
         : catalog.get().resolve(user, scope(transaction), searchPath, names);

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import com.google.common.base.Splitter;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.access.UserIdentity;
@@ -15,6 +16,7 @@ import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,28 +31,75 @@ final class SessionSettings {
   private static final int MOST_SETTINGS = 200;
   private static final int MOST_CHARS = 4096;
 
-  private final Map<String, String> values = new HashMap<>();
+  private Snapshot present = new Snapshot(Map.of(), Map.of());
 
   /** What the client sent when it connected, and so what RESET goes back to. */
   private final Map<String, String> atLogin = new HashMap<>();
 
-  /** The values to return to if the transaction is rolled back, and if it is committed. */
-  private record SavedValues(Map<String, String> atBegin, Map<String, String> withoutLocals) {}
+  /**
+   * The values at one moment, to which a rollback can return.
+   *
+   * @param lasting those that remain if the transaction is committed
+   */
+  record Snapshot(Map<String, String> values, Map<String, String> lasting) {
+    /** Without a value, the setting is reset. */
+    private Snapshot with(String name, Optional<String> value, boolean local) {
+      return new Snapshot(with(values, name, value), local ? lasting : with(lasting, name, value));
+    }
 
-  private Optional<SavedValues> saved = Optional.empty();
+    private static Map<String, String> with(
+        Map<String, String> values, String name, Optional<String> value) {
+      Map<String, String> changed = new HashMap<>(values);
+      changed.compute(name, (_, _) -> value.orElse(null));
+      return Map.copyOf(changed);
+    }
+
+    /** About the memory that it takes. */
+    long bytes() {
+      return Stream.of(values, lasting)
+          .flatMap(each -> each.entrySet().stream())
+          .mapToLong(entry -> 32L + entry.getKey().length() + entry.getValue().length())
+          .sum();
+    }
+  }
+
+  /** The start of a transaction, which may be no more than one message. */
+  private record Start(Snapshot settings, Instant time) {}
+
+  private Optional<Start> start = Optional.empty();
 
   /** A local value lasts until the transaction ends. */
   void set(String name, String value, boolean local) {
-    if (values.size() >= MOST_SETTINGS || name.length() + value.length() > MOST_CHARS) {
+    if (name.equals(SqlStatement.SetSetting.TRANSACTION)
+        || name.equals(SqlStatement.SetSetting.CHARACTERISTICS)) {
+      setModes(name.equals(SqlStatement.SetSetting.TRANSACTION) ? "" : "default_", value, local);
+      return;
+    }
+    if (Math.max(present.values().size(), present.lasting().size()) >= MOST_SETTINGS
+        || name.length() + value.length() > MOST_CHARS) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session may have %d settings of %d characters; RESET some, or shorten this one"
               .formatted(MOST_SETTINGS, MOST_CHARS));
     }
     SettingDefinition setting = SettingDefinition.named(name);
-    values.put(setting.name(), setting.accept(value));
-    if (!local) {
-      saved.ifPresent(own -> own.withoutLocals().put(setting.name(), get(setting)));
+    change(setting, Optional.of(setting.accept(value)), local);
+  }
+
+  private void setModes(String prefix, String modes, boolean local) {
+    for (String mode : Splitter.on(", ").omitEmptyStrings().split(modes)) {
+      switch (mode) {
+        case "read only" -> set(prefix + SettingDefinition.READ_ONLY.name(), "on", local);
+        case "read write" -> set(prefix + SettingDefinition.READ_ONLY.name(), "off", local);
+        default -> set(prefix + SettingDefinition.ISOLATION.name(), mode, local);
+      }
+    }
+  }
+
+  private void change(SettingDefinition setting, Optional<String> value, boolean isSaidLocal) {
+    boolean local = isSaidLocal || SettingDefinition.DEFAULTS_OF_MODES.containsKey(setting);
+    if (!local || start.isPresent()) {
+      present = present.with(setting.name(), value, local);
     }
   }
 
@@ -64,26 +113,51 @@ final class SessionSettings {
   }
 
   /** Resets one setting, or all of them if no name is given. */
-  void reset(Optional<String> name) {
-    Stream.concat(Stream.of(values), saved.stream().map(SavedValues::withoutLocals))
-        .forEach(
-            each ->
-                name.ifPresentOrElse(
-                    one -> each.remove(SettingDefinition.named(one).name()), each::clear));
+  void reset(Optional<String> name, boolean local) {
+    if (name.isPresent()) {
+      change(SettingDefinition.named(name.get()), Optional.empty(), local);
+    } else {
+      Map<String, String> modes = new HashMap<>();
+      SettingDefinition.DEFAULTS_OF_MODES
+          .keySet()
+          .forEach(mode -> modes.put(mode.name(), get(mode)));
+      present = new Snapshot(start.isPresent() ? modes : Map.of(), Map.of());
+    }
   }
 
+  /** Does nothing within a transaction. */
   void beginTransaction() {
-    saved = Optional.of(new SavedValues(new HashMap<>(values), new HashMap<>(values)));
+    if (start.isEmpty()) {
+      start = Optional.of(new Start(present, Instant.now()));
+      SettingDefinition.DEFAULTS_OF_MODES.forEach(
+          (mode, initial) -> change(mode, Optional.of(get(initial)), true));
+    }
   }
 
-  /** A job key that has been used does not come back. */
   void endTransaction(boolean committed) {
-    saved.ifPresent(
-        own -> {
-          values.clear();
-          values.putAll(committed ? own.withoutLocals() : own.atBegin());
-        });
-    saved = Optional.empty();
+    start.ifPresent(
+        own ->
+            present =
+                committed ? new Snapshot(present.lasting(), present.lasting()) : own.settings());
+    start = Optional.empty();
+  }
+
+  Optional<Instant> transactionStart() {
+    return start.map(Start::time);
+  }
+
+  Snapshot snapshot() {
+    return present;
+  }
+
+  /** The job key stays as it is, so that one which has been used does not come back. */
+  void returnTo(Snapshot earlier) {
+    String key = SettingDefinition.JOB_KEY.name();
+    present = earlier.with(key, Optional.ofNullable(present.values().get(key)), false);
+  }
+
+  boolean isReadOnly() {
+    return get(SettingDefinition.READ_ONLY).equals("on");
   }
 
   /** The schemas in which unqualified names are looked for, in order. */
@@ -102,8 +176,13 @@ final class SessionSettings {
   Optional<String> takeKey() {
     Optional<String> key =
         Optional.of(get(SettingDefinition.JOB_KEY)).filter(own -> !own.isEmpty());
-    reset(Optional.of(SettingDefinition.JOB_KEY.name()));
-    saved.ifPresent(own -> own.atBegin().remove(SettingDefinition.JOB_KEY.name()));
+    if (key.isPresent()) {
+      String name = SettingDefinition.JOB_KEY.name();
+      present = present.with(name, Optional.empty(), false);
+      start =
+          start.map(
+              own -> new Start(own.settings().with(name, Optional.empty(), false), own.time()));
+    }
     return key;
   }
 
@@ -129,7 +208,7 @@ final class SessionSettings {
 
   Map<String, String> all() {
     Map<String, String> all = new TreeMap<>(atLogin);
-    all.putAll(values);
+    all.putAll(present.values());
     SettingDefinition.ALL.forEach(setting -> all.put(setting.name(), get(setting)));
     return all;
   }
@@ -144,17 +223,18 @@ final class SessionSettings {
     return SqlTimeZone.ofSetting(get(SettingDefinition.TIME_ZONE));
   }
 
-  Optional<Duration> timeout() {
-    return Optional.of(Duration.ofMillis(Long.parseLong(get(SettingDefinition.TIMEOUT))))
+  /** The value of a setting that is a time, unless it is 0. */
+  Optional<Duration> limit(SettingDefinition setting) {
+    return Optional.of(Duration.ofMillis(Long.parseLong(get(setting))))
         .filter(Duration::isPositive);
   }
 
-  /** The settings for the next statement. A job consumes the job key. */
-  JobSettings take(UserIdentity user, boolean isJob) {
+  /** The settings for the next statement, without any job key. */
+  JobSettings forJob(UserIdentity user) {
 
     return new JobSettings(
         user,
-        isJob ? takeKey() : Optional.empty(),
+        Optional.empty(),
         PlannerMode.valueOf(get(SettingDefinition.PLANNER).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.BROADCAST).equals("on"),
         get(SettingDefinition.SECOND_LAYOUTS).equals("on"),
@@ -166,7 +246,11 @@ final class SessionSettings {
   }
 
   String get(SettingDefinition setting) {
-    return values.getOrDefault(
-        setting.name(), atLogin.getOrDefault(setting.name(), setting.initial()));
+    String value = present.values().get(setting.name());
+    if (value != null) {
+      return value;
+    }
+    SettingDefinition initial = SettingDefinition.DEFAULTS_OF_MODES.get(setting);
+    return initial != null ? get(initial) : atLogin.getOrDefault(setting.name(), setting.initial());
   }
 }

@@ -6,6 +6,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.type.SqlTimeZone;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -44,6 +45,22 @@ record SettingDefinition(
       new SettingDefinition(
           "statement_timeout", "0", false, SettingDefinition::milliseconds, "a time such as 30s");
 
+  static final SettingDefinition IDLE_TIMEOUT =
+      new SettingDefinition(
+          "idle_in_transaction_session_timeout",
+          "0",
+          false,
+          SettingDefinition::milliseconds,
+          "a time such as 30s");
+  static final SettingDefinition ISOLATION = isolation("transaction_isolation");
+  static final SettingDefinition DEFAULT_ISOLATION = isolation("default_transaction_isolation");
+  static final SettingDefinition READ_ONLY = flag("transaction_read_only", "off");
+  static final SettingDefinition DEFAULT_READ_ONLY = flag("default_transaction_read_only", "off");
+
+  /** The modes of one transaction, each with the setting that gives its value at the start. */
+  static final Map<SettingDefinition, SettingDefinition> DEFAULTS_OF_MODES =
+      Map.of(ISOLATION, DEFAULT_ISOLATION, READ_ONLY, DEFAULT_READ_ONLY);
+
   /** Stowage's own settings, and those that drivers send or ask for. The latter have no effect. */
   static final List<SettingDefinition> ALL =
       List.of(
@@ -76,11 +93,11 @@ record SettingDefinition(
           fixed("bytea_output", "hex", "hex"),
           free("lock_timeout", "0"),
           flag("jit", "off"),
-          free("idle_in_transaction_session_timeout", "0"),
-          free("transaction_isolation", "read committed"),
-          free("default_transaction_isolation", "read committed"),
-          flag("transaction_read_only", "off"),
-          flag("default_transaction_read_only", "off"));
+          IDLE_TIMEOUT,
+          ISOLATION,
+          DEFAULT_ISOLATION,
+          READ_ONLY,
+          DEFAULT_READ_ONLY);
 
   /** A name with a dot in it is the client's own, and may hold anything. */
   static SettingDefinition named(String name) {
@@ -143,6 +160,22 @@ record SettingDefinition(
               default -> Optional.empty();
             },
         "on or off");
+  }
+
+  private static SettingDefinition isolation(String name) {
+    return new SettingDefinition(
+        name, "read committed", false, SettingDefinition::isolationLevel, "read committed");
+  }
+
+  /** As in PostgreSQL, READ UNCOMMITTED is accepted and acts as READ COMMITTED. */
+  private static Optional<String> isolationLevel(String text) {
+    if (lower(text).matches("repeatable read|serializable")) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the isolation level %s is not supported, since each statement sees what was published when it began; use READ COMMITTED"
+              .formatted(text.toUpperCase(Locale.ROOT)));
+    }
+    return Optional.of(lower(text)).filter(level -> level.matches("read (un)?committed"));
   }
 
   /** A number is hours east of Greenwich. */

@@ -1,43 +1,31 @@
 package io.stowage.coordinator.session;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
-import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.SessionScope;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
- * A session's transaction. Its first write opens a workspace in the catalog, where all its writes
- * stay private until COMMIT publishes them together.
+ * The state of a session's transaction, from its start to its COMMIT or its rollback.
  *
- * <p>A job key must have one outcome, and a write that is confirmed under a key must never be lost.
- * So a key never names a private write:
- *
- * <pre>
- * SET job_key = 'k'; BEGIN; INSERT; INSERT; COMMIT    k names the COMMIT
- * BEGIN; INSERT; SET job_key = 'k'; INSERT; COMMIT    k names the COMMIT
- * BEGIN; SET job_key = 'k'; INSERT; COMMIT            k names the INSERT, which is published at once
- * </pre>
- *
- * The last form is what drivers that begin transactions by themselves make of an ordinary keyed
- * job, which must survive a lost connection. A ROLLBACK after it is an error, as it is after any
- * other statement that was published at once, such as CREATE USER.
+ * <p>As in PostgreSQL, every message is within a transaction as far as settings and {@code now()}
+ * go. But while the state is NONE, a write is a job by itself and is published when it returns.
+ * That is atomic anyway, costs less, and survives a lost connection if it has a key.
  */
 final class TransactionBlock {
-
   private enum State {
     NONE,
-    /** The statements of one message, which end with it. */
+    /** The statements of one message, or of those before one Sync, which end with it. */
     IMPLICIT,
     OPEN,
     /** An error has occurred, and nothing but a rollback is accepted. */
@@ -47,25 +35,37 @@ final class TransactionBlock {
   private final UserIdentity user;
   private final StatementExecutor executor;
   private final SessionSettings settings;
+  private final SessionNameResolver names;
+  private final KeyOutcomes outcomes;
+  private final Function<StatementRequest, StatementReply> job;
   private final WorkspaceSlot workspace;
-
   private State state = State.NONE;
-  private TransactionChanges changes = new TransactionChanges();
-  private Optional<String> key = Optional.empty();
+  private TransactionWrites writes;
 
-  /** Tells this transaction from another that is sent under the same key. */
-  private Hasher privateWrites = Hashing.sha256().newHasher();
+  /** What the client was told, while the state is FAILED. */
+  private Optional<StowageException> failure = Optional.empty();
 
-  /** Whether the key has been committed before, so that the writes are only acknowledged. */
-  private boolean isRepeat;
+  /** Counts what the session has begun, to tell which cursors a rollback undoes. */
+  private long position;
 
-  private volatile boolean isClientGone;
+  private long positionAtStart;
+  private LongConsumer onRollback = _ -> {};
 
-  TransactionBlock(UserIdentity user, StatementExecutor executor, SessionSettings settings) {
+  TransactionBlock(
+      UserIdentity user,
+      StatementExecutor executor,
+      SessionSettings settings,
+      SessionNameResolver names,
+      KeyOutcomes outcomes,
+      Function<StatementRequest, StatementReply> job) {
     this.user = user;
     this.executor = executor;
     this.settings = settings;
+    this.names = names;
+    this.outcomes = outcomes;
+    this.job = job;
     this.workspace = new WorkspaceSlot(executor);
+    this.writes = new TransactionWrites(outcomes, workspace, job);
   }
 
   boolean isOpen() {
@@ -80,33 +80,89 @@ final class TransactionBlock {
     return state == State.FAILED;
   }
 
+  /**
+   * Whether a key would name the transaction. Until an upgrade is finalized, none can be private.
+   */
+  boolean isOneJob() {
+    return isOpen() && executor.workspaces().isPresent();
+  }
+
+  boolean hasKey() {
+    return writes.key().isPresent() || settings.hasKey();
+  }
+
   /** The number of its workspace, or 0 if it has none. */
   long workspace() {
     return workspace.number();
   }
 
-  void begin() {
-    if (state == State.NONE) {
-      key = canBePrivate() ? settings.takeKey() : Optional.empty();
-      settings.beginTransaction();
-    }
+  long nextPosition() {
+    return ++position;
+  }
+
+  void onRollback(LongConsumer listener) {
+    onRollback = listener;
+  }
+
+  /** The session's settings, for work that is not the next job and has no unqualified names. */
+  JobSettings settingsInScope() {
+    return settings.forJob(user).within(names.scope(workspace()), NameResolution.PUBLIC);
+  }
+
+  void begin(String modes) {
+    settings.beginTransaction();
+    settings.set(SqlStatement.SetSetting.TRANSACTION, modes, true);
     state = State.OPEN;
   }
 
   void beginImplicitly() {
-    if (state == State.NONE && canBePrivate()) {
-      settings.beginTransaction();
+    settings.beginTransaction();
+    if (state == State.NONE && executor.workspaces().isPresent()) {
       state = State.IMPLICIT;
     }
   }
 
-  /** Notes that the client has been sent an error. */
-  void fail() {
-    if (state == State.IMPLICIT) {
-      rollBack();
-    } else if (state == State.OPEN) {
-      state = State.FAILED;
+  /** Gives the transaction a key that a later statement of it is going to set. */
+  void expectKey(String key) {
+    if (isOneJob() && !hasKey()) {
+      writes.adopt(key);
     }
+  }
+
+  /** Commits what a message has done, unless it is within a BEGIN. */
+  void endMessage() {
+    if (state == State.NONE || state == State.IMPLICIT) {
+      commit();
+    }
+  }
+
+  /** Fails the transaction, and returns what its client is to be told in place of this error. */
+  StowageException fail(StowageException error) {
+    if (state == State.FAILED) {
+      return failureIfUnknown().orElse(error);
+    }
+    if (isOneJob()) {
+      takeKeyIfNone();
+    }
+    StowageException told = settle(error, writes.changes().hasSavepoints());
+    if (state == State.OPEN) {
+      if (!writes.forgivesError()) {
+        state = State.FAILED;
+        failure = Optional.of(told);
+      }
+      return told;
+    }
+    Optional<String> published = writes.changes().firstPublished();
+    end(false);
+    return published
+        .map(
+            change ->
+                new StowageException(
+                    told.state(),
+                    "%s; %s was published when it returned, and stays"
+                        .formatted(told.getMessage(), change),
+                    told))
+        .orElse(told);
   }
 
   /** Throws if the transaction has failed, unless the statement ends or repairs it. */
@@ -125,78 +181,38 @@ final class TransactionBlock {
   }
 
   /** Runs a statement, and keeps what it writes private if it can. */
-  StatementReply run(StatementRequest request, Function<StatementRequest, StatementReply> job) {
-    if (!isOpen()) {
-      return job.apply(request);
+  StatementReply run(StatementRequest request) {
+    if (isOneJob()) {
+      return writes.run(request);
     }
-    if (request.statement() instanceof SqlStatement.WriteToIceberg
-        && key.isPresent()
-        && request.jobSettings().key().isEmpty()) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a write to Iceberg is published at once, and so would be repeated with its transaction; SET a job_key of its own just before it");
-    }
-    boolean standsAlone =
-        request.jobSettings().key().isPresent() && key.isEmpty() && workspace.number() == 0;
-    boolean isPrivate = !request.statement().changes().isEmpty() && !standsAlone && canBePrivate();
-    if (isPrivate) {
-      request.jobSettings().key().ifPresent(this::adopt);
-      privateWrites.putUnencodedChars(JobSubmissionCodec.identityOf(request));
-    }
-    try {
-      return isPrivate
-          ? runPrivately(request, job)
-          : changes.runPublished(request.statement(), () -> job.apply(request));
-    } catch (StowageException e) {
-      // An earlier sending may have been committed just now, and have made this statement fail.
-      if (settlesKey(e) && becomesRepeat() && isPrivate) {
-        return SkippedWrite.replyTo(request);
-      }
-      throw e;
-    }
-  }
-
-  private StatementReply runPrivately(
-      StatementRequest request, Function<StatementRequest, StatementReply> job) {
-    if (isRepeat || (workspace.number() == 0 && becomesRepeat())) {
-      return SkippedWrite.replyTo(request);
-    }
-    workspace.open();
-    JobSettings own = request.jobSettings();
-    SessionScope scope = new SessionScope(own.scope().temporary(), workspace.number());
-    StatementRequest enlisted =
-        request.with(own.withKey(Optional.empty()).within(scope, own.resolution()));
-    return changes.runPrivately(() -> job.apply(enlisted));
+    return isOpen()
+        ? writes.changes().runPublished(request.statement(), () -> job.apply(request))
+        : job.apply(request);
   }
 
   /**
-   * Records an error under the transaction's key if the client will take it for the key's outcome.
-   * One that a savepoint can recover from is no outcome.
+   * DROP USER looks at what is published, where the user may still own what this message has
+   * dropped. So the message's earlier statements are committed first, unless they have a key.
    */
-  private boolean settlesKey(StowageException error) {
-    if (key.isEmpty() || isClientGone || error.state().leavesOutcomeUnknown()) {
-      return false;
+  void prepareFor(SqlStatement statement) {
+    if (isImplicit()
+        && !hasKey()
+        && statement instanceof SqlStatement.Administer administer
+        && administer.decree() instanceof AccessCommand.DropUser) {
+      commit();
+      beginImplicitly();
     }
-    if (!changes.hasSavepoints()) {
-      executor
-          .workspaces()
-          .orElseThrow()
-          .recordFailedCommit(settings.take(user, false).withKey(key), error);
-    }
-    return true;
   }
 
   /**
    * Publishes the private writes, if there are any, and ends the transaction whatever comes of it.
-   *
-   * @param job runs the COMMIT as a job under a key, with a digest of the writes
    */
-  void commit(BiConsumer<Optional<String>, String> job) {
+  void commit() {
     boolean committed = false;
     try {
-      if (workspace.number() != 0 || isRepeat) {
-        Optional<String> own = key.or(settings::takeKey);
-        workspace.closeBy(() -> job.accept(own, privateWrites.hash().toString()));
+      if (writes.hasWrites()) {
+        takeKeyIfNone();
+        writes.commit(settingsInScope(), keysCoverContext());
       }
       committed = true;
     } finally {
@@ -204,10 +220,28 @@ final class TransactionBlock {
     }
   }
 
+  /** Rolls back in place of a COMMIT, which must not hide that another sending may be committed. */
+  void commitAfterFailure() {
+    Optional<StowageException> unknown = failureIfUnknown();
+    rollBack();
+    if (unknown.isPresent()) {
+      throw unknown.get();
+    }
+  }
+
   void rollBack() {
-    Optional<String> change = changes.firstPublished();
-    workspace.close();
+    Optional<String> change = writes.changes().firstPublished();
+    // No savepoint has recovered from the error, so it is the outcome after all.
+    Optional<StowageException> unknown =
+        failure
+            .filter(
+                told -> writes.changes().hasSavepoints() && !told.state().leavesOutcomeUnknown())
+            .map(told -> settle(told, false))
+            .filter(told -> told.state().leavesOutcomeUnknown());
     end(false);
+    if (unknown.isPresent()) {
+      throw unknown.get();
+    }
     if (change.isPresent()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -221,15 +255,17 @@ final class TransactionBlock {
       throw new StowageException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints exist only between BEGIN and COMMIT");
     }
-    changes.apply(statement);
+    switch (statement.action()) {
+      case SET -> writes.changes().setSavepoint(statement.name(), position, settings.snapshot());
+      case RELEASE -> writes.changes().release(statement.name());
+      case ROLL_BACK_TO -> {
+        TransactionChanges.Savepoint savepoint = writes.changes().returnTo(statement.name());
+        settings.returnTo(savepoint.settings());
+        onRollback.accept(savepoint.position());
+      }
+    }
     state = State.OPEN;
-  }
-
-  /**
-   * From now on no client sees an error, so none is the outcome of a key. Any thread may call this.
-   */
-  void noteClientGone() {
-    isClientGone = true;
+    failure = Optional.empty();
   }
 
   /** Rolls back because the client has gone. Any thread may call this. */
@@ -237,36 +273,43 @@ final class TransactionBlock {
     workspace.shutDown();
   }
 
-  private void adopt(String other) {
-    if (key.isPresent()) {
-      throw new StowageException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
-              .formatted(key.get()));
-    }
-    key = Optional.of(other);
+  boolean keysCoverContext() {
+    return executor
+        .workspaces()
+        .filter(catalog -> catalog.clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION)
+        .isPresent();
   }
 
-  private boolean becomesRepeat() {
-    isRepeat =
-        key.filter(own -> executor.workspaces().orElseThrow().hasSucceeded(user, own)).isPresent();
-    if (isRepeat) {
-      workspace.close();
+  private void takeKeyIfNone() {
+    if (writes.key().isEmpty()) {
+      settings.takeKey().ifPresent(writes::adopt);
     }
-    return isRepeat;
   }
 
-  /** Until an upgrade is finalized, every statement is published when it returns. */
-  private boolean canBePrivate() {
-    return executor.workspaces().isPresent();
+  private StowageException settle(StowageException error, boolean recoverable) {
+    return writes
+        .key()
+        .map(key -> outcomes.settle(key, names.scope(workspace()), recoverable, error))
+        .orElse(error);
+  }
+
+  private Optional<StowageException> failureIfUnknown() {
+    return failure.filter(told -> writes.key().isPresent() && told.state().leavesOutcomeUnknown());
   }
 
   private void end(boolean committed) {
+    // A key that was set again after the transaction had taken it must not name the next job.
+    if (writes.isNamed(settings.get(SettingDefinition.JOB_KEY))) {
+      var _ = settings.takeKey();
+    }
+    workspace.close();
     settings.endTransaction(committed);
     state = State.NONE;
-    changes = new TransactionChanges();
-    key = Optional.empty();
-    privateWrites = Hashing.sha256().newHasher();
-    isRepeat = false;
+    failure = Optional.empty();
+    writes = new TransactionWrites(outcomes, workspace, job);
+    if (!committed) {
+      onRollback.accept(positionAtStart);
+    }
+    positionAtStart = position;
   }
 }

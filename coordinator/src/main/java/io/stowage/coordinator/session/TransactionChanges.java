@@ -19,8 +19,17 @@ import java.util.function.Supplier;
 final class TransactionChanges {
   private static final int MOST_SAVEPOINTS = 10_000;
 
-  /** {@code changes} is how many had been made when it was set. */
-  private record Savepoint(String name, long changes) {}
+  private static final long MOST_SETTINGS_BYTES = 4 << 20;
+
+  /**
+   * A point to which the transaction can return.
+   *
+   * @param changes how many had been made when it was set
+   * @param position how many statements the session had begun by then
+   * @param bytes what its settings and those of the savepoints before it take
+   */
+  record Savepoint(
+      String name, long changes, long position, SessionSettings.Snapshot settings, long bytes) {}
 
   private record CountedSink(CopyInSink sink, Runnable count) implements CopyInSink {
     @Override
@@ -71,6 +80,9 @@ final class TransactionChanges {
 
   /** Empty if the statement changes nothing outside its session. */
   static Optional<String> describeChange(SqlStatement statement) {
+    if (statement instanceof SqlStatement.Explain explain && explain.analyze()) {
+      return describeChange(explain.statement());
+    }
     if (statement instanceof SqlStatement.WriteToIceberg iceberg) {
       return describeChange(iceberg.write());
     }
@@ -80,26 +92,40 @@ final class TransactionChanges {
         : statement.writes().map("the change to table \"%s\""::formatted);
   }
 
-  /** A savepoint can only be returned to over statements that failed or changed nothing. */
-  void apply(SqlStatement.Savepoint statement) {
-    switch (statement.action()) {
-      case SET -> {
-        if (savepoints.size() == MOST_SAVEPOINTS) {
-          savepoints.removeFirst();
-        }
-        savepoints.add(new Savepoint(statement.name(), changes));
-      }
-      case RELEASE -> savepoints.subList(positionOf(statement.name()), savepoints.size()).clear();
-      case ROLL_BACK_TO -> {
-        int position = positionOf(statement.name());
-        if (savepoints.get(position).changes() != changes) {
-          throw new StowageException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "ROLLBACK TO cannot undo a write that has succeeded; roll the whole transaction back");
-        }
-        savepoints.subList(position + 1, savepoints.size()).clear();
-      }
+  void setSavepoint(String name, long position, SessionSettings.Snapshot settings) {
+    if (savepoints.size() == MOST_SAVEPOINTS) {
+      savepoints.removeFirst();
     }
+    long bytes = settings.bytes();
+    if (!savepoints.isEmpty()) {
+      Savepoint last = savepoints.getLast();
+      boolean isShared = last.settings().equals(settings);
+      bytes = last.bytes() + (isShared ? 0 : bytes);
+      settings = isShared ? last.settings() : settings;
+    }
+    if (bytes > MOST_SETTINGS_BYTES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction's savepoints may keep %d MB of settings; RELEASE some"
+              .formatted(MOST_SETTINGS_BYTES >> 20));
+    }
+    savepoints.add(new Savepoint(name, changes, position, settings, bytes));
+  }
+
+  void release(String name) {
+    savepoints.subList(positionOf(name), savepoints.size()).clear();
+  }
+
+  /** A savepoint can only be returned to over statements that failed or changed nothing. */
+  Savepoint returnTo(String name) {
+    int position = positionOf(name);
+    if (savepoints.get(position).changes() != changes) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "ROLLBACK TO cannot undo a write that has succeeded; roll the whole transaction back");
+    }
+    savepoints.subList(position + 1, savepoints.size()).clear();
+    return savepoints.getLast();
   }
 
   private static StatementReply run(Supplier<StatementReply> job, Runnable count) {

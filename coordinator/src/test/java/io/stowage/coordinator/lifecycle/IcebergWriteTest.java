@@ -177,9 +177,16 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     client.run("CREATE TABLE lake.db.t AS SELECT * FROM staged");
     assertThat(client.error("ROLLBACK")).contains("lake.db.t");
     assertThat(client.run(COUNT)).isEqualTo("1");
-    client.run("SET job_key = 'whole'");
-    client.run("BEGIN");
-    assertThat(client.error(APPEND)).startsWith("0A000");
+  }
+
+  @Test
+  void aKeyedTransactionThatIsSentAgainAppendsOnce() throws IOException {
+    client.run(CREATE);
+    for (int sending = 0; sending < 2; sending++) {
+      client.run(
+          "SET job_key = 'whole'; BEGIN; CREATE TABLE own (k INTEGER); " + APPEND + "; COMMIT");
+    }
+    assertTableHas(150, 2);
   }
 
   @Test

@@ -93,6 +93,17 @@ class RangeGrowthTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aSplitWaitsForATransactionThatHasWrittenToTheTable() {
+    client.run("CREATE TABLE t " + RANGES + " AS " + keys(0, 170_000, 1));
+    client.run("BEGIN; INSERT INTO t VALUES (170000)");
+    maintain();
+    assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
+    now = now.plusHours(1);
+    maintain();
+    assertThat(rowsByPartition("t")).endsWith("20000 10001");
+  }
+
+  @Test
   void aSiblingAdoptsTheNewBoundsAndStillJoinsInPlace() {
     for (String table : List.of("t", "u")) {
       client.run("CREATE TABLE %s (k bigint) %s".formatted(table, RANGES));

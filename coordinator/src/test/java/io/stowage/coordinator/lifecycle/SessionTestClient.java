@@ -41,6 +41,15 @@ public record SessionTestClient(ClientSession session) {
   /** Likewise, but as one message of the protocol, which may be one transaction. */
   public String message(String sql) {
     List<String> answers = new ArrayList<>();
+    try {
+      runMessage(sql, answers);
+    } catch (StowageException e) {
+      throw session.settle(e);
+    }
+    return answers.getLast();
+  }
+
+  private void runMessage(String sql, List<String> answers) {
     session.runMessage(
         session.parse(sql),
         new MessageResponder<RuntimeException>() {
@@ -54,10 +63,17 @@ public record SessionTestClient(ClientSession session) {
             answers.add(tag.toString());
           }
         });
-    return answers.getLast();
   }
 
   private String answer(SqlStatement statement, List<ParameterValue> parameters) {
+    try {
+      return unsettledAnswer(statement, parameters);
+    } catch (StowageException e) {
+      throw session.settle(e);
+    }
+  }
+
+  private String unsettledAnswer(SqlStatement statement, List<ParameterValue> parameters) {
     return switch (session.execute(statement, parameters)) {
       case StatementReply.Done(CommandTag tag) -> tag.toString();
       case StatementReply.Rows(ResultRowStream rows) -> read(rows);

@@ -151,8 +151,10 @@ class SqlStatementExecutionTest extends InMemoryClusterTestBase {
   @Test
   void rollbackIsAnErrorOnlyAfterAWrite() {
     assertThat(client.run("BEGIN; SELECT 1; ROLLBACK")).isEqualTo("ROLLBACK");
-    assertThat(client.error("BEGIN; SET job_key = 'k'; CREATE TABLE t (k BIGINT); ROLLBACK"))
+    assertThat(cluster.first().connect("bob").error("BEGIN; CREATE USER eve; ROLLBACK"))
         .contains("cannot undo");
+    client.run(
+        "BEGIN; SET job_key = 'k'; CREATE TABLE t (k BIGINT); ROLLBACK; CREATE TABLE t (k BIGINT)");
     assertThat(client.session().inTransaction()).isFalse();
     assertThat(client.run("BEGIN; DROP TABLE t; COMMIT; ROLLBACK")).isEqualTo("ROLLBACK");
   }

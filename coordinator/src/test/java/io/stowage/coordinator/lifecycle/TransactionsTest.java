@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -118,7 +119,8 @@ class TransactionsTest extends InMemoryClusterTestBase {
           """
           DROP TABLE t; CREATE TABLE t AS SELECT 1 / 0                               | 1000
           INSERT INTO t VALUES (0, 0); COMMIT; INSERT INTO t TABLE t; SELECT 1 / 0   | 1001
-          SET job_key = 'k'; INSERT INTO t VALUES (0, 0); SELECT 1 / 0               | 1001
+          SET job_key = 'k'; INSERT INTO t VALUES (0, 0); SELECT 1 / 0               | 1000
+          CREATE TABLE u (k INTEGER); DELETE FROM t; SET job_key = 'k'; SELECT 1 / 0 | 1000
           """)
   void theStatementsOfOneMessageAreOneTransaction(String message, String rowsAfterwards) {
     assertThatThrownBy(() -> client.message(message)).hasMessageContaining("division by zero");
@@ -186,6 +188,56 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(client.error("TABLE witness")).startsWith("42P01");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE t AS TABLE old                              | COMMIT
+          CREATE TABLE t AS TABLE old                              | SELECT count(*) FROM old; DROP TABLE old; COMMIT
+          CREATE TABLE u AS TABLE old; ALTER TABLE u RENAME TO t   | COMMIT
+          CREATE TABLE archive AS TABLE old                        | DELETE FROM old; COMMIT
+          CREATE TABLE archive AS TABLE old                        | SELECT count(*) FROM old; DROP TABLE old; COMMIT
+          """)
+  void rowsThatAreAddedAfterARenameAreNotSwallowed(String before, String after) {
+    client.run("BEGIN; ALTER TABLE t RENAME TO old; " + before);
+    other.run("INSERT INTO t VALUES (0, 0)");
+    assertThat(client.error(after)).startsWith("40001");
+    assertThat(other.run(COUNT)).isEqualTo("1001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT to_regclass('u')", "SELECT * FROM information_schema.columns", TABLES})
+  void aLostTransactionIsNotAnsweredFromWhatIsPublished(String query) {
+    client.run("BEGIN; CREATE TABLE u AS SELECT 1");
+    cluster
+        .catalog()
+        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    assertThat(client.error(query)).startsWith("40001");
+  }
+
+  @Test
+  void theStepsBeforeASyncAreOneTransaction() {
+    ClientSession session = client.session();
+    session.beginMessage();
+    session.beginStep(session.parse("DELETE FROM t").getFirst(), () -> false);
+    client.run("DELETE FROM t");
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+    session.endMessage();
+    assertThat(other.run(COUNT)).isEqualTo("0");
+  }
+
+  @Test
+  void aMessageCanDropAUserAfterWhatThatUserOwns() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.message("CREATE USER eve; CREATE TABLE u (k INTEGER); ALTER TABLE u OWNER TO eve");
+    assertThat(admin.message("DROP TABLE u; DROP USER eve")).isEqualTo("DROP ROLE");
+    assertThatThrownBy(() -> admin.message("DELETE FROM t; CREATE USER eve; SELECT 1 / 0"))
+        .hasMessageContaining("CREATE ROLE was published");
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+  }
+
   @Test
   void aTransactionIsNotContinuedAfterItsCoordinatorWasDeclaredDead() {
     Map<WorkerId, Long> before = replicas();
@@ -239,14 +291,13 @@ class TransactionsTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void aKeyedJobThatStartsATransactionIsPublishedAtOnce() {
-    String job = "BEGIN; SET job_key = 'k'; INSERT INTO t VALUES (0, 0)";
-    client.run(job);
-    assertThat(other.run(COUNT)).isEqualTo("1001");
-
-    assertThat(client.error("ROLLBACK")).contains("0A000", "cannot undo");
-    assertThat(other.run(job)).isEqualTo("INSERT 0 1");
-    assertThat(other.run("COMMIT; " + COUNT)).isEqualTo("1001");
+  void aTransactionWithOneWriteAndThatWriteAloneAreOneJob() {
+    String job = "SET job_key = '%s'; INSERT INTO t VALUES (0, 0)";
+    client.run("BEGIN; " + job.formatted("a") + "; COMMIT");
+    other.run(job.formatted("a"));
+    client.run(job.formatted("b"));
+    other.run("BEGIN; " + job.formatted("b") + "; COMMIT");
+    assertThat(other.run(COUNT)).isEqualTo("1002");
   }
 
   @ParameterizedTest
@@ -254,9 +305,12 @@ class TransactionsTest extends InMemoryClusterTestBase {
       strings = {
         "SET job_key = 'k'; BEGIN; CREATE TABLE u AS SELECT 1; INSERT INTO t VALUES (0, 0)",
         "BEGIN; INSERT INTO t VALUES (0, 0); SET job_key = 'k'; CREATE TABLE u AS SELECT 1",
+        "BEGIN; SET job_key = 'k'; INSERT INTO t VALUES (0, 0)",
+        "BEGIN; SET job_key = 'k'; SELECT 1; CREATE TABLE u AS SELECT 1; INSERT INTO t VALUES (0, 0)",
+        "BEGIN; INSERT INTO t VALUES (0, 0); SET job_key = 'k'; SELECT count(*) FROM t",
         "BEGIN; INSERT INTO t VALUES (0, 0); SET job_key = 'k'"
       })
-  void anyOtherKeyNamesTheWholeTransaction(String transaction) {
+  void aKeyAnywhereNamesTheWholeTransaction(String transaction) {
     client.run(transaction + "; ROLLBACK");
     assertThat(other.run(COUNT)).isEqualTo("1000");
 

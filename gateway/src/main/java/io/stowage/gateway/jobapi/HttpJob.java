@@ -11,6 +11,7 @@ import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
@@ -53,6 +54,10 @@ final class HttpJob {
 
   private @Nullable SqlStatement statement;
   private long statementBytes;
+
+  /** Whether the statement has returned, and has changed something by then. */
+  private volatile boolean isPublished;
+
   private long fetchedRows;
   private int nextPage;
   private byte[] latestPage = new byte[0];
@@ -152,11 +157,9 @@ final class HttpJob {
     fetching.lock();
     try {
       if (state instanceof HttpJobState.Ready) {
-        end(
-            new HttpJobState.Failed(
-                new StowageException(
-                    SqlState.QUERY_CANCELED,
-                    "the statement was cancelled at its client's request")));
+        fail(
+            new StowageException(
+                SqlState.QUERY_CANCELED, "the statement was cancelled at its client's request"));
       }
     } finally {
       fetching.unlock();
@@ -180,12 +183,17 @@ final class HttpJob {
           SqlState.FEATURE_NOT_SUPPORTED,
           "STDIN and STDOUT need PostgreSQL's protocol; over HTTP use INSERT and SELECT");
     }
-    if (statement instanceof SqlStatement.OnConnection) {
+    if (needsSession(statement)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "cursors and prepared statements need PostgreSQL's protocol");
+          "transactions, SET, temporary tables, cursors and prepared statements need PostgreSQL's protocol, since over HTTP each job has a session of its own; give settings in \"settings\"");
     }
-    switch (session.execute(statement, request.parameters())) {
+    StatementReply reply = session.execute(statement, request.parameters());
+    isPublished =
+        statement instanceof SqlStatement.Explain explain
+            && explain.analyze()
+            && (explain.writes().isPresent() || explain.statement().writesOutside());
+    switch (reply) {
       case StatementReply.Done(CommandTag tag) -> end(new HttpJobState.Done(tag));
       case StatementReply.Rows(ResultRowStream rows) -> {
         reserve(MessageMemoryEstimator.of(rows, memory));
@@ -195,6 +203,21 @@ final class HttpJob {
       case StatementReply.CopyIn _, StatementReply.CopyOut _ ->
           throw new IllegalStateException("COPY was not refused");
     }
+  }
+
+  /** Whether the statement's effect would silently end with this job. */
+  private static boolean needsSession(SqlStatement statement) {
+    return switch (statement) {
+      case SqlStatement.OnConnection _,
+          SqlStatement.Begin _,
+          SqlStatement.Commit _,
+          SqlStatement.Rollback _,
+          SqlStatement.Savepoint _,
+          SqlStatement.SetSetting _,
+          SqlStatement.ResetSetting _ ->
+          true;
+      default -> statement.changes().stream().anyMatch(ObjectNames::isTemporary);
+    };
   }
 
   private void fetchPage(ResultRowStream rows) {
@@ -234,7 +257,15 @@ final class HttpJob {
   }
 
   private void failOnError(Runnable step) {
-    StatementErrors.of(step::run).ifPresent(error -> end(new HttpJobState.Failed(error)));
+    StatementErrors.of(step::run).ifPresent(this::fail);
+  }
+
+  /** Once a write is published, an error or a cancellation can cost only the rows of its plan. */
+  private void fail(StowageException error) {
+    end(
+        isPublished
+            ? new HttpJobState.Done(CommandTag.of(Objects.requireNonNull(statement), 0))
+            : new HttpJobState.Failed(session.settle(error)));
   }
 
   private void end(HttpJobState outcome) {

@@ -7,28 +7,32 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.ParameterValue;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 
 /**
  * What a client submits.
  *
- * @param settings as for SET, with the job's key among them
+ * @param settings as for SET, with the job's key first, so that it is known if another is refused
  */
 record HttpJobRequest(String sql, List<ParameterValue> parameters, Map<String, String> settings) {
+  private static final String JOB_KEY = "job_key";
+
   static HttpJobRequest of(JsonNode body) {
     require(body.path("sql").isTextual(), "needs the statement's text in \"sql\"");
     List<ParameterValue> parameters = new ArrayList<>();
-    Map<String, String> settings = new HashMap<>();
+    SequencedMap<String, String> settings = new LinkedHashMap<>();
+    List<String> keys = new ArrayList<>();
     for (Map.Entry<String, JsonNode> property : body.properties()) {
       JsonNode value = property.getValue();
       switch (property.getKey()) {
         case "sql" -> {}
         case "key" -> {
           require(!text(value).isEmpty(), "has an empty \"key\"");
-          settings.put("job_key", text(value));
+          keys.add(text(value));
         }
         case "parameters" -> {
           require(value.isArray(), "needs an array in \"parameters\"");
@@ -40,12 +44,20 @@ record HttpJobRequest(String sql, List<ParameterValue> parameters, Map<String, S
         }
         case "settings" -> {
           require(value.isObject(), "needs an object in \"settings\"");
-          value.properties().forEach(each -> settings.put(each.getKey(), text(each.getValue())));
+          for (Map.Entry<String, JsonNode> setting : value.properties()) {
+            if (setting.getKey().equalsIgnoreCase(JOB_KEY)) {
+              keys.add(text(setting.getValue()));
+            } else {
+              settings.put(setting.getKey(), text(setting.getValue()));
+            }
+          }
         }
         // A misspelled "key" that was ignored could make a job run twice.
         default -> throw invalid("has the unknown property \"%s\"".formatted(property.getKey()));
       }
     }
+    require(keys.size() <= 1, "gives its key twice; leave \"job_key\" out of its \"settings\"");
+    keys.forEach(key -> settings.putFirst(JOB_KEY, key));
     return new HttpJobRequest(text(body.path("sql")), parameters, settings);
   }
 

@@ -5,10 +5,12 @@ import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.ValueFormatCodes;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +41,23 @@ public final class ClientMessageLoop {
     try {
       ready();
       while (true) {
+        requireMessageInTime();
         receive(client.in().take());
       }
     } finally {
       extended.closePortals();
+    }
+  }
+
+  private void requireMessageInTime() {
+    Optional<Duration> limit = client.session().idleLimit();
+    if (limit.isPresent() && client.in().peek(0, limit.get()).isEmpty()) {
+      throw client
+          .session()
+          .settle(
+              new StowageException(
+                  SqlState.IDLE_IN_TRANSACTION_TIMEOUT,
+                  "the transaction was rolled back and the connection closed, by idle_in_transaction_session_timeout"));
     }
   }
 
@@ -60,7 +75,10 @@ public final class ClientMessageLoop {
       case FrontendMessage.EXECUTE -> step(extended::execute, message);
       case FrontendMessage.CLOSE -> step(extended::close, message);
       case FrontendMessage.FLUSH -> out.flush();
-      case FrontendMessage.SYNC -> ready();
+      case FrontendMessage.SYNC -> {
+        attempt(_ -> client.session().endMessage(), message);
+        ready();
+      }
       case FrontendMessage.COPY_DATA, FrontendMessage.COPY_DONE, FrontendMessage.COPY_FAIL -> {
         // The rest of a COPY that has failed.
       }
@@ -111,7 +129,10 @@ public final class ClientMessageLoop {
   }
 
   private void step(MessageHandler handler, FrontendMessage message) throws IOException {
-    awaitingSync = awaitingSync || !attempt(handler, message);
+    if (!awaitingSync) {
+      client.session().beginMessage();
+      awaitingSync = !attempt(handler, message);
+    }
   }
 
   /**
@@ -121,8 +142,7 @@ public final class ClientMessageLoop {
   private boolean attempt(MessageHandler handler, FrontendMessage message) throws IOException {
     Optional<StowageException> error = StatementErrors.of(() -> handler.handle(message));
     if (error.isPresent()) {
-      client.session().noteError();
-      out.error(error.get());
+      out.error(client.session().settle(error.get()));
     }
     return error.isEmpty();
   }

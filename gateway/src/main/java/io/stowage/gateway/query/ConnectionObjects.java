@@ -8,6 +8,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -39,6 +40,10 @@ final class ConnectionObjects {
             SqlState.DUPLICATE_CURSOR,
             client.memory(),
             StatementPortal::close);
+    client
+        .session()
+        .onRollback(
+            kept -> portals.removeIf(portal -> portal.isQuery() && portal.wasOpenedAfter(kept)));
   }
 
   StatementOrPortalRegistry<PreparedSqlStatement> statements() {
@@ -67,14 +72,15 @@ final class ConnectionObjects {
         : statement;
   }
 
-  StatementDescription describe(PreparedSqlStatement prepared) {
+  StatementDescription describe(PreparedSqlStatement prepared, boolean withParameters) {
     return switch (prepared.statement()) {
       case SqlStatement.OnConnection(String _, ConnectionCommand.Execute execute) ->
-          new StatementDescription(List.of(), named(execute).describe(client.session()).result());
+          new StatementDescription(
+              List.of(), named(execute).describe(client.session(), false).result());
       case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch fetch)
           when !fetch.isMove() ->
           new StatementDescription(List.of(), Optional.of(cursorOf(fetch).slice(0).columns()));
-      default -> prepared.describe(client.session());
+      default -> prepared.describe(client.session(), withParameters);
     };
   }
 
@@ -98,8 +104,7 @@ final class ConnectionObjects {
         case ConnectionCommand.Execute execute -> {
           PreparedSqlStatement prepared = named(execute);
           return session.execute(
-              prepared.statement(),
-              prepared.parameters(execute.arguments().map(session::evaluate).orElse(List.of())));
+              prepared.statement(), prepared.parameters(execute.arguments(), session));
         }
         case ConnectionCommand.Fetch fetch -> {
           return fetch(statement, fetch);
@@ -141,13 +146,17 @@ final class ConnectionObjects {
     return prepared;
   }
 
+  /** As in PostgreSQL, a parameter's type has no precision or length. */
   private void prepare(ConnectionCommand.Prepare prepare) {
     statements.makeAvailable(prepare.name());
     var prepared =
         new PreparedSqlStatement(
-            detached(prepare.statement()), prepare.types().stream().map(Optional::of).toList());
+            detached(prepare.statement()),
+            prepare.types().stream()
+                .map(type -> Optional.of(type.withModifier(PgType.NO_MODIFIER)))
+                .toList());
 
-    var _ = prepared.describe(client.session());
+    var _ = prepared.parameterTypes(prepared.describe(client.session(), true));
     statements.put(
         prepare.name(), prepared, MessageMemoryEstimator.of(prepare.statement(), List.of()));
   }

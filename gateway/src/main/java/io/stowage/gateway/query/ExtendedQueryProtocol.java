@@ -10,6 +10,7 @@ import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +19,9 @@ final class ExtendedQueryProtocol {
 
   private static final char STATEMENT = 'S';
   private static final char PORTAL = 'P';
+
+  /** A client sends its Sync together with its Execute, unless it has more to send first. */
+  private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
 
   private final AuthenticatedClient client;
   private final BackendMessageWriter out;
@@ -69,12 +73,20 @@ final class ExtendedQueryProtocol {
         MessageMemoryEstimator.of(message, parameters.size())
             + MessageMemoryEstimator.of(prepared.statement())
             + (name.isEmpty() ? 0 : MessageMemoryEstimator.ofTokens(prepared.statement()));
-    portals.put(
-        name,
+    var portal =
         new StatementPortal(
-            client, connection, prepared, parameters, ValueFormatCodes.read(message)),
-        bytes);
+            client, connection, prepared, parameters, ValueFormatCodes.read(message));
+    portals.put(name, portal, bytes);
     out.signal(BackendMessageWriter.EmptyMessage.BIND_COMPLETE);
+    if (portal.isQuery()) {
+      // As in PostgreSQL, it has the rows of this moment, however much later they are fetched.
+      client
+          .session()
+          .beginStep(
+              prepared.statement(),
+              () -> syncFollows(FrontendMessage.DESCRIBE, FrontendMessage.EXECUTE));
+      var _ = portal.fields();
+    }
   }
 
   void describe(FrontendMessage message) throws IOException {
@@ -83,7 +95,7 @@ final class ExtendedQueryProtocol {
       return;
     }
     PreparedSqlStatement prepared = statements.get(message.string());
-    StatementDescription description = connection.describe(prepared);
+    StatementDescription description = connection.describe(prepared, true);
     out.parameterTypes(prepared.parameterTypes(description).stream().map(PgType::oid).toList());
     prepared.announce(description.result(), ValueFormatCodes.TEXT, out);
   }
@@ -91,6 +103,7 @@ final class ExtendedQueryProtocol {
   void execute(FrontendMessage message) throws IOException {
     StatementPortal portal = portals.get(message.string());
     int limit = message.int32();
+    client.session().beginStep(portal.statement(), () -> syncFollows());
     portal.execute(limit > 0 ? limit : StatementPortal.ALL_ROWS);
   }
 
@@ -112,6 +125,15 @@ final class ExtendedQueryProtocol {
 
   void closePortals() {
     portals.removeIf(_ -> true);
+  }
+
+  /** Whether the next message is a Sync, after those of these types that come in this order. */
+  private boolean syncFollows(char... harmless) {
+    int passed = 0;
+    for (char type : harmless) {
+      passed += client.in().peek(passed, SYNC_PATIENCE).equals(Optional.of(type)) ? 1 : 0;
+    }
+    return client.in().peek(passed, SYNC_PATIENCE).equals(Optional.of(FrontendMessage.SYNC));
   }
 
   /** What a client declared, or nothing if it left the type to us. */

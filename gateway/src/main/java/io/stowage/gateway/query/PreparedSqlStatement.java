@@ -17,6 +17,7 @@ import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.statement.ConnectionCommand;
+import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -34,8 +35,15 @@ final class PreparedSqlStatement {
   private final SqlStatement statement;
   private final List<Optional<PgType>> declared;
 
-  /** The OIDs of the result's types as they were last described to the client. */
-  private Optional<List<Integer>> announced = Optional.empty();
+  /**
+   * The types that the parameters were first found to have. The client encodes its values for them.
+   */
+  private Optional<List<PgType>> parameterTypes = Optional.empty();
+
+  private record AnnouncedColumn(String name, int oid) {}
+
+  /** The result's columns as they were last described to the client. */
+  private Optional<List<AnnouncedColumn>> announced = Optional.empty();
 
   PreparedSqlStatement(SqlStatement statement, List<Optional<PgType>> declared) {
     this.statement = statement;
@@ -58,20 +66,28 @@ final class PreparedSqlStatement {
     return declared.size();
   }
 
-  StatementDescription describe(ClientSession session) {
+  StatementDescription describe(ClientSession session, boolean withParameters) {
     StatementDescription description =
         session.describe(
             withoutDeclare(statement),
             declared.stream()
                 .map(type -> type.filter(known -> !known.isArray()).map(PgType::dataType))
-                .toList());
+                .toList(),
+            withParameters
+                && parameterTypes.isEmpty()
+                && declared.contains(Optional.<PgType>empty()));
     return statement instanceof SqlStatement.OnConnection
         ? new StatementDescription(description.parameters(), Optional.empty())
         : description;
   }
 
-  /** The declared types, and for the rest those that were inferred. */
+  /** The parameters' types, which stay as they were first given however the tables change. */
   List<PgType> parameterTypes(StatementDescription description) {
+    parameterTypes = parameterTypes.or(() -> Optional.of(declaredOrInferred(description)));
+    return parameterTypes.orElseThrow();
+  }
+
+  private List<PgType> declaredOrInferred(StatementDescription description) {
     return IntStream.range(0, declared.size())
         .mapToObj(
             i ->
@@ -88,7 +104,7 @@ final class PreparedSqlStatement {
   void announce(
       Optional<List<ResultColumn>> result, ValueFormatCodes formats, BackendMessageWriter out)
       throws IOException {
-    announced = result.map(PreparedSqlStatement::typesOf);
+    announced = result.map(PreparedSqlStatement::announcementOf);
     if (result.isPresent()) {
       out.fields(result.get(), formats);
     } else {
@@ -97,7 +113,7 @@ final class PreparedSqlStatement {
   }
 
   void requireAsAnnounced(List<ResultColumn> result) {
-    if (announced.isPresent() && !announced.get().equals(typesOf(result))) {
+    if (announced.isPresent() && !announced.get().equals(announcementOf(result))) {
       throw new ResultChangedException();
     }
   }
@@ -116,7 +132,11 @@ final class PreparedSqlStatement {
             .anyMatch(
                 i -> formats.isBinary(i) && declared.get(i).isEmpty() && values.get(i).isPresent());
     List<PgType> types =
-        parameterTypes(inferred ? describe(session) : StatementDescription.NOTHING);
+        parameterTypes.orElseGet(
+            () ->
+                inferred
+                    ? parameterTypes(describe(session, true))
+                    : declaredOrInferred(StatementDescription.NOTHING));
     return session
         .timeZone()
         .apply(
@@ -138,16 +158,28 @@ final class PreparedSqlStatement {
   }
 
   /** The parameters for the arguments of an EXECUTE. */
-  List<ParameterValue> parameters(List<Optional<String>> arguments) {
+  List<ParameterValue> parameters(Optional<LazilyParsedQuery> selectList, ClientSession session) {
+    List<Optional<String>> arguments =
+        selectList
+            .map(
+                values ->
+                    session.evaluate(
+                        values,
+                        parameterTypes.orElseGet(() -> parameterTypes(describe(session, true)))))
+            .orElse(List.of());
     if (arguments.size() != declared.size()) {
       throw new StowageException(
           SqlState.SYNTAX_ERROR,
           "the prepared statement has %d parameters, but got %d"
               .formatted(declared.size(), arguments.size()));
     }
-    return IntStream.range(0, arguments.size())
-        .mapToObj(i -> parameter(declared.get(i), arguments.get(i)))
-        .toList();
+    return session
+        .timeZone()
+        .apply(
+            () ->
+                IntStream.range(0, arguments.size())
+                    .mapToObj(i -> parameter(declared.get(i), arguments.get(i)))
+                    .toList());
   }
 
   /** The parameters of a DECLARE are those of its query. */
@@ -195,7 +227,9 @@ final class PreparedSqlStatement {
     }
   }
 
-  private static List<Integer> typesOf(List<ResultColumn> columns) {
-    return columns.stream().map(column -> column.type().oid()).toList();
+  private static List<AnnouncedColumn> announcementOf(List<ResultColumn> columns) {
+    return columns.stream()
+        .map(column -> new AnnouncedColumn(column.name(), column.type().oid()))
+        .toList();
   }
 }

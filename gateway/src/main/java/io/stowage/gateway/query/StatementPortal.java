@@ -38,6 +38,9 @@ final class StatementPortal implements AutoCloseable {
   private boolean outlivesTransaction;
   private long resultBytes;
 
+  /** When it was opened, as its session counts. */
+  private final long position;
+
   StatementPortal(
       AuthenticatedClient client,
       ConnectionObjects connection,
@@ -50,17 +53,28 @@ final class StatementPortal implements AutoCloseable {
     ran = prepared.statement();
     this.parameters = parameters;
     this.formats = formats;
+    position = client.session().nextPosition();
+  }
+
+  SqlStatement statement() {
+    return prepared.statement();
+  }
+
+  boolean isQuery() {
+    return prepared.statement() instanceof SqlStatement.Select;
+  }
+
+  boolean wasOpenedAfter(long other) {
+    return position > other;
   }
 
   /**
-   * Answers a Describe message. A SELECT is started here, so that it is not bound twice. A
-   * statement that may write must wait for Execute.
+   * Answers a Describe message. A SELECT has been started, and is not bound again. A statement that
+   * may write must wait for Execute.
    */
   void describe() throws IOException {
     Optional<List<ResultColumn>> result =
-        prepared.statement() instanceof SqlStatement.Select
-            ? fields()
-            : connection.describe(prepared).result();
+        isQuery() ? fields() : connection.describe(prepared, false).result();
     prepared.announce(result, formats, client.out());
   }
 
@@ -82,8 +96,7 @@ final class StatementPortal implements AutoCloseable {
 
   /** Runs a query if it has not run, and gives the position among its rows. */
   ResultCursor cursor() {
-    if (!(prepared.statement() instanceof SqlStatement.Select
-        && start() instanceof StatementReply.Rows(ResultRowStream rows))) {
+    if (!(isQuery() && start() instanceof StatementReply.Rows(ResultRowStream rows))) {
       throw new StowageException(SqlState.INVALID_CURSOR_NAME, "the portal is not that of a query");
     }
     return cursorOver(rows);

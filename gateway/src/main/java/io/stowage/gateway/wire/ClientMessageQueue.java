@@ -6,9 +6,11 @@ import io.stowage.model.error.StowageException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,28 @@ public final class ClientMessageQueue implements AutoCloseable {
     bytes -= takenMessageBytes;
     notifyAll();
     return message;
+  }
+
+  /**
+   * The type of the message that {@link #take} will give after so many others. Empty if it has not
+   * come within the time, or cannot come until others are taken.
+   */
+  public synchronized Optional<Character> peek(int others, Duration patience) {
+    memory.release(takenMessageBytes);
+    takenMessageBytes = 0;
+    notifyAll();
+    long deadline = System.nanoTime() + patience.toNanos();
+    try {
+      while (messages.size() <= others
+          && !ended
+          && bytes < MAX_BYTES
+          && deadline - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return messages.stream().skip(others).findFirst().map(FrontendMessage::type);
   }
 
   /** Why reading ended, if it was the client's fault. */

@@ -4,8 +4,8 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
 /**
- * A prepared statement's result no longer has the types that its client was told, and would be
- * misread.
+ * A prepared statement's result no longer has the names and types that its client was told, and
+ * would be misread.
  */
 public final class ResultChangedException extends StowageException {
   /**

@@ -3,6 +3,7 @@ package io.stowage.gateway.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultFormat;
@@ -28,6 +29,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.protocol.engine.CopyToLineFormatter;
@@ -77,9 +79,14 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   final Semaphore released = new Semaphore(0);
   final AtomicLong pagesFetched = new AtomicLong();
   final List<String> published = new CopyOnWriteArrayList<>();
+
+  /** Those of the latest write, as texts in UTC. */
+  volatile List<String> parameters = List.of();
+
   final Map<String, ScramVerifier> created = new ConcurrentHashMap<>();
   volatile DataType shifting = DataType.BIGINT;
   volatile boolean onVirtualThread = true;
+  volatile String shiftingName = "n";
 
   private final PostgresProtocolServer gateway;
 
@@ -135,7 +142,15 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   @Override
   public StatementDescription describe(
       JobSettings jobSettings, SqlStatement statement, List<Optional<DataType>> declared) {
-    List<DataType> types = declared.stream().map(type -> type.orElse(DataType.TEXT)).toList();
+    List<DataType> types =
+        declared.stream()
+            .map(
+                type ->
+                    type.orElse(
+                        statement.writes().equals(Optional.of("shifting"))
+                            ? shifting
+                            : DataType.TEXT))
+            .toList();
     List<DataType> result = statement.reads().contains("echo") ? types : List.of(shifting);
     return new StatementDescription(
         types.stream().map(PgType::of).toList(),
@@ -151,9 +166,18 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
       return new StatementReply.CopyIn(1, new Sink(statement));
     }
     if (statement.writes().isPresent()) {
+      parameters =
+          SqlTimeZone.UTC.apply(
+              () ->
+                  literals(request).stream()
+                      .filter(each -> !(each.value() instanceof Value.Null))
+                      .map(each -> ValueTextFormat.format(each.type(), each.value()))
+                      .toList());
       published.add(
           statement.writes().get() + literals(request).stream().map(Literal::value).toList());
-      return new StatementReply.Done(CommandTag.of(statement, 1));
+      return statement instanceof SqlStatement.Explain
+          ? new StatementReply.Rows(new Numbers(1, false))
+          : new StatementReply.Done(CommandTag.of(statement, 1));
     }
     ResultRowStream rows = read(request, cancellation);
     return statement instanceof SqlStatement.CopyOut
@@ -185,7 +209,15 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public void recordFailure(JobSettings jobSettings, String text, StowageException failure) {}
+  public Optional<KeyHolder> recordFailure(
+      JobSettings jobSettings, String text, StowageException failure) {
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<KeyHolder> holderOfKey(UserIdentity user, String key) {
+    return Optional.empty();
+  }
 
   @Override
   public void close() {
@@ -203,7 +235,8 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
       case "broken" -> new Numbers(1, true);
       case "shifting" ->
           ResultRowStream.of(
-              fields(List.of(shifting)), List.of(List.of(ValueTextFormat.parse(shifting, "7"))));
+              List.of(new Field(shiftingName, shifting)),
+              List.of(List.of(ValueTextFormat.parse(shifting, "7"))));
       case "large" ->
           ResultRowStream.of(
               fields(List.of(DataType.TEXT)),

@@ -36,6 +36,8 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class HttpJobApiTest {
@@ -85,6 +87,28 @@ final class HttpJobApiTest {
     assertThat(get(job.job() + "/rows").body().at("/rows/0"))
         .isEqualTo(JSON.createArrayNode().add(value).addNull());
     assertThat(get(job.job()).at("/tag")).isEqualTo("SELECT 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", "COMMIT", "ROLLBACK", "SET search_path = s", "RESET ALL"})
+  void whatWouldEndWithItsJobIsRefused(String sql) {
+    assertThat(submit(sql).body().toString()).contains("failed", "0A000");
+  }
+
+  @Test
+  void aKeyCannotBeGivenTwice() {
+    String body = "{\"sql\": \"DROP TABLE t\", \"key\": \"k\", \"settings\": {\"JOB_KEY\": \"\"}}";
+    assertThat(call("POST", "/api/jobs", ADMIN, body).status()).isEqualTo(400);
+  }
+
+  @Test
+  void aWriteThatHasBeenPublishedIsNotCancelled() throws InterruptedException {
+    String job = submit("EXPLAIN ANALYZE INSERT INTO t VALUES (1)").job();
+    call("POST", job + "/cancel", ADMIN, "");
+    while (get(job).at("/state").equals("ready")) {
+      Thread.sleep(10);
+    }
+    assertThat(get(job).at("/state")).isEqualTo("done");
   }
 
   @Test

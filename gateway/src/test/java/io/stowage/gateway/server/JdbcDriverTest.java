@@ -32,6 +32,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -127,6 +128,28 @@ final class JdbcDriverTest {
         assertThat(row.next() ? row.getLong(1) : 0).isEqualTo(7);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      text          | true                          | true
+      numeric(5,2)  | 1.2345                        | 1.2345
+      float8        | 0.1::real                     | 0.10000000149011612
+      integer       | 1.5                           | 2
+      timestamptz   | '2024-01-01 00:00'            | 2023-12-31 23:00:00+00
+      timestamptz   | TIMESTAMP '2024-01-01 00:00'  | 2023-12-31 23:00:00+00
+      """)
+  void anArgumentOfExecuteIsCastToItsParametersType(String type, String argument, String value)
+      throws SQLException {
+    statement.execute(
+        "SET TIME ZONE 'Europe/Berlin'; PREPARE p (%s) AS INSERT INTO t VALUES ($1)"
+            .formatted(type));
+    statement.execute("EXECUTE p(%s)".formatted(argument));
+    assertThat(server.parameters).containsExactly(value);
   }
 
   @Test

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgType;
 import java.io.IOException;
 import java.net.SocketException;
@@ -270,6 +272,71 @@ final class PostgresWireProtocolTest {
       }
     }
     assertServes();
+  }
+
+  @Test
+  void aResultWhoseColumnsHaveOtherNamesIsRefused() throws IOException {
+    client.send(
+        message('P', "", "SELECT * FROM shifting", NONE), message('D', 'S', ""), message('S'));
+    assertThat(client.answers()).isEqualTo("1 t T Z:I");
+    server.shiftingName = "other";
+    client.send(bind(), execute(0), message('S'));
+    assertThat(client.answers()).isEqualTo("2 E:0A000 Z:I");
+  }
+
+  @Test
+  void aBinaryParameterIsReadAsTheTypeThatWasDescribed() throws IOException {
+    client.send(
+        message('P', "", "INSERT INTO shifting VALUES ($1)", NONE),
+        message('D', 'S', ""),
+        message('S'));
+    assertThat(client.answers()).isEqualTo("1 t n Z:I");
+    server.shifting = DataType.DOUBLE;
+    short one = 1;
+    client.send(
+        message('B', "", "", one, one, one, Long.BYTES, 0, 5, NONE), execute(0), message('S'));
+    assertThat(client.answers()).isEqualTo("2 C Z:I");
+    assertThat(server.published).containsExactly("shifting" + List.of(new Value.Text("5")));
+  }
+
+  @Test
+  void aPortalHasTheRowsOfTheMomentOfItsBind() throws IOException {
+    client.send(message('Q', "BEGIN"));
+    client.answers();
+    client.send(
+        message('P', "", "SELECT * FROM shifting", NONE),
+        message('D', 'S', ""),
+        bind(),
+        message('S'));
+    assertThat(client.answers()).isEqualTo("1 t T 2 Z:T");
+    server.shiftingName = "other";
+    client.send(execute(0), message('S'));
+    assertThat(client.answers()).isEqualTo("D C Z:T");
+  }
+
+  @Test
+  void aRollbackClosesTheCursorsThatItUndoes() throws IOException {
+    String declare = "DECLARE %s CURSOR WITH HOLD FOR TABLE shifting; ";
+    client.send(message('Q', declare.formatted("a")));
+    client.answers();
+    client.send(message('Q', "BEGIN; " + declare.formatted("b") + "ROLLBACK; FETCH a; FETCH b"));
+    assertThat(client.answers()).isEqualTo("C C C T D C E:34000 Z:I");
+    client.send(
+        message(
+            'Q',
+            "BEGIN; "
+                + declare.formatted("b")
+                + "SAVEPOINT p; "
+                + declare.formatted("c")
+                + "ROLLBACK TO p; FETCH b; FETCH c"));
+    assertThat(client.answers()).isEqualTo("C C C C C T D C E:34000 Z:E");
+  }
+
+  @Test
+  void aTransactionThatIsIdleForTooLongIsEnded() throws IOException {
+    client.send(message('Q', "SET idle_in_transaction_session_timeout = 10; BEGIN"));
+    assertThat(client.answers()).isEqualTo("C C Z:T");
+    assertThat(client.answers()).isEqualTo("E:25P03 closed");
   }
 
   private void assertServes() throws IOException {

@@ -41,6 +41,18 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int STRICT_RIGHTS_VERSION = 5;
 
+  /**
+   * The cluster version from which a job key stands for a statement's settings too, the catalog
+   * says who holds a key, and a transaction that was lost leaves its key free.
+   */
+  public static final int KEY_OUTCOMES_VERSION = 5;
+
+  /**
+   * The cluster version from which COMMIT finds the conflicts over renamed tables and over views,
+   * private views follow renames, and a background split waits for transactions.
+   */
+  public static final int COMMIT_CONFLICTS_VERSION = 5;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 5;
 

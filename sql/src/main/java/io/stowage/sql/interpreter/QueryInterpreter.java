@@ -35,6 +35,30 @@ public record QueryInterpreter(VirtualDatabase database, BindingEnvironment sess
     return forClient(query, parameters.stream().map(value -> parameter(value, types)).toList());
   }
 
+  /**
+   * The first row of a query, as the texts of parameters of these types. A text is left for its
+   * parameter to read, and a number for a NUMERIC keeps all its digits.
+   */
+  public List<Optional<String>> arguments(QueryExpression query, List<PgType> parameters) {
+    PgTypeCoercion types = new PgTypeCoercion(database);
+    VirtualTable result = forClient(query, List.of());
+    List<Optional<String>> texts = new ArrayList<>();
+    for (Value value : result.rows().get().stream().findFirst().orElse(List.of())) {
+      PgType from = result.columns().get(texts.size()).type();
+      PgType to = texts.size() < parameters.size() ? parameters.get(texts.size()) : from;
+      var given = new InterpretedExpression(from, () -> value);
+      InterpretedExpression argument =
+          value instanceof Value.Null
+                  || from.is(PgBaseType.TEXT)
+                  || to.base() == PgBaseType.NUMERIC
+                  || to.base().compareTo(PgBaseType.OID) >= 0
+              ? given
+              : types.cast(given, to.withModifier(PgType.NO_MODIFIER));
+      texts.add(PgValues.text(argument.type(), argument.value()));
+    }
+    return texts;
+  }
+
   /** Infers the types of the parameters that the client has not declared, and of the result. */
   public StatementDescription describe(QueryExpression query, List<Optional<DataType>> declared) {
     Map<Integer, PgType> inferred = new HashMap<>();

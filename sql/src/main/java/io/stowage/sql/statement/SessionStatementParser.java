@@ -2,17 +2,15 @@ package io.stowage.sql.statement;
 
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.StringJoiner;
 
 /** Reads the statements that concern only a session: settings and transactions. */
 final class SessionStatementParser {
-  private static final Set<String> TRANSACTION_WORDS =
-      SqlToken.words(
-          "work transaction isolation level serializable repeatable read committed uncommitted"
-              + " write only not deferrable and no chain ,");
+  private static final List<String> LEVELS =
+      List.of("serializable", "repeatable read", "read committed", "read uncommitted");
 
   private final TokenCursor tokens;
   private final String text;
@@ -27,11 +25,11 @@ final class SessionStatementParser {
     return Optional.ofNullable(
         switch (verb.value()) {
           case "set" -> set();
-          case "reset" -> new SqlStatement.ResetSetting(text, settingOrAll());
+          case "reset" -> new SqlStatement.ResetSetting(text, settingOrAll(), false);
           case "show" -> new SqlStatement.ShowSetting(text, settingOrAll());
 
-          case "begin", "start" -> skippingModes(new SqlStatement.Begin(text));
-          case "commit", "end" -> skippingModes(new SqlStatement.Commit(text));
+          case "begin", "start" -> begin();
+          case "commit", "end" -> ending(new SqlStatement.Commit(text));
           case "rollback", "abort" -> rollback();
           case "savepoint" -> savepoint(SqlStatement.Savepoint.Action.SET);
           case "release" -> savepoint(SqlStatement.Savepoint.Action.RELEASE);
@@ -41,16 +39,19 @@ final class SessionStatementParser {
 
   private SqlStatement set() {
     boolean local = !tokens.accept("session") && tokens.accept("local");
-    if (tokens.accept("transaction") || tokens.accept("characteristics", "as", "transaction")) {
-      return skippingModes(
-          new SqlStatement.SetSetting(text, "transaction_isolation", "read committed", local));
+    if (tokens.accept("transaction")) {
+      return new SqlStatement.SetSetting(text, SqlStatement.SetSetting.TRANSACTION, modes(), true);
+    }
+    if (tokens.accept("characteristics", "as", "transaction")) {
+      return new SqlStatement.SetSetting(
+          text, SqlStatement.SetSetting.CHARACTERISTICS, modes(), local);
     }
     String name = tokens.accept("schema") ? "search_path" : setting();
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
     if (tokens.accept("default") || (name.equals("timezone") && tokens.accept("local"))) {
-      return new SqlStatement.ResetSetting(text, Optional.of(name));
+      return new SqlStatement.ResetSetting(text, Optional.of(name), local);
     }
     StringJoiner values = new StringJoiner(", ");
     do {
@@ -60,7 +61,7 @@ final class SessionStatementParser {
   }
 
   private SqlStatement rollback() {
-    SqlStatement whole = skippingModes(new SqlStatement.Rollback(text));
+    SqlStatement whole = ending(new SqlStatement.Rollback(text));
     return tokens.accept("to") ? savepoint(SqlStatement.Savepoint.Action.ROLL_BACK_TO) : whole;
   }
 
@@ -92,12 +93,40 @@ final class SessionStatementParser {
     return name.toString();
   }
 
-  /** Drivers send modes as a matter of course. Every transaction is READ COMMITTED all the same. */
-  private SqlStatement skippingModes(SqlStatement statement) {
-    tokens.takeUntil(token -> !token.isOneOf(TRANSACTION_WORDS));
-    if (tokens.peek(-1).is("chain") && !tokens.peek(-2).is("no")) {
+  private SqlStatement begin() {
+    var _ = tokens.accept("work") || tokens.accept("transaction");
+    return new SqlStatement.Begin(text, modes());
+  }
+
+  /** DEFERRABLE is left out, since it matters only to SERIALIZABLE. */
+  private String modes() {
+    StringJoiner modes = new StringJoiner(", ");
+    while (!tokens.atEnd()) {
+      if (tokens.accept("isolation", "level")) {
+        modes.add(oneOf(LEVELS));
+      } else if (!tokens.accept("deferrable") && !tokens.accept("not", "deferrable")) {
+        modes.add(oneOf(List.of("read only", "read write")));
+      }
+      tokens.accept(",");
+    }
+    return modes.toString();
+  }
+
+  private String oneOf(List<String> phrases) {
+    for (String phrase : phrases) {
+      if (tokens.accept(phrase.split(" "))) {
+        return phrase;
+      }
+    }
+    throw tokens.peek().syntaxError();
+  }
+
+  private SqlStatement ending(SqlStatement statement) {
+    var _ = tokens.accept("work") || tokens.accept("transaction");
+    if (tokens.accept("and", "chain")) {
       throw tokens.peek(-1).unsupported("AND CHAIN", "send BEGIN");
     }
+    tokens.accept("and", "no", "chain");
     return statement;
   }
 }

@@ -199,11 +199,16 @@ public sealed interface SqlStatement {
       implements SqlStatement {}
 
   /** SET, with the name in lower case. Several values are joined by ", ". */
-  record SetSetting(String text, String name, String value, boolean local)
-      implements SqlStatement {}
+  record SetSetting(String text, String name, String value, boolean local) implements SqlStatement {
+    /** The name in SET TRANSACTION, whose value is modes as in {@link Begin}. */
+    public static final String TRANSACTION = "transaction";
+
+    /** Likewise in SET SESSION CHARACTERISTICS AS TRANSACTION. */
+    public static final String CHARACTERISTICS = "session characteristics";
+  }
 
   /** RESET or SET ... TO DEFAULT; without a name, RESET ALL. */
-  record ResetSetting(String text, Optional<String> name) implements SqlStatement {}
+  record ResetSetting(String text, Optional<String> name, boolean local) implements SqlStatement {}
 
   /** SHOW; without a name, SHOW ALL. */
   record ShowSetting(String text, Optional<String> name) implements SqlStatement {}
@@ -211,8 +216,8 @@ public sealed interface SqlStatement {
   /** A statement about prepared statements or cursors. */
   record OnConnection(String text, ConnectionCommand command) implements SqlStatement {}
 
-  /** BEGIN or START TRANSACTION. */
-  record Begin(String text) implements SqlStatement {}
+  /** BEGIN or START TRANSACTION, with modes such as "read committed, read only", or none. */
+  record Begin(String text, String modes) implements SqlStatement {}
 
   /** COMMIT or END. */
   record Commit(String text) implements SqlStatement {}

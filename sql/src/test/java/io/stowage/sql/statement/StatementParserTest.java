@@ -92,9 +92,11 @@ class StatementParserTest {
         "SET TIME ZONE 'UTC'", text -> new SqlStatement.SetSetting(text, "timezone", "UTC", false));
     check(
         "SET planner TO DEFAULT",
-        text -> new SqlStatement.ResetSetting(text, Optional.of("planner")));
+        text -> new SqlStatement.ResetSetting(text, Optional.of("planner"), false));
     check("SHOW ALL", text -> new SqlStatement.ShowSetting(text, Optional.empty()));
-    check("START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY", SqlStatement.Begin::new);
+    check(
+        "START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY",
+        text -> new SqlStatement.Begin(text, "read committed, read only"));
     check("END WORK", SqlStatement.Commit::new);
     check("ABORT", SqlStatement.Rollback::new);
   }

@@ -1,0 +1,131 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.KeyHolder;
+import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SessionScope;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Decides what a client is told when something that it sent under a job key has failed.
+ *
+ * <p>A definite error says that nothing was published under the key, or ever will be, and the
+ * client then uses a new one. But the same job may have been sent before, and may have succeeded or
+ * still be on its way. So the error is first made the key's outcome in the catalog:
+ *
+ * <pre>
+ * the key was free                      the error, which now fences every other sending
+ * its job has failed                    that job's error
+ * its job has succeeded, or still may   40003
+ * </pre>
+ */
+final class KeyOutcomes {
+  private static final String COMMIT = SessionWorkspaces.COMMIT.text();
+
+  private final UserIdentity user;
+  private final StatementExecutor executor;
+  private final SessionSettings settings;
+  private volatile boolean isClientGone;
+
+  KeyOutcomes(UserIdentity user, StatementExecutor executor, SessionSettings settings) {
+    this.user = user;
+    this.executor = executor;
+    this.settings = settings;
+  }
+
+  /**
+   * From now on no client sees an error, so none is the outcome of a key. Any thread may call this.
+   */
+  void noteClientGone() {
+    isClientGone = true;
+  }
+
+  /** The job that has succeeded under the key, if one has. */
+  Optional<JobRecord> committed(String key) {
+    return executor
+        .holderOfKey(user, key)
+        .map(KeyHolder::job)
+        .filter(job -> job.state() == JobState.DONE);
+  }
+
+  /**
+   * For the error of one statement.
+   *
+   * @param text empty if the statement is not known
+   */
+  StowageException settle(String key, Optional<String> text, StowageException error) {
+    return answer(
+        error,
+        () ->
+            record(key, text.orElse(COMMIT), error)
+                .filter(holder -> text.map(own -> maySend(holder, own)).orElse(true))
+                .map(holder -> outcomeOf(holder.job(), error))
+                .orElse(error));
+  }
+
+  /**
+   * For an error in a transaction. One that is {@code recoverable}, by way of a savepoint, is no
+   * outcome yet. Nor is any in a transaction that a fault has rolled back, whatever it says.
+   */
+  StowageException settle(
+      String key, SessionScope scope, boolean recoverable, StowageException error) {
+    return answer(
+        error,
+        () -> {
+          if (!scope.equals(SessionScope.NONE)
+              && executor.workspaces().orElseThrow().isLost(user, scope)) {
+            return JobFailure.LOST_TRANSACTION.toException();
+          }
+          return recoverable
+              ? committed(key).map(job -> outcomeOf(job, error)).orElse(error)
+              : settle(key, Optional.empty(), error);
+        });
+  }
+
+  private StowageException answer(StowageException error, Supplier<StowageException> settled) {
+    try {
+      return isClientGone || error.state().leavesOutcomeUnknown() ? error : settled.get();
+    } catch (StowageException unsettled) {
+      return unsettled;
+    }
+  }
+
+  private Optional<KeyHolder> record(String key, String text, StowageException error) {
+    return executor.recordFailure(settings.forJob(user).withKey(Optional.of(key)), text, error);
+  }
+
+  /** Whether a text may be another sending of the holder, or of a part of its transaction. */
+  private static boolean maySend(KeyHolder holder, String text) {
+    return holder
+        .statement()
+        .map(
+            digest ->
+                Stream.of(text, COMMIT).map(JobSubmissionCodec::digestOf).anyMatch(digest::equals))
+        .orElse(true);
+  }
+
+  private static StowageException outcomeOf(JobRecord holder, StowageException error) {
+    if (holder.failure().isPresent()) {
+      JobFailure first = holder.failure().get();
+      return first.equals(JobFailure.of(error)) ? error : first.toException();
+    }
+    return new StowageException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "job %d, which has this key, %s, so do not send its work under a new key. This sending failed before the two could be compared, with %s: %s"
+            .formatted(
+                holder.id(),
+                holder.ended() ? "has been committed" : "is still running",
+                error.state().code(),
+                error.getMessage()),
+        error);
+  }
+}

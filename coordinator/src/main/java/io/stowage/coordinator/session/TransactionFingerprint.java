@@ -1,0 +1,106 @@
+package io.stowage.coordinator.session;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.reply.CopyInSink;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.bind.ParameterValue;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Tells a transaction from another that is sent under the same key, by its writes. */
+final class TransactionFingerprint {
+  private final Hasher statements = Hashing.sha256().newHasher();
+  private final Hasher context = Hashing.sha256().newHasher();
+  private Optional<SubmissionFingerprint> onlyWrite = Optional.empty();
+  private boolean isEmpty = true;
+
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
+  /** A write counts even if it fails, since a repeat does not find out whether it would. */
+  void add(StatementRequest write) {
+    SubmissionFingerprint own = JobSubmissionCodec.fingerprint(write, Optional.empty());
+    statements.putUnencodedChars(own.statement() + own.data().orElse(""));
+    context.putUnencodedChars(own.context().orElse("") + ";");
+    onlyWrite = Optional.of(own).filter(_ -> isEmpty);
+    isEmpty = false;
+  }
+
+  /** The same reply. If it asks for the rows of the latest write, they are added as they pass. */
+  StatementReply addingInput(StatementRequest write, StatementReply reply) {
+    if (!(reply instanceof StatementReply.CopyIn(int columns, CopyInSink sink))) {
+      return reply;
+    }
+    Hasher rows = Hashing.sha256().newHasher();
+    return new StatementReply.CopyIn(
+        columns,
+        new CopyInSink() {
+          @Override
+          public void write(ByteBuffer bytes) {
+            rows.putBytes(bytes.duplicate());
+            sink.write(bytes);
+          }
+
+          @Override
+          public CommandTag finish() {
+            HashCode digest = rows.hash();
+            context.putBytes(digest.asBytes());
+            onlyWrite =
+                onlyWrite.map(_ -> JobSubmissionCodec.fingerprint(write, Optional.of(digest)));
+            return sink.finish();
+          }
+
+          @Override
+          public void close() {
+            sink.close();
+          }
+        });
+  }
+
+  /**
+   * Runs the COMMIT, after which nothing can be added.
+   *
+   * <p>A transaction with one write counts as that write, since a driver may put a BEGIN before one
+   * sending and not before the next. But its key may have been used as a transaction's, by a
+   * sending that failed before it was known to have no more writes, so that is tried next.
+   */
+  void commit(JobSettings settings, boolean withContext, Consumer<StatementRequest> job) {
+    List<ParameterValue> digest =
+        List.of(new ParameterValue.Untyped(Optional.of(statements.hash().toString())));
+    Optional<String> contexts =
+        Optional.of(JobSubmissionCodec.digestOf(context.hash().toString()))
+            .filter(_ -> withContext);
+    Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
+        write ->
+            new StatementRequest(
+                settings,
+                SessionWorkspaces.COMMIT,
+                digest,
+                Duration.ZERO,
+                Optional.empty(),
+                contexts,
+                write);
+    try {
+      job.accept(commitAs.apply(onlyWrite));
+    } catch (StowageException e) {
+      if (!SubmissionFingerprint.isMismatch(e) || onlyWrite.isEmpty()) {
+        throw e;
+      }
+      job.accept(commitAs.apply(Optional.empty()));
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SessionScope;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Runs the jobs of one transaction. Its first write opens a workspace in the catalog, where all its
+ * writes stay private until COMMIT publishes them together.
+ *
+ * <p>A job key that is set before or anywhere within the transaction names its COMMIT, and never a
+ * private write, which could be confirmed and then lost. If the key turns out to have been
+ * committed, the transaction is a repeat: its writes are only acknowledged, and COMMIT compares
+ * them with those of the first sending. Writes to temporary tables still run, since those of the
+ * first sending went with its connection.
+ *
+ * <p>A statement that cannot be private, such as CREATE USER or COPY to a URL, is published when it
+ * returns. It gets a key too, so that it does not run again when the transaction is sent again:
+ *
+ * <pre>
+ * BEGIN; SET job_key = 'k'; COPY t TO url; DELETE FROM t; COMMIT    COPY is "k", and COMMIT "k (part 2)"
+ * BEGIN; SET job_key = 'k'; INSERT ...; COPY t TO url; COMMIT       COMMIT is "k", and COPY "k (part 2)"
+ * </pre>
+ */
+final class TransactionWrites {
+  private final KeyOutcomes outcomes;
+  private final WorkspaceSlot workspace;
+  private final Function<StatementRequest, StatementReply> job;
+  private final TransactionChanges changes = new TransactionChanges();
+  private final TransactionFingerprint fingerprint = new TransactionFingerprint();
+
+  /** The key as the client set it, and how many have been made of it. */
+  private String givenKey = "";
+
+  private int parts;
+
+  /** The key of the COMMIT. */
+  private Optional<String> key = Optional.empty();
+
+  private boolean isKeyLookedUp;
+
+  /** The job that has committed the key before, if this is a repeat. */
+  private Optional<JobRecord> first = Optional.empty();
+
+  private boolean hasUnansweredQuery;
+  private boolean hasTemporaryWrites;
+  private boolean hasOtherWrites;
+
+  TransactionWrites(
+      KeyOutcomes outcomes,
+      WorkspaceSlot workspace,
+      Function<StatementRequest, StatementReply> job) {
+    this.outcomes = outcomes;
+    this.workspace = workspace;
+    this.job = job;
+  }
+
+  TransactionChanges changes() {
+    return changes;
+  }
+
+  Optional<String> key() {
+    return key;
+  }
+
+  boolean isNamed(String other) {
+    return other.equals(givenKey);
+  }
+
+  /** Whether COMMIT has anything to publish or to compare. */
+  boolean hasWrites() {
+    return !fingerprint.isEmpty();
+  }
+
+  /** Until its first write, a transaction can be given another key. */
+  void adopt(String other) {
+    if (isNamed(other)) {
+      return;
+    }
+    if (key.isPresent() && hasWrites()) {
+      throw new StowageException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
+              .formatted(givenKey));
+    }
+    givenKey = other;
+    parts = 1;
+    useKey(Optional.of(other));
+  }
+
+  StatementReply run(StatementRequest request) {
+    SqlStatement statement = request.statement();
+    Optional<String> own = request.jobSettings().key();
+    boolean isPublishedAtOnce =
+        statement.changes().isEmpty() && TransactionChanges.describeChange(statement).isPresent();
+    if (isPublishedAtOnce
+        && own.isPresent()
+        && key.isPresent()
+        && hasWrites()
+        && !isNamed(own.get())) {
+      return publish(request, own);
+    }
+    own.ifPresent(this::adopt);
+    if (isPublishedAtOnce) {
+      return publishAsPart(request);
+    }
+    if (!statement.changes().isEmpty()) {
+      return write(request);
+    }
+    try {
+      return read(request);
+    } catch (StowageException e) {
+      hasUnansweredQuery = first.isPresent();
+      throw e;
+    }
+  }
+
+  /**
+   * Whether the latest error was that of a query in a repeat, as of a table that the first sending
+   * dropped. That fails nothing, so that the client can still go on to the outcome.
+   */
+  boolean forgivesError() {
+    boolean forgives = hasUnansweredQuery;
+    hasUnansweredQuery = false;
+    return forgives;
+  }
+
+  /**
+   * Publishes the private writes. {@code settings} are those of the session, in its whole scope.
+   */
+  void commit(JobSettings settings, boolean withContext) {
+    if (first.isEmpty()) {
+      if (workspace.number() != 0) {
+        workspace.closeBy(
+            () -> fingerprint.commit(settings.withKey(key), withContext, this::runCommit));
+      }
+      return;
+    }
+    // Without its workspace a repeat can publish nothing, even if the key expires just now.
+    fingerprint.commit(inWorkspace(settings, 0).withKey(key), withContext, this::runCommit);
+    if (hasTemporaryWrites && !hasOtherWrites) {
+      try {
+        workspace.closeBy(
+            () ->
+                runCommit(
+                    new StatementRequest(
+                        settings, SessionWorkspaces.COMMIT, List.of(), Duration.ZERO)));
+      } catch (StowageException e) {
+        throw outcomes.settle(key.orElseThrow(), Optional.empty(), e);
+      }
+    }
+  }
+
+  private void runCommit(StatementRequest commit) {
+    var _ = job.apply(commit);
+  }
+
+  private StatementReply publishAsPart(StatementRequest request) {
+    Optional<String> whole = key;
+    Optional<String> next = key.map(_ -> "%s (part %d)".formatted(givenKey, ++parts));
+    if (hasWrites()) {
+      return publish(request, next);
+    }
+    // If it fails, its own error is the outcome of the key.
+    useKey(Optional.empty());
+    StatementReply reply = publish(request, whole);
+    useKey(next);
+    return reply;
+  }
+
+  private StatementReply publish(StatementRequest request, Optional<String> own) {
+    return changes.runPublished(
+        request.statement(), () -> job.apply(request.with(request.jobSettings().withKey(own))));
+  }
+
+  /** An earlier sending that is committed meanwhile would show its rows beside this one's. */
+  private StatementReply read(StatementRequest request) {
+    boolean seesOwnWrites = hasOtherWrites;
+    try {
+      StatementReply reply = job.apply(enlisted(request));
+      if (!seesOwnWrites || !becomesRepeat()) {
+        return reply;
+      }
+      switch (reply) {
+        case StatementReply.Rows(ResultRowStream rows) -> rows.close();
+        case StatementReply.CopyOut(ResultRowStream rows) -> rows.close();
+        case StatementReply.CopyIn _, StatementReply.Done _ -> {}
+      }
+    } catch (StowageException e) {
+      if (e.state().leavesOutcomeUnknown() || !becomesRepeat() || !seesOwnWrites) {
+        throw e;
+      }
+    }
+    return job.apply(enlisted(request));
+  }
+
+  private StatementReply write(StatementRequest request) {
+    fingerprint.add(request);
+    if (!isKeyLookedUp) {
+      var _ = becomesRepeat();
+    }
+    return fingerprint.addingInput(request, writeOrSkip(request));
+  }
+
+  private StatementReply writeOrSkip(StatementRequest request) {
+    boolean isTemporary = request.statement().changes().stream().allMatch(ObjectNames::isTemporary);
+    if (first.isPresent() && (!isTemporary || hasSameTemporaryTables(first.get(), request))) {
+      return SkippedWrite.replyTo(request);
+    }
+    try {
+      workspace.open();
+      hasTemporaryWrites |= isTemporary;
+      hasOtherWrites |= !isTemporary;
+      return changes.runPrivately(() -> job.apply(enlisted(request)));
+    } catch (StowageException e) {
+      // What an earlier sending has committed, perhaps just now, may have made this statement fail.
+      if (e.state().leavesOutcomeUnknown() || (first.isEmpty() && !becomesRepeat())) {
+        throw e;
+      }
+      return SkippedWrite.replyTo(request);
+    }
+  }
+
+  private static boolean hasSameTemporaryTables(JobRecord first, StatementRequest request) {
+    return first.submission().scope().orElse(SessionScope.NONE).temporary()
+        == request.jobSettings().scope().temporary();
+  }
+
+  /** Whether the key is only now found to have been committed. */
+  private boolean becomesRepeat() {
+    if (first.isPresent()) {
+      return false;
+    }
+    first = key.flatMap(outcomes::committed);
+    isKeyLookedUp = true;
+    if (first.isPresent() && !hasTemporaryWrites) {
+      workspace.close();
+      hasOtherWrites = false;
+    }
+    return first.isPresent();
+  }
+
+  private void useKey(Optional<String> other) {
+    key = other;
+    isKeyLookedUp = false;
+  }
+
+  private StatementRequest enlisted(StatementRequest request) {
+    return request.with(
+        inWorkspace(request.jobSettings(), workspace.number()).withKey(Optional.empty()));
+  }
+
+  private static JobSettings inWorkspace(JobSettings settings, long number) {
+    return settings.within(
+        new SessionScope(settings.scope().temporary(), number), settings.resolution());
+  }
+}

@@ -1,0 +1,224 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.coordinator.reply.CopyInSink;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.bind.ParameterValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a client is told when it sends a job or a transaction again under its key. */
+class KeyOutcomesTest extends InMemoryClusterTestBase {
+  private static final String KEY = "SET job_key = 'k'; ";
+  private static final String COPY = "COPY t FROM STDIN";
+
+  private SessionTestClient other;
+
+  @BeforeEach
+  void connectAnother() {
+    client.run("CREATE TABLE t (k INTEGER); CREATE TABLE source AS SELECT 1 AS k");
+    other = elsewhere();
+  }
+
+  private static String stateOf(Runnable work) {
+    return SessionTestClient.errorOf(
+        CompletableFuture.supplyAsync(
+            () -> {
+              work.run();
+              return "success";
+            },
+            Runnable::run));
+  }
+
+  private static void describe(SessionTestClient client, String sql, boolean infersTypes) {
+    var _ =
+        client
+            .session()
+            .describe(
+                client.session().parse(sql).getFirst(), List.of(Optional.empty()), infersTypes);
+  }
+
+  /** Cancels a COPY while its rows arrive, and gives what its client is told. */
+  private static String interruptedCopy(SessionTestClient client) {
+    try (CopyInSink sink = ((StatementReply.CopyIn) client.reply(COPY)).sink()) {
+      client.session().cancel();
+      var _ = sink.finish();
+      return "success";
+    } catch (StowageException e) {
+      return client.session().settle(e).state().code();
+    }
+  }
+
+  @Test
+  void aRepeatWhoseTablesAreGoneIsNotToldThatItFailed() {
+    String insert = "INSERT INTO t SELECT * FROM source WHERE k = $1";
+    ParameterValue one = new ParameterValue.Untyped(Optional.of("1"));
+    client.run(KEY + insert, one);
+    client.run("DROP TABLE source");
+
+    other.run(KEY);
+    assertThat(stateOf(() -> describe(other, insert, true)))
+        .startsWith("40003")
+        .contains("has been committed");
+    other.run(KEY);
+    describe(other, insert, false);
+    assertThat(other.run(insert, one)).isEqualTo("INSERT 0 1");
+    other.run(KEY);
+    assertThat(stateOf(() -> describe(other, insert + " + 1", true))).startsWith("42P01");
+  }
+
+  @Test
+  void aRepeatedCopyThatIsInterruptedIsNotToldThatItFailed() {
+    client.run(KEY);
+    client.copy(COPY, "1\n");
+    other.run(KEY);
+    assertThat(interruptedCopy(other)).isEqualTo("40003");
+  }
+
+  @Test
+  void theErrorOfAnInterruptedCopyIsTheOutcomeOfItsKey() {
+    other.run(KEY);
+    assertThat(interruptedCopy(other)).isEqualTo("57014");
+    client.run(KEY);
+    assertThat(stateOf(() -> client.copy(COPY, "1\n"))).startsWith("57014");
+  }
+
+  @Test
+  void anInterruptedCopyFencesAnEarlierSendingOfItsTransaction() {
+    client.run(KEY + "BEGIN");
+    client.copy(COPY, "1\n");
+    other.run(KEY + "BEGIN");
+    assertThat(interruptedCopy(other)).isEqualTo("57014");
+    assertThat(client.error("COMMIT")).startsWith("57014");
+  }
+
+  @Test
+  void anErrorAfterASavepointIsTheOutcomeOnceTheTransactionIsGivenUp() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT p";
+    client.run(start);
+    assertThat(other.error(start + "; SELECT 1 / 0")).startsWith("22012");
+    other.run("ROLLBACK");
+    assertThat(client.error("COMMIT")).startsWith("22012");
+  }
+
+  @Test
+  void aRepeatedTransactionHasItsTemporaryTables() {
+    String work =
+        KEY
+            + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1 AS k; INSERT INTO t TABLE stage; INSERT INTO stage VALUES (2); SELECT count(*) FROM stage";
+    for (SessionTestClient each : List.of(client, other, client)) {
+      assertThat(each.run(work)).isEqualTo("2");
+      assertThat(each.run("COMMIT; SELECT count(*), (SELECT count(*) FROM t) FROM stage"))
+          .isEqualTo("2|1");
+    }
+  }
+
+  @Test
+  void aRepeatGoesOnAfterAQueryThatItCannotAnswer() {
+    String rest = "INSERT INTO t TABLE source; DROP TABLE source; COMMIT";
+    client.run(KEY + "BEGIN; TABLE source; " + rest);
+    assertThat(other.error(KEY + "BEGIN; TABLE source"))
+        .startsWith("40003")
+        .contains("has been committed");
+    assertThat(other.run(rest)).isEqualTo("COMMIT");
+    assertThat(other.run("TABLE t")).isEqualTo("1");
+  }
+
+  @Test
+  void aSendingDoesNotSeeItsRowsTwiceIfAnotherIsCommittedMeanwhile() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1)";
+    other.run(start);
+    client.run(start + "; COMMIT");
+    assertThat(other.run("SELECT count(*) FROM t")).isEqualTo("1");
+    assertThat(other.run("COMMIT")).isEqualTo("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET job_key = 'k'; CREATE TABLE u AS SELECT 1; INSERT INTO t VALUES (1)",
+        "CREATE TABLE u AS SELECT 1; INSERT INTO t VALUES (1); SET job_key = 'k'",
+        "BEGIN; CREATE TABLE u AS SELECT 1; SET job_key = 'k'; INSERT INTO t VALUES (1); COMMIT",
+        "SET job_key = 'k'; TABLE source; INSERT INTO t VALUES (1)",
+        "SET job_key = 'k'; CREATE USER eve; INSERT INTO t VALUES (1); CREATE USER tom"
+      })
+  void aKeyNamesItsWholeMessage(String message) {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.message(message);
+    admin.message(message);
+    assertThat(admin.run("TABLE t")).isEqualTo("1");
+    assertThat(admin.run("SHOW job_key")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT", "BEGIN; %s; DELETE FROM source; COMMIT"})
+  void aKeyStandsForTheSearchPathAndTheTimeZone(String form) {
+    String write = KEY + form.formatted("INSERT INTO t VALUES (1)");
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t (k INTEGER); " + write);
+    assertThat(other.error("SET search_path = s, public; " + write)).startsWith("22023");
+    assertThat(other.error("RESET ALL; SET TIME ZONE 'Asia/Tokyo'; " + write)).startsWith("22023");
+    assertThat(other.run("SET TIME ZONE 'Etc/UTC'; " + write + "; TABLE t")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "DELETE FROM source; COMMIT"})
+  void aKeyStandsForTheRowsThatItsTransactionCopies(String end) {
+    Consumer<String> load =
+        rows -> {
+          client.run(KEY + "BEGIN");
+          client.copy(COPY, rows);
+          client.run(end);
+        };
+    load.accept("1\n");
+    load.accept("1\n");
+    assertThat(stateOf(() -> load.accept("2\n"))).startsWith("22023");
+    assertThat(client.run("TABLE t")).isEqualTo("1");
+  }
+
+  @Test
+  void aWriteToAnotherSessionsTemporaryTableIsAnotherJob() {
+    String write = "CREATE TEMP TABLE stage (k INTEGER); " + KEY + "INSERT INTO stage VALUES (1)";
+    client.run(write);
+    assertThat(other.error(write)).startsWith("22023");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "INSERT INTO t VALUES (2); COMMIT", "TABLE t; COMMIT"})
+  void aTransactionThatIsLostWithItsCoordinatorLeavesItsKeyFree(String rest) {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
+    client.run(start);
+    cluster
+        .catalog()
+        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    assertThat(client.error(rest)).startsWith("40003");
+    assertThat(other.run(start + rest)).isEqualTo("COMMIT");
+    assertThat(other.run("SELECT count(*) FROM t WHERE k = 1")).isEqualTo("1");
+  }
+
+  @Test
+  void theCatalogsClockAloneSaysWhetherAKeyHasExpired() {
+    String transaction = KEY + "BEGIN; INSERT INTO t VALUES (1); INSERT INTO t VALUES (2); COMMIT";
+    client.run(transaction);
+    cluster.advanceClock(Duration.ofHours(25));
+    other.run(transaction);
+    assertThat(other.run("SELECT count(*) FROM t")).isEqualTo("4");
+  }
+
+  @Test
+  void aCoordinatorWhoseClockIsADayAheadKnowsARepeat() {
+    cluster.advanceClock(Duration.ofHours(-25));
+    String transaction = KEY + "BEGIN; INSERT INTO t TABLE source; DROP TABLE source; COMMIT";
+    client.run(transaction);
+    assertThat(other.run(transaction)).isEqualTo("COMMIT");
+  }
+}

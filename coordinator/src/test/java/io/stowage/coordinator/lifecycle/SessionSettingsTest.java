@@ -1,0 +1,76 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long settings last, and what the modes of a transaction do. */
+class SessionSettingsTest extends InMemoryClusterTestBase {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET LOCAL planner = naive",
+        "SET LOCAL planner = naive; CREATE TABLE t (k INTEGER)",
+        "SELECT set_config('planner', 'naive', true)",
+        "BEGIN; SAVEPOINT p; SET planner = naive; ROLLBACK TO p; COMMIT",
+        "BEGIN; SET LOCAL planner TO DEFAULT; COMMIT",
+        "SET planner = naive; BEGIN; ROLLBACK"
+      })
+  void aSettingEndsWithItsScope(String message) {
+    client.message("SET planner = blind");
+    client.message(message);
+    assertThat(client.message("SHOW planner")).isEqualTo("blind");
+  }
+
+  @Test
+  void aLocalSettingHoldsForTheRestOfItsMessage() {
+    assertThat(client.message("SET LOCAL planner = naive; SHOW planner")).isEqualTo("naive");
+  }
+
+  @Test
+  void aMessageThatFailsLeavesNoSetting() {
+    assertThatThrownBy(() -> client.message("SET planner = naive; TABLE missing"))
+        .hasMessageContaining("missing");
+    assertThat(client.message("SHOW planner")).isEqualTo("aware");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN READ ONLY",
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY; RESET ALL",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY; BEGIN",
+        "SET default_transaction_read_only = on"
+      })
+  void readOnlyIsEnforcedButForTemporaryTables(String start) {
+    client.run("CREATE TABLE t AS SELECT 1 AS k; CREATE TEMP TABLE x (k INTEGER); " + start);
+    assertThat(client.run("SHOW transaction_read_only")).isEqualTo("on");
+    assertThat(client.run("INSERT INTO x TABLE t")).isEqualTo("INSERT 0 1");
+    assertThat(client.error("EXPLAIN ANALYZE DELETE FROM t")).startsWith("25006");
+    assertThat(client.run("ROLLBACK; BEGIN READ WRITE; DELETE FROM t")).isEqualTo("DELETE 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "SET default_transaction_isolation = 'repeatable read'"
+      })
+  void aLevelThatWouldNotBeKeptIsRefused(String sql) {
+    assertThat(client.error(sql)).startsWith("0A000");
+  }
+
+  @Test
+  void nowIsTheStartOfTheTransaction() {
+    String start = client.run("BEGIN; SELECT now()");
+    client.run("CREATE TABLE t AS SELECT now() AS at");
+    assertThat(client.run("TABLE t")).isEqualTo(start);
+    assertThat(client.run("SELECT now() FROM pg_catalog.pg_class LIMIT 1")).isEqualTo(start);
+    assertThat(client.run("COMMIT; SELECT now()")).isNotEqualTo(start);
+  }
+}

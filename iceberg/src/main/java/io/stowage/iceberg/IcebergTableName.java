@@ -23,7 +23,9 @@ public record IcebergTableName(Location location, String path) {
           Location.CATALOG_URI,
           Location.CATALOG_PASSWORD,
           Location.CATALOG_TOKEN,
-          Location.CATALOG_CREDENTIAL);
+          Location.CATALOG_CREDENTIAL,
+          Location.CATALOG_OAUTH2_URI,
+          Location.CATALOG_USER);
 
   public IcebergTableName {
     if (location.option(Location.CATALOG).isEmpty()) {
@@ -89,7 +91,10 @@ public record IcebergTableName(Location location, String path) {
             .distinct()
             .collect(Collectors.joining(": "));
     for (String option : SECRET_OPTIONS) {
-      reason = reason.replace(location.option(option).orElse("\0"), "<" + option + ">");
+      reason =
+          reason.replace(
+              location.option(option).filter(value -> !value.isEmpty()).orElse("\0"),
+              "<" + option + ">");
     }
     return error(
         Thread.currentThread().isInterrupted() ? SqlState.QUERY_CANCELED : SqlState.IO_ERROR,

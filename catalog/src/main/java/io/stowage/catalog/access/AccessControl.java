@@ -252,12 +252,13 @@ public final class AccessControl {
    * it can do nothing more, even if a new user is created under the same name.
    */
   public CatalogUser requireUser(UserIdentity principal) {
-    return find(principal)
-        .orElseThrow(
-            () ->
-                new StowageException(
-                    SqlState.INVALID_AUTHORIZATION,
-                    "user \"%s\" has been dropped; log in as another".formatted(principal.name())));
+    return find(principal).orElseThrow(() -> dropped(principal));
+  }
+
+  public static StowageException dropped(UserIdentity user) {
+    return new StowageException(
+        SqlState.INVALID_AUTHORIZATION,
+        "user \"%s\" has been dropped; log in as another".formatted(user.name()));
   }
 
   boolean exists(String table) {

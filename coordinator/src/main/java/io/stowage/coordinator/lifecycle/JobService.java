@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
@@ -229,6 +230,18 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                       context.clusterView().topology().clusterVersion(),
                       jobSettings.user(),
                       reader::hold)));
+    }
+  }
+
+  @Override
+  public void requireUser(UserIdentity user) {
+    if (!user.equals(UserIdentity.ADMIN)
+        && context
+            .catalog()
+            .call(new CatalogQuery.ReadUser(user.name()))
+            .filter(found -> found.principal().equals(user))
+            .isEmpty()) {
+      throw AccessControl.dropped(user);
     }
   }
 

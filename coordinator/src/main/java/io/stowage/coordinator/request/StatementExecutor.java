@@ -28,6 +28,9 @@ public interface StatementExecutor {
       StatementCancellation cancellation,
       Function<DatabaseListing, T> work);
 
+  /** Throws if the user has been dropped. */
+  void requireUser(UserIdentity user);
+
   /** Empty until the cluster's version has schemas and transactions. */
   Optional<SessionWorkspaces> workspaces();
 

@@ -300,6 +300,8 @@ public final class ClientSession implements AutoCloseable {
         }
         names.dropTemporaryTables();
       }
+      case SqlStatement.OnConnection(String _, ConnectionCommand.Fetch _) ->
+          executor.requireUser(user);
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
       case SqlStatement.OnConnection _, SqlStatement.Empty _ -> {}
       case SqlStatement.ShowSetting show -> {

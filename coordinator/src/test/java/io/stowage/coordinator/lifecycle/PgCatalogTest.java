@@ -87,9 +87,10 @@ class PgCatalogTest extends InMemoryClusterTestBase {
   @Test
   void aDroppedUserCanListNothing() {
     admin.run("DROP USER eve");
-    for (String table : List.of("pg_class", "pg_roles", "pg_namespace")) {
+    for (String table : List.of("pg_class", "pg_roles", "pg_namespace", "pg_stat_activity")) {
       assertThat(eve.error("TABLE " + table)).contains("eve");
     }
+    assertThat(eve.error("FETCH ALL FROM held")).contains("eve");
   }
 
   @Test

@@ -381,4 +381,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
       released.release();
     }
   }
+
+  @Override
+  public void requireUser(UserIdentity user) {}
 }

@@ -219,11 +219,13 @@ record PgCatalogTables(PgObjectDirectory objects) {
   }
 
   private CatalogRows<Map.Entry<Integer, String>> sessions() {
+    // Listing the users fails for one who has been dropped, whichever columns are read.
+    var users = objects.users();
     return CatalogRows.of(objects.session().directory().users().entrySet().stream())
         .constant("datid", PgObjectDirectory.DATABASE_OID)
         .constant("datname", ObjectNames.DATABASE)
         .with("pid", Map.Entry::getKey)
-        .with("usesysid", session -> objects.users().oidOf(session.getValue()))
+        .with("usesysid", session -> users.oidOf(session.getValue()))
         .with("usename", Map.Entry::getValue)
         .constant("backend_type", "client backend");
   }

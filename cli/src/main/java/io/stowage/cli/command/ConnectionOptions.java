@@ -29,7 +29,7 @@ final class ConnectionOptions {
     String remote = System.getenv().getOrDefault("STOWAGE_URL", "");
     return new CoordinatorConnector(
         folder.named != null || remote.isBlank()
-            ? LocalClusterFolder.existing(folder.path()).urls()
+            ? LocalClusterFolder.existing(folder.path()).urlsForCommands()
             : Stream.of(remote.split(",")).map(URI::create).toList());
   }
 }

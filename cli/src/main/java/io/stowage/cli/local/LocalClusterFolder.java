@@ -66,9 +66,22 @@ public final class LocalClusterFolder {
         .toList();
   }
 
+  /**
+   * The same for Stowage's own commands. If the cluster uses TLS, their login is bound to it, so
+   * that a process on a stopped coordinator's port cannot relay it and keep the session.
+   */
+  public List<URI> urlsForCommands() throws IOException {
+    String binding = usesTls() ? "?sslmode=require&channelBinding=require" : "";
+    return urls().stream().map(url -> URI.create(url + binding)).toList();
+  }
+
+  private boolean usesTls() throws IOException {
+    return ClusterSecrets.read(secrets()).keyring().get().encryptLoopback();
+  }
+
   public URI console() throws IOException {
     return URI.create(
-        (ClusterSecrets.read(secrets()).keyring().get().encryptLoopback() ? "https://" : "http://")
+        (usesTls() ? "https://" : "http://")
             + NodeAddress.loopback(config().nodes(NodeRole.COORDINATOR).getFirst().httpPort()));
   }
 

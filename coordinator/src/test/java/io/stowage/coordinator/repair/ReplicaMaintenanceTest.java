@@ -1,6 +1,7 @@
 package io.stowage.coordinator.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
@@ -164,6 +165,12 @@ class ReplicaMaintenanceTest {
     assertThat(path(w(0), unpublished)).exists();
   }
 
+  @Test
+  void aSecondWorkerOnARunningWorkersFolderDoesNotStart() {
+    assertThatThrownBy(() -> start(w(9), folder.resolve("w0")))
+        .hasMessageContaining("another worker is using");
+  }
+
   private record Running(long job, long attempt) {}
 
   private Running begin(String table) {
@@ -243,6 +250,10 @@ class ReplicaMaintenanceTest {
   }
 
   private void start(WorkerId id) {
+    start(id, folder.resolve(id.name()));
+  }
+
+  private void start(WorkerId id, Path data) {
     NodeAddress any = NodeAddress.loopback(0);
     nodes.put(
         id,
@@ -257,7 +268,7 @@ class ReplicaMaintenanceTest {
                 "",
                 1,
                 16 << 20,
-                folder.resolve(id.name()),
+                data,
                 secrets)));
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.disk.FolderLock;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.PeerAddressCache;
@@ -31,13 +32,15 @@ public final class WorkerNode implements AutoCloseable {
    */
   private static final long ADMISSION_MILLIS = 1000;
 
+  private final FolderLock lock;
   private final RpcTransport transport;
   private final WorkerRpcClientPool peers;
   private final Worker worker;
   private final WorkerMembershipService membershipService;
   private final NodeAddress address;
 
-  private WorkerNode(WorkerConfig config, RpcTransport transport) {
+  private WorkerNode(WorkerConfig config, FolderLock lock, RpcTransport transport) {
+    this.lock = lock;
     WorkerId id = new WorkerId(config.name());
     PeerAddressCache book = new PeerAddressCache();
     this.transport = transport;
@@ -70,13 +73,16 @@ public final class WorkerNode implements AutoCloseable {
 
   /** Returns once the worker listens. It joins the cluster as soon as a coordinator answers. */
   public static WorkerNode start(WorkerConfig config) {
+    // Two workers on one folder would count one file as two replicas, and delete it as surplus.
+    FolderLock lock = FolderLock.take(config.data(), "worker");
     RpcTransport transport = new RpcTransport(config.secrets());
     try {
-      WorkerNode node = new WorkerNode(config, transport);
+      WorkerNode node = new WorkerNode(config, lock, transport);
       node.membershipService.start(node.address);
       return node;
     } catch (RuntimeException e) {
       transport.close();
+      lock.close();
       throw e;
     }
   }
@@ -110,5 +116,6 @@ public final class WorkerNode implements AutoCloseable {
     transport.close();
     peers.close();
     worker.close();
+    lock.close();
   }
 }

@@ -12,7 +12,15 @@ public final class DiskErrors {
   private static final Pattern FULL =
       Pattern.compile("No space left|[Qq]uota exceeded|not enough space");
 
+  private static final Pattern EXHAUSTED =
+      Pattern.compile("Too many open files|Cannot allocate memory|temporarily unavailable");
+
   private DiskErrors() {}
+
+  /** Whether the process or the machine has run out of something, which says nothing of a file. */
+  static boolean isLackOfResources(IOException cause) {
+    return EXHAUSTED.matcher(String.valueOf(cause.getMessage())).find();
+  }
 
   /** The failure of an {@code action} such as "write file 7-0-0". */
   public static StowageException of(String action, IOException cause) {

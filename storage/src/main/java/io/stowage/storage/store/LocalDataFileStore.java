@@ -69,7 +69,7 @@ public final class LocalDataFileStore {
       try (DirectoryStream<Path> drafts =
           Files.newDirectoryStream(absolute, "*" + UnsyncedFile.SUFFIX)) {
         for (Path draft : drafts) {
-          Files.deleteIfExists(draft);
+          deleteLeftover(draft);
         }
       }
     } catch (IOException e) {
@@ -78,6 +78,15 @@ public final class LocalDataFileStore {
     // The last process may have died between a rename and the folder's sync.
     syncFolder(absolute);
     return new LocalDataFileStore(absolute);
+  }
+
+  private static void deleteLeftover(Path draft) {
+    try {
+      Files.deleteIfExists(draft);
+    } catch (IOException e) {
+      System.getLogger(LocalDataFileStore.class.getName())
+          .log(System.Logger.Level.WARNING, "could not delete %s: %s".formatted(draft, e));
+    }
   }
 
   public LocalFileWriter create(FileId id) {
@@ -164,18 +173,20 @@ public final class LocalDataFileStore {
   private FileChannel channelOf(FileId id) {
     UnsyncedFile draft = unsynced.get(id);
     return Stream.concat(Stream.ofNullable(draft).map(UnsyncedFile::path), Stream.of(pathOf(id)))
-        .flatMap(path -> openIfPresent(path).stream())
+        .flatMap(path -> openIfPresent(id, path).stream())
         .findFirst()
         .orElseThrow(() -> DamagedFileException.missing(id));
   }
 
-  private static Optional<FileChannel> openIfPresent(Path path) {
+  private static Optional<FileChannel> openIfPresent(FileId id, Path path) {
     try {
       return Optional.of(FileChannel.open(path));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (IOException e) {
-      throw DiskErrors.of("open " + path, e);
+      throw DiskErrors.isLackOfResources(e)
+          ? DiskErrors.of("open " + path, e)
+          : DamagedFileException.unreadable(id, e);
     }
   }
 

@@ -52,6 +52,22 @@ class LocalDataFileStoreTest {
   }
 
   @Test
+  void aFileThatCannotBeOpenedIsDamaged() throws IOException {
+    LocalDataFileStore store = LocalDataFileStore.in(folder);
+    DataFile file = write(store, ID);
+    store.sync(List.of(ID));
+    Files.delete(store.pathOf(ID));
+    Files.createSymbolicLink(store.pathOf(ID), store.pathOf(ID));
+    assertThatThrownBy(() -> store.verify(file)).isInstanceOf(DamagedFileException.class);
+  }
+
+  @Test
+  void aLeftoverThatCannotBeDeletedDoesNotKeepTheStoreClosed() throws IOException {
+    Files.createDirectories(folder.resolve("1-2-3.1" + UnsyncedFile.SUFFIX).resolve("occupied"));
+    assertThat(LocalDataFileStore.in(folder).inventory()).isEmpty();
+  }
+
+  @Test
   void aCopyReplacesADamagedFile() throws IOException {
     LocalDataFileStore source = LocalDataFileStore.in(folder.resolve("a/files"));
     LocalDataFileStore target = LocalDataFileStore.in(folder.resolve("b/files"));

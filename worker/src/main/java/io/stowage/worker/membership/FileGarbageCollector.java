@@ -1,9 +1,12 @@
 package io.stowage.worker.membership;
 
+import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class FileGarbageCollector {
   private static final int PAGE_FILES = 500;
   private static final int MOST_SUSPECTED_FILES = 10_000;
+  private static final int MOST_LOGGED_FAILURES = 100;
   private static final Duration PAUSE = Duration.ofSeconds(4);
 
   private final WorkerFileInventory inventory;
   private final CoordinatorDirectory coordinators;
   private final WorkerIncarnation member;
+  private final Set<FileId> loggedFailures = new HashSet<>();
   private List<FileId> unreported = List.of();
   private Set<Long> suspects = Set.of();
   private long asOf;
@@ -62,16 +67,33 @@ final class FileGarbageCollector {
     asOf = verdict.asOf();
     unreported = unreported.subList(count, unreported.size());
     boolean missedMuch =
-        verdict.dead().stream().filter(file -> !suspects.contains(file.attempt())).count()
+        delete(verdict.dead()).stream().filter(file -> !suspects.contains(file.attempt())).count()
             > PAGE_FILES / 10;
     suspects = Set.copyOf(verdict.suspects());
-    verdict.dead().forEach(inventory::delete);
-    verdict.revoked().forEach(inventory::delete);
-    if (!verdict.revoked().isEmpty()) {
-      unconfirmed = verdict;
+    List<FileId> discarded = delete(verdict.revoked());
+    if (!discarded.isEmpty()) {
+      unconfirmed = new DeletionVerdict(verdict.asOf(), List.of(), discarded, List.of());
       confirm();
     }
+
     return missedMuch ? Duration.ZERO : PAUSE;
+  }
+
+  /** Returns the files that are gone. The others are named again by a later verdict. */
+  private List<FileId> delete(List<FileId> files) {
+    List<FileId> gone = new ArrayList<>();
+    for (FileId file : files) {
+      try {
+        inventory.delete(file);
+        gone.add(file);
+      } catch (StowageException e) {
+        if (loggedFailures.size() < MOST_LOGGED_FAILURES && loggedFailures.add(file)) {
+          System.getLogger(FileGarbageCollector.class.getName())
+              .log(System.Logger.Level.WARNING, String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    return gone;
   }
 
   /**

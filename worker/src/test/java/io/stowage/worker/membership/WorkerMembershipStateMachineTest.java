@@ -16,7 +16,9 @@ import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.storage.store.LocalDataFileStore;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +43,7 @@ class WorkerMembershipStateMachineTest {
   private final Deque<Object> answers = new ArrayDeque<>();
   private final List<String> calls = new ArrayList<>();
   private final List<List<Object>> pages = new ArrayList<>();
+  private final List<Object> confirmed = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
   @TempDir Path folder;
 
@@ -53,6 +57,9 @@ class WorkerMembershipStateMachineTest {
                   calls.add(method.getName());
                   if (arguments[0] instanceof WorkerRegistration registration) {
                     tokens.add(registration.token());
+                  }
+                  if (method.getName().equals("confirmDiscarded")) {
+                    confirmed.addAll((List<?>) arguments[2]);
                   }
                   if (method.getName().equals("findGarbage")) {
                     pages.add(List.copyOf((List<?>) arguments[2]));
@@ -160,5 +167,23 @@ class WorkerMembershipStateMachineTest {
             "confirmDiscarded",
             "confirmDiscarded",
             "findGarbage");
+  }
+
+  @Test
+  void aFileThatCannotBeDeletedHoldsUpNoOtherAndIsNotConfirmed() throws IOException {
+    LocalDataFileStore store = LocalDataFileStore.in(folder);
+    List<FileId> files = IntStream.range(0, 4).mapToObj(task -> new FileId(1, task, 0)).toList();
+    for (int i = 0; i < files.size(); i += 2) {
+      Files.createDirectories(store.pathOf(files.get(i)).resolve("occupied"));
+      Files.createFile(store.pathOf(files.get(i + 1)));
+    }
+    follow(
+        steward(WorkerFileInventory.of(store)),
+        FIRST,
+        CURRENT,
+        new DeletionVerdict(5, files.subList(0, 2), files.subList(2, 4), List.of()),
+        "confirmed");
+    assertThat(store.pathOf(files.get(1))).doesNotExist();
+    assertThat(confirmed).containsExactly(files.get(3));
   }
 }

@@ -36,7 +36,7 @@ public final class DrainWorkerCommand extends CliSubcommand {
       out().printf("%s takes work and files again.%n", worker);
     } else {
       drain.begin();
-      drain.await(left -> out().printf("%,d files to go%n", left));
+      drain.await(progress -> out().printf("%s%n", progress));
       out().printf("%s holds nothing that is needed, and may be stopped.%n", worker);
     }
   }

@@ -1,6 +1,8 @@
 package io.stowage.cli.maintenance;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
@@ -12,8 +14,10 @@ import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Drains a worker: marks it in the catalog, and waits while repair moves its files to other
@@ -43,10 +47,51 @@ public record WorkerDrain(Catalog catalog, WorkerId worker) {
   }
 
   /**
-   * Returns once the catalog relies on none of the worker's files. It reports the number of files
-   * left whenever that falls.
+   * Returns once the catalog relies on none of the worker's files, and no job can still publish
+   * any. A job uses a draining worker only if it began before the drain, or while that worker had
+   * files. So those that run when it is empty must end, and must leave it empty.
+   *
+   * @param onProgress is told what is being waited for, whenever that changes
    */
-  public void await(LongConsumer onProgress) {
+  public void await(Consumer<String> onProgress) {
+    do {
+      awaitEmpty(onProgress);
+    } while (!staysEmptyUntilWritersEnd(onProgress));
+  }
+
+  private boolean staysEmptyUntilWritersEnd(Consumer<String> onProgress) {
+    var running =
+        new CatalogQuery.ListJobs(
+            JobFilter.inStates(JobState.RUNNING), false, false, CatalogQuery.MAX_PAGE);
+    Map<Long, Long> jobsByAttempt = new TreeMap<>();
+    catalog
+        .jobs(running)
+        .forEach(
+            job ->
+                job.liveAttempt()
+                    .filter(attempt -> attempt.target().isPresent())
+                    .ifPresent(attempt -> jobsByAttempt.put(attempt.number(), job.id())));
+    for (var writer : jobsByAttempt.entrySet()) {
+      for (int polls = 0; !hasEnded(writer.getKey()); polls++) {
+        if (filesLeft() > 0) {
+          return false;
+        }
+        if (polls == 0) {
+          onProgress.accept(
+              "waiting for job %d, which may be writing to it".formatted(writer.getValue()));
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+    return filesLeft() == 0;
+  }
+
+  private boolean hasEnded(long attempt) {
+    return catalog.call(new CatalogQuery.ListLiveAttempts()).hasEnded(attempt);
+  }
+
+  private void awaitEmpty(Consumer<String> onProgress) {
+
     long fewest = Long.MAX_VALUE;
     Instant deadline = Instant.MAX;
     for (long left = filesLeft(); left > 0; left = filesLeft()) {
@@ -56,7 +101,7 @@ public record WorkerDrain(Catalog catalog, WorkerId worker) {
       if (left < fewest) {
         fewest = left;
         deadline = Instant.now().plus(PROGRESS_TIMEOUT);
-        onProgress.accept(left);
+        onProgress.accept("%,d files to go".formatted(left));
       } else if (Instant.now().isAfter(deadline)) {
         throw stalled(
             "has kept %d files for %d minutes".formatted(left, PROGRESS_TIMEOUT.toMinutes()));

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.WorkerId;
@@ -29,13 +30,16 @@ public record TaskAssignment(
     return cuts.map(scheme -> scheme.interval(partition)).orElse(RoutingInterval.ALL);
   }
 
-  /** The workers that could run it, the best first. {@code load} breaks ties. */
+  /**
+   * The workers that could run it, the best first. {@code load} breaks ties. A draining worker is
+   * among them only for the sake of data that it has.
+   */
   public Stream<WorkerId> candidateWorkers(DataLocations locations, ToLongFunction<WorkerId> load) {
     Supplier<Stream<WorkerId>> others =
         () ->
             AssignedInput.eligibleWorkers(inputs.values(), locations)
                 .map(List::stream)
-                .orElseGet(() -> locations.topology().workers().keySet().stream())
+                .orElseGet(() -> locations.topology().up().stream().map(RegisteredWorker::id))
                 .sorted(Comparator.comparingLong(load));
     return Stream.concat(preferred.stream(), Stream.of(others).flatMap(Supplier::get))
         .filter(

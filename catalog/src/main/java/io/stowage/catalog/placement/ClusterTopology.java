@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The cluster's nodes and its placement, as one immutable value that can be cached.
@@ -54,6 +55,15 @@ public record ClusterTopology(
     return worker(id).filter(RegisteredWorker::serves).isPresent();
   }
 
+  /**
+   * Whether a worker serves, and has not registered anew since the catalog gave this number out.
+   */
+  public boolean servesSince(WorkerId id, long number) {
+    return worker(id)
+        .filter(worker -> worker.serves() && worker.incarnation() <= number)
+        .isPresent();
+  }
+
   /** The machines on which some of these workers serve. */
   public SortedSet<String> liveMachines(Collection<WorkerId> holders) {
     SortedSet<String> machines = new TreeSet<>();
@@ -71,6 +81,11 @@ public record ClusterTopology(
    * same substitutes, which keeps the number of copysets low.
    */
   public List<WorkerId> spares(List<WorkerId> taken, int count) {
+    return spares(taken, count, _ -> true);
+  }
+
+  /** Likewise, among the workers that are {@code eligible}. */
+  public List<WorkerId> spares(List<WorkerId> taken, int count, Predicate<WorkerId> eligible) {
     Set<String> machines = new HashSet<>();
     taken.forEach(id -> worker(id).ifPresent(worker -> machines.add(worker.spec().machine())));
     WorkerId start = taken.isEmpty() ? new WorkerId("") : taken.getFirst();
@@ -79,7 +94,9 @@ public record ClusterTopology(
       for (Iterator<RegisteredWorker> next = stretch.values().iterator();
           next.hasNext() && spares.size() < count; ) {
         RegisteredWorker worker = next.next();
-        if (worker.state() == WorkerState.UP && machines.add(worker.spec().machine())) {
+        if (worker.state() == WorkerState.UP
+            && eligible.test(worker.id())
+            && machines.add(worker.spec().machine())) {
           spares.add(worker.id());
         }
       }

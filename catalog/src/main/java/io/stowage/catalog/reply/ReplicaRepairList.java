@@ -15,7 +15,8 @@ public record ReplicaRepairList(long asOf, List<FileRepair> repairs) {
    * live holder are never listed, since they cannot be copied.
    *
    * @param file with its live holders only
-   * @param copies on how many live machines it is
+   * @param copies on how many live machines it is. A data file and its deletion vectors count only
+   *     where they are together.
    * @param targets the workers that should get a copy
    * @param surplus the holders whose replicas are not needed. It is empty while there are targets.
    */

@@ -8,6 +8,7 @@ import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.LiveAttempts;
@@ -133,8 +134,18 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** How many live files each worker holds. A draining worker is empty when it is not listed. */
   record CountReplicasByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
 
-  /** Up to {@code limit} files to repair, of current tables and pinned snapshots alike. */
-  record FindRepairs(int limit) implements CatalogQuery<ReplicaRepairList> {}
+  /**
+   * Up to {@code limit} files to repair, of current tables and pinned snapshots alike.
+   *
+   * @param failedRoutes those on which copies have lately failed, so that other targets are
+   *     offered. It must be empty before cluster version 5.
+   */
+  record FindRepairs(int limit, List<CopyRoute> failedRoutes)
+      implements CatalogQuery<ReplicaRepairList> {
+    public FindRepairs(int limit) {
+      this(limit, List.of());
+    }
+  }
 
   /**
    * Up to {@code limit} tables and second layouts that are due for compaction. It needs cluster

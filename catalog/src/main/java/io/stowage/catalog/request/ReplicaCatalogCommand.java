@@ -14,7 +14,8 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
   record DropDamagedReplicas(List<ReplicaReport> copies) implements ReplicaCatalogCommand {}
 
   /**
-   * Revokes replicas that are not needed, as long as their files keep a full set of live replicas.
+   * Revokes replicas that are not needed, as long as their files keep a full set of live replicas,
+   * with their deletion vectors. The sender must have had the replicas that remain verified.
    */
   record DropSurplusReplicas(List<ReplicaReport> copies) implements ReplicaCatalogCommand {}
 

@@ -6,6 +6,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.PartitionSummary;
@@ -31,6 +32,7 @@ import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.OvergrownTableFinder;
+import io.stowage.catalog.table.RepairObstacles;
 import io.stowage.catalog.table.ReplicaRepairFinder;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableSummaryBuilder;
@@ -54,9 +56,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -330,7 +333,8 @@ public final class CatalogState {
               accessControl::ownerOf,
               nodes.topology().placement().slices(),
               only);
-      case CatalogQuery.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
+      case CatalogQuery.FindRepairs(int limit, List<CopyRoute> failedRoutes) ->
+          repairs(Math.clamp(limit, 0, MAX_REPAIRS), failedRoutes);
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));
       case CatalogQuery.ListLiveAttempts() ->
@@ -427,19 +431,19 @@ public final class CatalogState {
             MetadataSize::of);
   }
 
-  private Supplier<ReplicaRepairList> repairs(int limit) {
+  private Supplier<ReplicaRepairList> repairs(int limit, List<CopyRoute> failedRoutes) {
     if (repairFinder == null || repairFinder.topologyVersion() != nodes.version()) {
       repairFinder = new ReplicaRepairFinder(nodes.topology());
     }
     ReplicaRepairFinder current = repairFinder;
     List<TableVersionSet> versionSets = List.copyOf(allVersionSets().values());
-    BiPredicate<WorkerId, FileId> barred = replicas.barred();
+    var obstacles = new RepairObstacles(replicas.barred(), Set.copyOf(failedRoutes));
     long asOf = sequence.last();
     return () ->
         new ReplicaRepairList(
             asOf,
             MetadataSize.firstPage(
-                current.find(versionSets, limit, barred).stream(),
+                current.find(versionSets, limit, obstacles).stream(),
                 repair -> MetadataSize.of(repair.table()) + MetadataSize.of(repair.file())));
   }
 

@@ -9,6 +9,7 @@ import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -86,7 +87,11 @@ final class ReplicaTracker {
       case ReplicaCatalogCommand.DropSurplusReplicas(List<ReplicaReport> copies) ->
           validReports(copies)
               .filter(each -> revokedOn(each.worker()).size() < MAX_REVOKED)
-              .mapToInt(each -> drop(each, this::isFullSet))
+              .mapToInt(
+                  each ->
+                      drop(
+                          each,
+                          (file, others) -> isFullSet(file, reliable(file, others, each.asOf()))))
               .sum();
       case ReplicaCatalogCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
           confirmDiscarded(replicaReport);
@@ -147,6 +152,7 @@ final class ReplicaTracker {
                         .noneMatch(
                             table -> oldestReader.getOrDefault(table, Long.MAX_VALUE) < copy.at()))
             .map(RevokedReplica::file)
+            .limit(MAX_REVOKED)
             .toList();
     return new GarbageFileList(sequence.last(), dead, unread, unlisted, suspects);
   }
@@ -238,6 +244,24 @@ final class ReplicaTracker {
     Set<WorkerId> placed = topology.placement().members();
     tables.emptyLostLayouts(
         worker -> topology.serves(worker) || placed.contains(worker), sequence::next);
+  }
+
+  /**
+   * The holders that a surplus replica may be given up for. They can read the file, which takes its
+   * deletion vectors too, and have not restarted since their replicas were verified.
+   */
+  private List<WorkerId> reliable(FileId file, List<WorkerId> holders, long verifiedAt) {
+    if (nodes.clusterVersion() < SoftwareRelease.SAFE_REPAIR_VERSION) {
+      return holders;
+    }
+    List<WorkerId> reliable = new ArrayList<>(holders);
+    reliable.removeIf(holder -> nodes.worker(holder).incarnation() > verifiedAt);
+    tables
+        .deletionVectorsOf(file)
+        .map(vector -> tables.holders(vector).orElseThrow())
+        .filter(ofVector -> ofVector.stream().anyMatch(nodes.topology()::serves))
+        .forEach(reliable::retainAll);
+    return reliable;
   }
 
   private boolean isFullSet(FileId file, List<WorkerId> holders) {

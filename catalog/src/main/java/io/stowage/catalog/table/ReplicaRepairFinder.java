@@ -7,7 +7,6 @@ import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
@@ -20,7 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,13 +28,16 @@ import java.util.stream.Stream;
  */
 public final class ReplicaRepairFinder {
   private static final Urgency HEALTHY = new Urgency(Integer.MAX_VALUE, Long.MAX_VALUE);
-  private static final int MOST_NEEDS = 100_000;
+  private static final int MOST_GOALS = 100_000;
 
-  /** Files with fewer copies come first, and among equals those that were written first. */
+  /** The rank of a repair that only workers which have lately refused it can take. */
+  private static final int STUCK = Copyset.COPIES + 1;
+
+  /**
+   * Files with fewer copies come first, and among equals those that were written first. A deletion
+   * vector has the urgency of its data file.
+   */
   private record Urgency(int copies, long attempt) implements Comparable<Urgency> {
-    static Urgency of(ReplicaRepairList.FileRepair repair) {
-      return new Urgency(repair.copies(), repair.file().id().attempt());
-    }
 
     @Override
     public int compareTo(Urgency other) {
@@ -45,26 +47,33 @@ public final class ReplicaRepairFinder {
     }
   }
 
-  /** What a file needs, which depends only on its holders and its home. */
-  private record RepairNeed(
-      List<WorkerId> sources, int copies, List<WorkerId> targets, List<WorkerId> surplus) {
-    boolean any() {
-      return !sources.isEmpty() && !(targets.isEmpty() && surplus.isEmpty());
+  private record RankedRepair(Urgency urgency, ReplicaRepairList.FileRepair repair) {}
+
+  /** A data file or a deletion vector, with its holders that serve. */
+  private record StoredFile(AttemptFileGroup group, int index, List<WorkerId> sources) {
+    boolean isKeptFrom(WorkerId worker, RepairObstacles obstacles) {
+      return !sources.contains(worker) && obstacles.keepFrom(worker, group.id(index), sources);
     }
   }
+
+  /** The goal of all files that have these holders and this home, while nothing is in the way. */
+  private record UsualGoal(List<WorkerId> home, ReplicaGoal goal) {}
 
   /**
    * The files of a table, or of one of its second layouts.
    *
    * @param derived whether they could be built again from the table, so that two replicas suffice
+   * @param current whether they are those of the table's current version
    */
-  private record FilesToKeep(String table, StoredFileSet files, Layout layout, boolean derived) {}
+  private record FilesToKeep(
+      String table, StoredFileSet files, Layout layout, boolean derived, boolean current) {}
 
   private final ClusterTopology topology;
   private final Set<WorkerId> placed;
   private final Map<WorkerId, Copyset> homesOfWorkers;
   private final Optional<List<WorkerId>> everyWorker;
-  private final Map<List<?>, RepairNeed> needs = new ConcurrentHashMap<>();
+  private final Map<List<?>, UsualGoal> goals = new ConcurrentHashMap<>();
+  private final Map<List<WorkerId>, List<WorkerId>> servingHolders = new ConcurrentHashMap<>();
   private final Map<TableVersionSet, Urgency> urgencies = new MapMaker().weakKeys().makeMap();
 
   public ReplicaRepairFinder(ClusterTopology topology) {
@@ -78,148 +87,175 @@ public final class ReplicaRepairFinder {
     return topology.version();
   }
 
-  /**
-   * Returns up to {@code limit} repairs, the files with the fewest replicas first.
-   *
-   * @param barred whether a worker must first discard its present copy of a file
-   */
+  /** Returns up to {@code limit} repairs, the files with the fewest replicas first. */
   public List<ReplicaRepairList.FileRepair> find(
-      List<TableVersionSet> versionSets, int limit, BiPredicate<WorkerId, FileId> barred) {
+      List<TableVersionSet> versionSets, int limit, RepairObstacles obstacles) {
     record Ranked(TableVersionSet versionSet, Urgency urgency) {}
-    if (needs.size() > MOST_NEEDS) {
-      needs.clear();
+    if (goals.size() > MOST_GOALS) {
+      goals.clear();
+      servingHolders.clear();
     }
     List<Ranked> unsettled =
         versionSets.stream()
-            .map(
-                versionSet ->
-                    new Ranked(
-                        versionSet,
-                        urgencies.computeIfAbsent(
-                            versionSet,
-                            _ ->
-                                repairs(versionSet).stream()
-                                    .map(Urgency::of)
-                                    .min(Comparator.naturalOrder())
-                                    .orElse(HEALTHY))))
+            .map(set -> new Ranked(set, urgencies.computeIfAbsent(set, this::greatestUrgency)))
             .filter(ranked -> !ranked.urgency().equals(HEALTHY))
             .sorted(Comparator.comparing(Ranked::urgency))
             .toList();
-    List<ReplicaRepairList.FileRepair> found = new ArrayList<>();
+    List<RankedRepair> found = new ArrayList<>();
     // A transaction's copy of a table has the same files as the table.
     Set<FileId> seen = new HashSet<>();
     for (Ranked next : unsettled) {
       if (found.size() == limit
-          && (limit == 0 || Urgency.of(found.getLast()).compareTo(next.urgency()) <= 0)) {
+          && (limit == 0 || found.getLast().urgency().compareTo(next.urgency()) <= 0)) {
         break;
       }
-      repairs(next.versionSet()).stream()
-          .flatMap(repair -> without(barred, repair).stream())
-          .filter(repair -> seen.add(repair.file().id()))
+      repairs(next.versionSet(), obstacles).stream()
+          .filter(ranked -> seen.add(ranked.repair().file().id()))
           .forEach(found::add);
-      found.sort(Comparator.comparing(Urgency::of));
+      found.sort(Comparator.comparing(RankedRepair::urgency));
       found.subList(Math.min(limit, found.size()), found.size()).clear();
     }
-    return found;
+    return found.stream().map(RankedRepair::repair).toList();
   }
 
-  private Optional<ReplicaRepairList.FileRepair> without(
-      BiPredicate<WorkerId, FileId> barred, ReplicaRepairList.FileRepair repair) {
-    DataFile file = repair.file();
-    List<WorkerId> targets =
-        repair.targets().stream().filter(target -> !barred.test(target, file.id())).toList();
-    if (targets.isEmpty() && repair.copies() < Copyset.SAFE_COPIES) {
-      List<WorkerId> taken =
-          Stream.concat(file.holders().stream(), repair.targets().stream()).toList();
-      targets =
-          topology.spares(taken, 1).stream()
-              .filter(spare -> !barred.test(spare, file.id()))
-              .toList();
-    }
-    return targets.isEmpty() && repair.surplus().isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new ReplicaRepairList.FileRepair(
-                repair.table(), file, repair.copies(), targets, repair.surplus()));
+  /** Obstacles make nothing more urgent, so this holds whatever they are. */
+  private Urgency greatestUrgency(TableVersionSet versionSet) {
+    return repairs(versionSet, RepairObstacles.NONE).stream()
+        .map(RankedRepair::urgency)
+        .min(Comparator.naturalOrder())
+        .orElse(HEALTHY);
   }
 
   /** A file of several versions belongs where the newest of them wants it. */
-  private List<ReplicaRepairList.FileRepair> repairs(TableVersionSet versionSet) {
-    List<ReplicaRepairList.FileRepair> repairs = new ArrayList<>();
+  private List<RankedRepair> repairs(TableVersionSet versionSet, RepairObstacles obstacles) {
+    List<RankedRepair> repairs = new ArrayList<>();
     List<TableVersion> newer = new ArrayList<>();
+    boolean hasVectors =
+        versionSet.versions().stream().anyMatch(version -> !version.deletionVectors().isEmpty());
     for (TableVersion version : versionSet.versions()) {
-      for (FilesToKeep kept : filesToKeep(version)) {
+      for (FilesToKeep kept :
+          filesToKeep(version, newer.isEmpty() && versionSet.current().isPresent())) {
         kept.files()
-            .<Optional<ReplicaRepairList.FileRepair>>map(
-                versionSet::group,
-                (group, index) ->
-                    newer.stream().anyMatch(other -> other.has(group.attempt, index))
-                        ? Optional.empty()
-                        : repair(
-                            kept, group, index, home(kept.layout().partitioning(), group, index)))
-            .forEach(repair -> repair.ifPresent(repairs::add));
+            .map(versionSet::group, this::storedFile)
+            .filter(file -> !file.sources().isEmpty())
+            .filter(
+                file ->
+                    newer.stream()
+                        .noneMatch(other -> other.has(file.group().attempt, file.index())))
+            .map(file -> hasVectors ? withVectors(versionSet, file) : List.of(file))
+            .forEach(files -> repairs.addAll(repairs(kept, files, obstacles)));
       }
-      repairs.addAll(repairsOfDeletionVectors(versionSet, version, newer));
       newer.add(version);
     }
     return repairs;
   }
 
-  /** A data file can be read only where its deletion vector is, so the vector follows the file. */
-  private List<ReplicaRepairList.FileRepair> repairsOfDeletionVectors(
-      TableVersionSet versionSet, TableVersion version, List<TableVersion> newer) {
-    FilesToKeep kept =
-        new FilesToKeep(
-            version.table().name(),
-            version.deletionVectors().files(),
-            version.table().layout(),
-            false);
-    List<ReplicaRepairList.FileRepair> repairs = new ArrayList<>();
-    version
-        .deletionVectors()
-        .byDataFile()
-        .forEach(
-            (file, vector) -> {
-              AttemptFileGroup group = versionSet.group(vector.attempt());
-              int index = group.indexOf(vector);
-              if (newer.stream().noneMatch(other -> other.has(group.attempt, index))) {
-                repair(kept, group, index, versionSet.holders(file)).ifPresent(repairs::add);
-              }
-            });
-    return repairs;
-  }
-
-  private static List<FilesToKeep> filesToKeep(TableVersion version) {
+  private static List<FilesToKeep> filesToKeep(TableVersion version, boolean current) {
     Table table = version.table();
     List<FilesToKeep> all = new ArrayList<>();
-    all.add(new FilesToKeep(table.name(), version.files(), table.layout(), false));
+    all.add(new FilesToKeep(table.name(), version.files(), table.layout(), false, current));
     for (SecondLayout layout : table.secondLayouts()) {
       all.add(
-          new FilesToKeep(table.name(), version.filesOf(layout).files(), layout.layout(), true));
+          new FilesToKeep(
+              table.name(), version.filesOf(layout).files(), layout.layout(), true, current));
     }
     return all;
   }
 
-  private Optional<ReplicaRepairList.FileRepair> repair(
-      FilesToKeep kept, AttemptFileGroup group, int index, Optional<List<WorkerId>> home) {
-    List<WorkerId> holders = group.holders(index);
+  private StoredFile storedFile(AttemptFileGroup group, int index) {
+    return new StoredFile(
+        group,
+        index,
+        servingHolders.computeIfAbsent(
+            group.holders(index), holders -> holders.stream().filter(topology::serves).toList()));
+  }
 
-    RepairNeed need =
-        needs.computeIfAbsent(
-            List.of(holders, home, kept.derived()),
-            _ -> {
-              List<WorkerId> copyset = home.orElseGet(() -> homeAround(holders));
-              return need(holders, kept.derived() ? firstTwoThatServe(copyset) : copyset);
-            });
-    return need.any()
-        ? Optional.of(
-            new ReplicaRepairList.FileRepair(
-                kept.table(),
-                group.file(index).heldBy(need.sources()),
-                need.copies(),
-                need.targets(),
-                need.surplus()))
-        : Optional.empty();
+  /** A data file, and then those of its deletion vectors, in any version, that can be copied. */
+  private List<StoredFile> withVectors(TableVersionSet versionSet, StoredFile file) {
+    Stream<StoredFile> vectors =
+        versionSet
+            .deletionVectorsOf(file.group().id(file.index()))
+            .map(
+                vector -> {
+                  AttemptFileGroup group = versionSet.group(vector.attempt());
+                  return storedFile(group, group.indexOf(vector));
+                })
+            .filter(vector -> !vector.sources().isEmpty());
+    return Stream.concat(Stream.of(file), vectors).toList();
+  }
+
+  /** The repairs of one data file and its deletion vectors. */
+  private List<RankedRepair> repairs(
+      FilesToKeep kept, List<StoredFile> files, RepairObstacles obstacles) {
+    Predicate<WorkerId> refuses =
+        worker -> files.stream().anyMatch(file -> file.isKeptFrom(worker, obstacles));
+    UsualGoal usual = usualGoal(kept, files);
+    ReplicaGoal goal =
+        usual.goal().reached() || usual.goal().wanted().stream().noneMatch(refuses)
+            ? usual.goal()
+            : ReplicaGoal.of(topology, sourcesOf(files), usual.home(), refuses);
+    List<RankedRepair> repairs = new ArrayList<>();
+    for (StoredFile file : files) {
+      if (goal.reached() && file.sources().size() == goal.wanted().size()) {
+        continue;
+      }
+      FileId id = file.group().id(file.index());
+      List<WorkerId> lacking =
+          goal.wanted().stream()
+              .filter(
+                  worker ->
+                      !file.sources().contains(worker) && !obstacles.barred().test(worker, id))
+              .toList();
+      List<WorkerId> willing = lacking.stream().filter(refuses.negate()).toList();
+      List<WorkerId> surplus =
+          file.sources().stream()
+              .filter(source -> goal.reached() && !goal.wanted().contains(source))
+              .toList();
+      if (!lacking.isEmpty() || !surplus.isEmpty()) {
+        boolean stuck = willing.isEmpty() && surplus.isEmpty();
+        repairs.add(
+            new RankedRepair(
+                new Urgency(
+                    stuck ? STUCK : Math.min(goal.copies(), Copyset.COPIES),
+                    files.getFirst().group().attempt),
+                new ReplicaRepairList.FileRepair(
+                    kept.table(),
+                    file.group().file(file.index()).forCopying().heldBy(file.sources()),
+                    goal.copies(),
+                    stuck ? lacking : willing,
+                    surplus)));
+      }
+    }
+    return repairs;
+  }
+
+  private static List<List<WorkerId>> sourcesOf(List<StoredFile> files) {
+    return files.stream().map(StoredFile::sources).toList();
+  }
+
+  private UsualGoal usualGoal(FilesToKeep kept, List<StoredFile> files) {
+    StoredFile data = files.getFirst();
+    List<WorkerId> holders = data.group().holders(data.index());
+    List<List<WorkerId>> sources = sourcesOf(files);
+    Optional<List<WorkerId>> declared =
+        kept.current()
+            ? home(kept.layout().partitioning(), data.group(), data.index())
+            : Optional.empty();
+    return goals.computeIfAbsent(
+        List.of(holders, sources, declared, kept.derived(), kept.current()),
+        _ -> {
+          List<WorkerId> copyset = declared.orElseGet(() -> homeAround(holders));
+          // A file of an old version stays where it is. It may be current under another name, and
+          // the two must not pull it to and fro.
+          Stream<WorkerId> staying =
+              data.sources().stream().filter(source -> !kept.current() && placed.contains(source));
+          List<WorkerId> home =
+              Stream.concat(
+                      (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream(), staying)
+                  .distinct()
+                  .toList();
+          return new UsualGoal(home, ReplicaGoal.of(topology, sources, home, _ -> false));
+        });
   }
 
   /** These are the members of a copyset that tasks are sent to. */
@@ -239,24 +275,6 @@ public final class ReplicaRepairFinder {
       case TablePartitioning.Partitioned _, TablePartitioning.Unpartitioned _ -> Optional.empty();
       case TablePartitioning.Replicated _ -> everyWorker;
     };
-  }
-
-  private RepairNeed need(List<WorkerId> holders, List<WorkerId> home) {
-    List<WorkerId> sources = holders.stream().filter(topology::serves).toList();
-    List<WorkerId> targets =
-        new ArrayList<>(
-            home.stream()
-                .filter(member -> topology.serves(member) && !holders.contains(member))
-                .toList());
-    // Wait for an absent member until it loses its place, unless only one replica is left.
-    List<WorkerId> expected = Stream.concat(sources.stream(), targets.stream()).toList();
-    targets.addAll(
-        topology.spares(expected, Copyset.SAFE_COPIES - topology.liveMachines(expected).size()));
-    boolean complete =
-        sources.containsAll(home) && topology.liveMachines(home).size() >= Copyset.SAFE_COPIES;
-    List<WorkerId> surplus =
-        complete ? sources.stream().filter(source -> !home.contains(source)).toList() : List.of();
-    return new RepairNeed(sources, topology.liveMachines(sources).size(), targets, surplus);
   }
 
   /**

@@ -271,6 +271,12 @@ public final class TableMetadataStore {
     return liveFiles.holders(file);
   }
 
+  /** The deletion vectors that a data file has in any version of any table. */
+  public Stream<FileId> deletionVectorsOf(FileId file) {
+    return liveFiles.keysOf(file.attempt()).stream()
+        .flatMap(key -> versionsOf(key).deletionVectorsOf(file));
+  }
+
   /** How many live files each worker holds. */
   public Map<WorkerId, Long> replicaCounts() {
     Map<WorkerId, Long> counts = new TreeMap<>();

@@ -176,6 +176,13 @@ public final class TableVersionSet {
     return needs(file.attempt(), index) ? Optional.of(group.holders(index)) : Optional.empty();
   }
 
+  /** The deletion vectors that a data file has in any version. */
+  Stream<FileId> deletionVectorsOf(FileId file) {
+    return versions().stream()
+        .flatMap(version -> Stream.ofNullable(version.deletionVectors().byDataFile().get(file)))
+        .distinct();
+  }
+
   boolean needs(long attempt, int index) {
     return (current.isPresent() && current.get().has(attempt, index))
         || retired.stream().anyMatch(version -> version.has(attempt, index));

@@ -22,6 +22,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand.Begin;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -209,6 +210,32 @@ public final class CatalogTestDriver {
             i ->
                 file(job, i, slices.interval(i)).heldBy(placement.homeOfSlice(slices, i).members()))
         .toList();
+  }
+
+  /** Deletes one more row of a table's first file, with a vector on these workers. */
+  public FileId deleteRow(String table, WorkerId... holders) {
+    Table before = table(table);
+    DataFile data = files(table).getFirst();
+    RunningJob job = start(table, table);
+    var vector =
+        new DataFile(
+            new FileId(job.attempt(), 0, 0),
+            data.interval(),
+            0,
+            data.deletedRows() + 1,
+            9,
+            0,
+            List.of(holders));
+    var change =
+        new TableChange.ChangeRows(
+            new TableChange.Append(
+                before.layoutVersion(), before.layout(), List.of(), statistics(0, 9), List.of()),
+            List.of(new TableChange.ChangeRows.Deletion(data.id(), vector)),
+            List.of(),
+            List.of(),
+            List.of(Privilege.DELETE));
+    assertThat(commit(job, change)).isInstanceOf(CommitReply.Published.class);
+    return vector.id();
   }
 
   public Table table(String name) {

@@ -9,6 +9,7 @@ import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.TableSummary;
@@ -21,8 +22,10 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaTrackerTest {
@@ -200,6 +203,88 @@ class ReplicaTrackerTest {
 
     assertThat(catalog.topology().placement()).isEqualTo(original);
     assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs()).isEmpty();
+  }
+
+  @Test
+  void aFileIsGivenUpOnlyForHoldersThatHaveItsDeletionVectorToo() {
+    FileId file = s.write("t", w(0), w(1), w(2), w(3));
+    FileId younger = s.write("younger", w(0), w(1), w(2));
+    FileId vector = s.deleteRow("t", w(0), w(1), w(2));
+    catalog.call(new MembershipCatalogCommand.Drain(w(0), true));
+    assertThat(dropSurplus(w(0), now(), file)).isZero();
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(9)).repairs())
+        .extracting(repair -> repair.file().id())
+        .containsExactly(vector, younger);
+    repair();
+    repair();
+    assertThat(s.files("t").getFirst().readers()).containsExactly(w(1), w(2), w(3));
+    assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker())).doesNotContainKey(w(0));
+  }
+
+  @Test
+  void aWorkerThatIsLostForGoodKeepsNoDeletionVectorOnADrainedOne() {
+    s.write("t", w(0), w(1), w(2));
+    s.deleteRow("t", w(0), w(1), w(2));
+    s.kill(w(0));
+    catalog.call(new MembershipCatalogCommand.Rebalance(0));
+    catalog.call(new MembershipCatalogCommand.Drain(w(1), true));
+    IntStream.range(0, 4).forEach(_ -> repair());
+    assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker())).doesNotContainKey(w(1));
+    assertThat(s.files("t").getFirst().readers()).contains(w(2), w(3), w(4));
+  }
+
+  @Test
+  void aHolderThatHasRestartedSinceItWasVerifiedDoesNotMakeAnotherSurplus() {
+    FileId file = s.write("t", w(0), w(1), w(2), w(3));
+    long verifiedAt = now();
+    s.join(spec(0, "m0"), List.of(file));
+    assertThat(dropSurplus(w(3), verifiedAt, file)).isZero();
+    assertThat(dropSurplus(w(3), now(), file)).isOne();
+  }
+
+  @Test
+  void anotherMachineStandsInForAMemberThatTakesNoCopy() {
+    FileId file = s.write("t", w(0), w(1));
+    WorkerId member = onlyRepair(List.of()).targets().getFirst();
+    assertThat(onlyRepair(List.of(new CopyRoute(w(0), member))).targets())
+        .as("while another source has not been tried")
+        .containsExactly(member);
+    var failed = List.of(new CopyRoute(w(0), member), new CopyRoute(w(1), member));
+    WorkerId standIn = onlyRepair(failed).targets().getFirst();
+    assertThat(standIn).isNotIn(w(0), w(1), member);
+    catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(copies(standIn, now(), file))));
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(9, failed)).repairs()).isEmpty();
+  }
+
+  @Test
+  void aLastCopyGoesToAnyMachineThatTakesItAndHoldsUpNoOtherFileIfNoneDoes() {
+    FileId last = s.write("t", w(0), w(1));
+    s.join(spec(1, "m1"), List.of());
+    List<CopyRoute> failed = new ArrayList<>();
+    onlyRepair(failed).targets().forEach(member -> failed.add(new CopyRoute(w(0), member)));
+    List<WorkerId> others = onlyRepair(failed).targets();
+    assertThat(others).hasSize(2).noneMatch(to -> failed.contains(new CopyRoute(w(0), to)));
+
+    others.forEach(other -> failed.add(new CopyRoute(w(0), other)));
+    FileId younger = s.write("younger", w(2), w(3));
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(9, failed)).repairs())
+        .extracting(repair -> repair.file().id())
+        .containsExactly(younger, last);
+  }
+
+  private ReplicaRepairList.FileRepair onlyRepair(List<CopyRoute> failed) {
+    var repairs = catalog.call(new CatalogQuery.FindRepairs(9, failed)).repairs();
+    assertThat(repairs).hasSize(1);
+    return repairs.getFirst();
+  }
+
+  private long now() {
+    return catalog.call(new CatalogQuery.ListLiveAttempts()).asOf();
+  }
+
+  private int dropSurplus(WorkerId worker, long asOf, FileId file) {
+    return catalog.call(
+        new ReplicaCatalogCommand.DropSurplusReplicas(List.of(copies(worker, asOf, file))));
   }
 
   private List<FileId> filesOfT(WorkerId holder) {

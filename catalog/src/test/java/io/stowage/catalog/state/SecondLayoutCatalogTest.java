@@ -164,9 +164,11 @@ class SecondLayoutCatalogTest {
     assertThat(repairsOf(built))
         .singleElement()
         .satisfies(repair -> assertThat(repair.surplus()).containsExactly(home.get(2)));
-    assertThat(
-            catalog.call(
-                new ReplicaCatalogCommand.DropSurplusReplicas(List.of(report(home.get(2), built)))))
+    long afterTheReturn = catalog.call(new CatalogQuery.ListLiveAttempts()).asOf();
+    var surplus =
+        new ReplicaReport(
+            home.get(2), driver.worker(home.get(2)).incarnation(), afterTheReturn, List.of(built));
+    assertThat(catalog.call(new ReplicaCatalogCommand.DropSurplusReplicas(List.of(surplus))))
         .isOne();
   }
 

@@ -61,10 +61,7 @@ public final class ChecksumScrubber {
         bytes += files.getLast().size();
       }
       heaviest = Math.max(heaviest, bytes);
-      if (topology
-          .worker(holder)
-          .filter(worker -> worker.serves() && worker.incarnation() <= asOf)
-          .isPresent()) {
+      if (topology.servesSince(holder, asOf)) {
         answers.add(workers.link(holder).verify(files).thenAccept(bad -> damaged.add(holder, bad)));
       }
     }

@@ -1,8 +1,8 @@
 package io.stowage.coordinator.repair;
 
+import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.table.DataFile;
-import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,19 +11,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * One round of repair.
  *
- * @param surplus the copies that each worker can do without
+ * @param transfers the files of each route, which go in one call
  * @param heaviestLoad the most bytes that any worker sends or takes in
  */
-record RepairPlan(
-    Map<Route, List<DataFile>> transfers, Map<WorkerId, List<FileId>> surplus, long heaviestLoad) {
-  /** The files of one route go in one call. */
-  record Route(WorkerId from, WorkerId to) {}
+record RepairPlan(Map<CopyRoute, List<DataFile>> transfers, long heaviestLoad) {
 
   /** How much each worker may still send and receive in this round. The last file may exceed it. */
   static final class BandwidthBudget {
@@ -39,18 +36,18 @@ record RepairPlan(
       return sent.getOrDefault(worker, 0L);
     }
 
-    boolean allows(Route route) {
+    boolean allows(CopyRoute route) {
       return sentBy(route.from()) < bytesPerWorker
           && taken.getOrDefault(route.to(), 0L) < bytesPerWorker;
     }
 
-    void spend(Route route, long bytes) {
+    void spend(CopyRoute route, long bytes) {
       sent.merge(route.from(), bytes, Long::sum);
       taken.merge(route.to(), bytes, Long::sum);
     }
 
     void exhaust(WorkerId worker) {
-      spend(new Route(worker, worker), bytesPerWorker);
+      spend(new CopyRoute(worker, worker), bytesPerWorker);
     }
 
     long heaviestLoad() {
@@ -60,33 +57,38 @@ record RepairPlan(
 
   /**
    * Takes repairs in the order given, the most endangered first, for as long as their workers have
-   * budget left. Each copy comes from the holder that has least to send.
+   * budget left. Each copy comes from the holder that has least to send, among those whose route
+   * has not failed.
    *
    * @param round breaks ties between holders, so that one that keeps failing is not always chosen
    */
   static RepairPlan of(
-      List<ReplicaRepairList.FileRepair> repairs, BandwidthBudget budget, int round) {
-    Map<Route, List<DataFile>> transfers = new LinkedHashMap<>();
-    Map<WorkerId, List<FileId>> surplus = new TreeMap<>();
+      List<ReplicaRepairList.FileRepair> repairs,
+      BandwidthBudget budget,
+      Set<CopyRoute> failed,
+      int round) {
+    Map<CopyRoute, List<DataFile>> transfers = new LinkedHashMap<>();
+
     BandwidthBudget added = new BandwidthBudget(Long.MAX_VALUE);
     for (ReplicaRepairList.FileRepair repair : repairs) {
       DataFile file = repair.file();
       List<WorkerId> holders = new ArrayList<>(file.holders());
       Collections.rotate(holders, round);
       for (WorkerId to : repair.targets()) {
-        Route route =
-            new Route(Collections.min(holders, Comparator.comparingLong(budget::sentBy)), to);
+        CopyRoute route =
+            holders.stream()
+                .map(from -> new CopyRoute(from, to))
+                .min(
+                    Comparator.<CopyRoute, Boolean>comparing(failed::contains)
+                        .thenComparingLong(each -> budget.sentBy(each.from())))
+                .orElseThrow();
         if (budget.allows(route)) {
           budget.spend(route, file.size());
           added.spend(route, file.size());
           transfers.computeIfAbsent(route, _ -> new ArrayList<>()).add(file.heldBy(List.of()));
         }
       }
-      repair
-          .surplus()
-          .forEach(
-              holder -> surplus.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file.id()));
     }
-    return new RepairPlan(transfers, surplus, added.heaviestLoad());
+    return new RepairPlan(transfers, added.heaviestLoad());
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.error.SqlState;
@@ -24,7 +25,7 @@ final class RepairTransfer {
   private static final Duration LEAST_WAIT = Duration.ofSeconds(30);
   private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
 
-  private final RepairPlan.Route route;
+  private final CopyRoute route;
   private final List<DataFile> files;
   private final TransferPriority priority;
   private final ClusterTopology topology;
@@ -35,10 +36,11 @@ final class RepairTransfer {
   private final CompletableFuture<Void> ended;
   private final Duration startedAt;
   private Duration patienceFrom;
+  private volatile boolean routeFailed;
 
   /** Starts at once. The topology and {@code asOf} are those that the files were listed under. */
   RepairTransfer(
-      RepairPlan.Route route,
+      CopyRoute route,
       List<DataFile> files,
       TransferPriority priority,
       WorkerApiProvider workers,
@@ -63,10 +65,12 @@ final class RepairTransfer {
             fault -> {
               if (fault.isEmpty()) {
                 made.addAll(wanted.stream().map(DataFile::id).toList());
+              } else if (fault.get() instanceof TaskFault.BadReplica) {
+                return copySoundFiles(source, wanted);
+              } else {
+                routeFailed = true;
               }
-              return fault.filter(TaskFault.BadReplica.class::isInstance).isPresent()
-                  ? copySoundFiles(source, wanted)
-                  : CompletableFuture.completedFuture(null);
+              return CompletableFuture.completedFuture(null);
             });
   }
 
@@ -84,7 +88,7 @@ final class RepairTransfer {
             });
   }
 
-  RepairPlan.Route route() {
+  CopyRoute route() {
     return route;
   }
 
@@ -120,12 +124,18 @@ final class RepairTransfer {
     if (load.link(route.from()).isBusy() || load.link(route.to()).isBusy()) {
       patienceFrom = now;
     } else if (now.minus(patienceFrom).compareTo(patience) > 0) {
+      routeFailed = true;
       cancel();
     }
   }
 
   void cancel() {
     calls.failAll(new StowageException(SqlState.QUERY_CANCELED, "the copy was given up"));
+  }
+
+  /** Whether the target could not be reached, or could not write. */
+  boolean routeFailed() {
+    return routeFailed;
   }
 
   /** The copies that the target has gained. */

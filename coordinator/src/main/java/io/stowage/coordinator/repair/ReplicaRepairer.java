@@ -2,6 +2,7 @@ package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -16,6 +17,7 @@ import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApiProvider;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -26,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,6 +56,8 @@ public final class ReplicaRepairer {
   private final RepairSettings settings;
   private final Supplier<Duration> clock;
   private final ReplicaDeadlineTracker deadline;
+  private final SurplusReplicaRemover surplus;
+  private final FailedRouteTracker failedRoutes = new FailedRouteTracker();
   private final List<RepairTransfer> transfers = new ArrayList<>();
   private final Deque<LiveAttempts> recentlyLive = new ArrayDeque<>();
   private volatile List<RepairTransfer> published = List.of();
@@ -70,6 +75,7 @@ public final class ReplicaRepairer {
     this.load = load;
     this.settings = settings;
     this.clock = clock;
+    this.surplus = new SurplusReplicaRemover(catalog, workers, settings.repairBytesPerSecond());
     this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
   }
 
@@ -82,24 +88,34 @@ public final class ReplicaRepairer {
     }
     transfers.forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
     reportEndedTransfers();
+    surplus.reportEnded();
     noteLiveAttempts();
-    ReplicaRepairList listed = catalog.call(new CatalogQuery.FindRepairs(CatalogQuery.MAX_PAGE));
+    Set<CopyRoute> avoided = failedRoutes.avoidedAt(clock.get());
+    ReplicaRepairList listed =
+        catalog.call(
+            new CatalogQuery.FindRepairs(
+                CatalogQuery.MAX_PAGE,
+                topology.clusterVersion() >= SoftwareRelease.SAFE_REPAIR_VERSION
+                    ? List.copyOf(avoided)
+                    : List.of()));
     deadline.observe(listed, clock.get());
-    Map<TransferPriority, List<ReplicaRepairList.FileRepair>> due =
-        listed.repairs().stream()
-            .filter(this::isDue)
-            .collect(Collectors.groupingBy(this::priorityOf));
+    List<ReplicaRepairList.FileRepair> due = listed.repairs().stream().filter(this::isDue).toList();
+    Map<TransferPriority, List<ReplicaRepairList.FileRepair>> byPriority =
+        due.stream().collect(Collectors.groupingBy(this::priorityOf));
     int earlier = transfers.size();
     long heaviestLoad = 0;
     for (TransferPriority priority : TransferPriority.values()) {
-      RepairPlan plan = plan(due.getOrDefault(priority, List.of()), priority);
+      RepairPlan plan = plan(byPriority.getOrDefault(priority, List.of()), priority, avoided);
       carryOut(plan, priority, topology, listed.asOf());
       heaviestLoad = Math.max(heaviestLoad, plan.heaviestLoad());
     }
     round++;
     published = List.copyOf(transfers);
-    awaitBriefly(transfers.subList(earlier, transfers.size()));
+    List<CompletableFuture<Void>> started = new ArrayList<>(surplus.start(due, listed.asOf()));
+    transfers.subList(earlier, transfers.size()).forEach(transfer -> started.add(transfer.ended()));
+    awaitBriefly(started);
     reportEndedTransfers();
+    surplus.reportEnded();
     return Collections.max(
         List.of(
             SHORTEST_ROUND, RepairSettings.timeFor(heaviestLoad, settings.repairBytesPerSecond())));
@@ -157,7 +173,10 @@ public final class ReplicaRepairer {
   }
 
   /** A background transfer of a file that has become urgent is given up, and made again. */
-  private RepairPlan plan(List<ReplicaRepairList.FileRepair> repairs, TransferPriority priority) {
+  private RepairPlan plan(
+      List<ReplicaRepairList.FileRepair> repairs,
+      TransferPriority priority,
+      Set<CopyRoute> avoided) {
     boolean urgent = priority == TransferPriority.FOREGROUND;
     Set<FileId> wanted =
         repairs.stream().map(repair -> repair.file().id()).collect(Collectors.toSet());
@@ -179,6 +198,7 @@ public final class ReplicaRepairer {
     return RepairPlan.of(
         repairs.stream().filter(repair -> !underWay.contains(repair.file().id())).toList(),
         budget,
+        avoided,
         round);
   }
 
@@ -190,13 +210,10 @@ public final class ReplicaRepairer {
                 transfers.add(
                     new RepairTransfer(
                         route, files, priority, workers, topology, asOf, clock.get())));
-    ReplicaChangeReport surplus = new ReplicaChangeReport(topology, asOf);
-    plan.surplus().forEach(surplus::add);
-    surplus.report(catalog, ReplicaCatalogCommand.DropSurplusReplicas::new);
   }
 
-  private static void awaitBriefly(List<RepairTransfer> started) {
-    FutureCombinators.allOf(started.stream().map(RepairTransfer::ended).toList())
+  private static void awaitBriefly(List<CompletableFuture<Void>> started) {
+    FutureCombinators.allOf(started)
         .completeOnTimeout(null, SHORTEST_ROUND.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }
@@ -204,6 +221,13 @@ public final class ReplicaRepairer {
   private void reportEndedTransfers() {
     List<RepairTransfer> ended = transfers.stream().filter(each -> each.ended().isDone()).toList();
     transfers.removeAll(ended);
+    for (RepairTransfer transfer : ended) {
+      if (transfer.routeFailed()) {
+        failedRoutes.failed(transfer.route(), clock.get());
+      } else if (transfer.made().findAny().isPresent()) {
+        failedRoutes.worked(transfer.route());
+      }
+    }
     report(
         ended.stream().flatMap(RepairTransfer::made).toList(),
         ReplicaCatalogCommand.AddReplicas::new);

@@ -2,12 +2,14 @@ package io.stowage.coordinator.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +30,8 @@ class RepairPlanTest {
 
   @Test
   void takesTheFirstRepairsUpToTheBudgetFromAllHolders() {
-    RepairPlan plan = RepairPlan.of(repairs(10, 25), new RepairPlan.BandwidthBudget(100), 0);
+    RepairPlan plan =
+        RepairPlan.of(repairs(10, 25), new RepairPlan.BandwidthBudget(100), Set.of(), 0);
     assertThat(plan.transfers().values()).allSatisfy(files -> assertThat(files).hasSize(2));
     assertThat(
             plan.transfers().values().stream().flatMap(List::stream).map(file -> file.id().task()))
@@ -38,9 +41,13 @@ class RepairPlanTest {
 
   @Test
   void aFileLargerThanTheBudgetMovesAndFromAnotherHolderNextTime() {
-    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(100), 0).transfers())
-        .containsOnlyKeys(new RepairPlan.Route(A, C));
-    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(100), 1).transfers())
-        .containsOnlyKeys(new RepairPlan.Route(B, C));
+    assertThat(
+            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(100), Set.of(), 0)
+                .transfers())
+        .containsOnlyKeys(new CopyRoute(A, C));
+    assertThat(
+            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(100), Set.of(), 1)
+                .transfers())
+        .containsOnlyKeys(new CopyRoute(B, C));
   }
 }

@@ -88,6 +88,11 @@ public record DataFile(
     return heldBy(List.of()).withDeletionVector(deletionVector.map(DataFile::withoutHolders));
   }
 
+  /** Only what it takes to copy or verify the file's bytes. An interval's bounds may be long. */
+  public DataFile forCopying() {
+    return new DataFile(id, RoutingInterval.ALL, 0, rows, size, checksum, holders);
+  }
+
   public long deletedRows() {
     return deletionVector.isEmpty() ? 0 : deletionVector.get().rows();
   }

@@ -53,6 +53,11 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int COMMIT_CONFLICTS_VERSION = 5;
 
+  /**
+   * The cluster version from which repair avoids failed routes, and moves files with their vectors.
+   */
+  public static final int SAFE_REPAIR_VERSION = 5;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 5;
 

@@ -1,0 +1,173 @@
+package io.stowage.coordinator.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.coordinator.membership.WorkerLoadMonitor;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Rounds of repair over a real catalog, and workers that answer at once as the test says. */
+class RepairAroundFaultsTest {
+  private final Catalog catalog = new InMemoryCatalog(InstantSource.system());
+  private final Set<WorkerId> damaged = new HashSet<>();
+  private final Set<WorkerId> silent = new HashSet<>();
+  private final Set<WorkerId> full = new HashSet<>();
+  private final ReplicaRepairer repairer =
+      new ReplicaRepairer(
+          catalog,
+          this::worker,
+          new WorkerLoadMonitor(),
+          RepairSettings.of(Duration.ofHours(1)),
+          () -> Duration.ZERO);
+  private final CoordinatorId coordinator =
+      catalog.call(
+          new MembershipCatalogCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "m", "c"));
+
+  @BeforeEach
+  void startFiveWorkers() {
+    for (int i = 0; i < 5; i++) {
+      var spec = new WorkerSpec(w(i), NodeAddress.loopback(2 + i), "m" + i, "", 1, 1 << 30);
+      long incarnation =
+          catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, "t")).incarnation();
+      catalog.call(new MembershipCatalogCommand.ReportInventory(w(i), incarnation, List.of()));
+    }
+  }
+
+  @Test
+  void noGoodCopyIsGivenUpForADamagedOne() {
+    write(w(0), w(1), w(2), w(3), w(4));
+    damaged.addAll(List.of(w(0), w(1)));
+    rounds(3);
+    assertThat(holders()).containsExactly(w(2), w(3), w(4));
+  }
+
+  @Test
+  void noCopyIsGivenUpUntilAllThatRemainHaveBeenRead() {
+    write(w(0), w(1), w(2), w(3));
+    silent.add(w(1));
+    rounds(3);
+    assertThat(holders()).hasSize(4);
+    silent.clear();
+    rounds(1);
+    assertThat(holders()).containsExactly(w(0), w(1), w(2));
+  }
+
+  @Test
+  void aThirdCopyGoesElsewhereWhileItsTargetCannotWrite() {
+    write(w(0), w(1));
+    full.addAll(catalog.call(new CatalogQuery.FindRepairs(1)).repairs().getFirst().targets());
+    rounds(3);
+    assertThat(holders()).hasSize(3).doesNotContainAnyElementsOf(full);
+  }
+
+  private void rounds(int count) {
+    for (int i = 0; i < count; i++) {
+      var _ = repairer.round(catalog.topology(), Instant.now());
+    }
+  }
+
+  private List<WorkerId> holders() {
+    return catalog
+        .call(new CatalogQuery.ReadManifest("t"))
+        .orElseThrow()
+        .files()
+        .getFirst()
+        .holders();
+  }
+
+  private void write(WorkerId... holders) {
+    var submission =
+        new JobSubmission(
+            "job",
+            coordinator,
+            Optional.empty(),
+            SubmissionFingerprint.NONE,
+            "admin",
+            0,
+            "write",
+            List.of(),
+            false,
+            Map.of(),
+            Optional.empty(),
+            Optional.empty());
+    var plan = new JobReadWriteSet(List.of(), Optional.of("t"));
+    var recorded =
+        (SubmitReply.Recorded)
+            catalog.call(new JobCatalogCommand.Submit(submission, Optional.of(plan)));
+    long attempt = ((BeginReply.Begun) recorded.beginReply().orElseThrow()).attempt();
+    var file =
+        new DataFile(
+            new FileId(attempt, 0, 0), RoutingInterval.ALL, 0, 1, 100, 0, List.of(holders));
+    var empty =
+        TableChange.TableContents.empty(
+            List.of(new Field("n", DataType.BIGINT)),
+            new Layout(new TablePartitioning.Unpartitioned(1), List.of()));
+    TableChange change = new TableChange.Create(empty).withFiles(List.of(file));
+    catalog.call(
+        new JobCatalogCommand.Commit(
+            recorded.job().id(), attempt, change, Map.of(), JobMetrics.NONE));
+  }
+
+  private WorkerApi worker(WorkerId self) {
+    return (WorkerApi)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {WorkerApi.class},
+            (_, method, arguments) -> {
+              if (silent.contains(self)) {
+                return CompletableFuture.failedFuture(
+                    new StowageException(SqlState.CONNECTION_FAILURE, "no answer"));
+              }
+              return CompletableFuture.completedFuture(
+                  method.getName().equals("verify")
+                      ? ((List<?>) arguments[0])
+                          .stream()
+                              .filter(_ -> damaged.contains(self))
+                              .map(file -> ((DataFile) file).id())
+                              .toList()
+                      : Optional.of(new TaskFault.Declined(SqlState.DISK_FULL, "full"))
+                          .filter(_ -> full.contains((WorkerId) arguments[1])));
+            });
+  }
+
+  private static WorkerId w(int number) {
+    return new WorkerId("w" + number);
+  }
+}

@@ -6,6 +6,7 @@ import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.disk.OwnerOnlyFiles;
@@ -35,9 +36,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 
 /**
@@ -127,12 +130,19 @@ public final class RemoteCatalog implements Catalog {
 
   /**
    * Writes the catalog's current state to a file. The file appears only when it is complete and its
-   * checksum has been verified.
+   * checksum has been verified. Returns whether the tables' files are kept for it, in place of
+   * those of the backup before, which takes cluster version 5.
    */
-  public void backUp(Path file) {
+  public boolean backUp(Path file) {
+    AtomicLong backup = new AtomicLong();
     Path draft = file.resolveSibling(file.getFileName() + ".part");
     try {
-      atLeader(SqlState.CONNECTION_FAILURE, (member, _) -> download(member, draft));
+      atLeader(
+          SqlState.CONNECTION_FAILURE,
+          (member, _) -> {
+            backup.set(ThreadLocalRandom.current().nextLong());
+            return download(member, backup.get(), draft);
+          });
       CatalogImageFile.verify(draft);
       DurableFileOperations.move(draft, file);
     } catch (IOException | UncheckedIOException e) {
@@ -140,6 +150,23 @@ public final class RemoteCatalog implements Catalog {
           SqlState.IO_ERROR,
           "cannot write the backup to %s: %s".formatted(file, e.getMessage()),
           e);
+    }
+    return releaseBackupsBefore(backup.get());
+  }
+
+  private boolean releaseBackupsBefore(long backup) {
+    try {
+      boolean pinned = topology().clusterVersion() >= SoftwareRelease.BACKUP_PINS_VERSION;
+      if (pinned) {
+        call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(backup)));
+      }
+      return pinned;
+    } catch (StowageException e) {
+      // A catalog that was founded by mistake answers nothing, and has pinned nothing.
+      if (e.state() != SqlState.CANNOT_CONNECT_NOW) {
+        throw e;
+      }
+      return false;
     }
   }
 
@@ -170,9 +197,9 @@ public final class RemoteCatalog implements Catalog {
         : new CatalogMember(heard.getName(), heard.getMachine(), address, state, release);
   }
 
-  private CatalogReply download(NodeAddress member, Path file) {
+  private CatalogReply download(NodeAddress member, long backup, Path file) {
     try (OutputStream out = Files.newOutputStream(OwnerOnlyFiles.newFile(file))) {
-      var position = BackupPosition.newBuilder().setBackup(ThreadLocalRandom.current().nextLong());
+      var position = BackupPosition.newBuilder().setBackup(backup);
       while (true) {
         CatalogReply stretch =
             peer(member).call(CatalogRpcMethods.BACKUP, position.build(), BACKUP_DEADLINE);

@@ -1,10 +1,11 @@
 package io.stowage.catalog.request;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
- * Commands that change which workers hold published files. Each replies with the number of replicas
- * that it affected.
+ * Commands that change which workers hold published files. Each replies with the number of
+ * replicas, or of backups, that it affected.
  */
 public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
   /** Records new replicas that have been synced, such as third replicas and repairs. */
@@ -27,4 +28,16 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
 
   /** Suspends or resumes the collection of garbage. A restore suspends it. */
   record SuspendGarbageCollection(boolean suspended) implements ReplicaCatalogCommand {}
+
+  /**
+   * Pins the current version of every published table for a backup of this very state. It needs
+   * cluster version 5.
+   */
+  record PinBackup(long backup) implements ReplicaCatalogCommand {}
+
+  /**
+   * Unpins the backups that were begun before this one, now that it has been saved, or else all.
+   * Rejected if that one is no longer pinned. It needs cluster version 5.
+   */
+  record ReleaseBackups(OptionalLong before) implements ReplicaCatalogCommand {}
 }

@@ -1,7 +1,7 @@
 package io.stowage.catalog.server;
 
 import io.stowage.catalog.disk.CatalogImageFile;
-import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.state.CatalogImage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -27,7 +27,7 @@ final class CatalogBackupSource {
   }
 
   /** Starts a new backup. The reader of an earlier one must start again. */
-  synchronized void begin(long number, CatalogState state) throws IOException {
+  synchronized void begin(long number, CatalogImage state) throws IOException {
     end();
     backup = number;
     image =
@@ -38,7 +38,7 @@ final class CatalogBackupSource {
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE);
-    CatalogImageFile.write(state.image(), Channels.newOutputStream(image));
+    CatalogImageFile.write(state, Channels.newOutputStream(image));
   }
 
   /**

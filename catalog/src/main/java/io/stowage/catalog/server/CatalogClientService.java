@@ -9,7 +9,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.MembershipCatalogCommand;
-import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.state.CatalogImage;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.CatalogOrigin;
@@ -195,13 +195,14 @@ final class CatalogClientService {
   private CatalogReply backup(BackupPosition position) {
     try {
       if (position.getOffset() == 0) {
-        Optional<CatalogState> state =
-            runningMember.get().flatMap(member -> member.replica().currentState());
-        if (state.isEmpty()) {
+        Optional<CatalogImage> image =
+            runningMember.get().flatMap(member -> imageFor(position.getBackup(), member.replica()));
+        if (image.isEmpty()) {
           return declined();
         }
-        backups.begin(position.getBackup(), state.get());
+        backups.begin(position.getBackup(), image.get());
       }
+
       return backups
           .chunk(position.getBackup(), position.getOffset())
           .map(bytes -> answered(UnsafeByteOperations.unsafeWrap(bytes)))
@@ -209,6 +210,12 @@ final class CatalogClientService {
     } catch (IOException e) {
       throw new StowageException(SqlState.IO_ERROR, "the backup broke off: " + e.getMessage(), e);
     }
+  }
+
+  private Optional<CatalogImage> imageFor(long backup, RaftReplica replica) {
+    return replica
+        .currentState()
+        .flatMap(state -> state.backUp(backup, pin -> answer(replica, pin)));
   }
 
   private CatalogReply declined() {

@@ -98,7 +98,13 @@ public final class CatalogImage {
             nodes.clusterVersion(),
             List.of());
     // Forget the revocations: a revoked replica may since have become one of the last.
-    var copies = new ReplicaTracker.Image(true, List.of(), Map.of());
+    // Of the backups, only this one still has its files.
+    var copies =
+        new ReplicaTracker.Image(
+            true,
+            List.of(),
+            Map.of(),
+            head.replicas().backups().reversed().stream().limit(1).toList());
     return new CatalogImage(
         new ImageHeader(
             head.originState().restored(),

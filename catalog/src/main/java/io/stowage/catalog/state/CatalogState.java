@@ -60,6 +60,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -88,6 +90,9 @@ public final class CatalogState {
   private final OvergrownTableFinder overgrownTables = new OvergrownTableFinder();
   private final ReplicaTracker replicas;
   private final GarbageHintLog garbageHints;
+
+  /** The backups that this member is serving. It is no part of the replicated state. */
+  private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
 
   private volatile CatalogOriginState originState;
   private @Nullable ReplicaRepairFinder repairFinder;
@@ -149,6 +154,35 @@ public final class CatalogState {
         new CatalogImage.SchemaImage(List.copyOf(definitions.all().values()), workspaces.image()));
   }
 
+  /**
+   * Returns an image for a backup, of exactly the state whose files were pinned for it. Empty if
+   * this member did not get to apply the command.
+   *
+   * @param log commits a command, and returns once this member has applied it or has given up
+   */
+  public Optional<CatalogImage> backUp(long backup, Consumer<CatalogCommand<?>> log) {
+    // A catalog that was founded by mistake takes no command, but can be kept by way of a backup.
+    if (nodes.clusterVersion() < SoftwareRelease.BACKUP_PINS_VERSION
+        || originState.predecessor().isPresent()) {
+      return Optional.of(image());
+    }
+    awaitedImages.put(backup, Optional.empty());
+    try {
+      log.accept(new ReplicaCatalogCommand.PinBackup(backup));
+      return awaitedImages.getOrDefault(backup, Optional.empty());
+    } finally {
+      awaitedImages.remove(backup);
+    }
+  }
+
+  private int applyToReplicas(ReplicaCatalogCommand command) {
+    int affected = replicas.apply(command);
+    if (command instanceof ReplicaCatalogCommand.PinBackup(long backup) && affected > 0) {
+      awaitedImages.computeIfPresent(backup, (_, _) -> Optional.of(image()));
+    }
+    return affected;
+  }
+
   /** The published tables and the private ones, by key. */
   private Map<String, TableVersionSet> allVersionSets() {
     Map<String, TableVersionSet> all = new TreeMap<>(tables.versionSets());
@@ -176,7 +210,7 @@ public final class CatalogState {
         switch ((CatalogCommand<?>) command) {
           case JobCatalogCommand<?> job -> jobs.apply(job, now);
           case MembershipCatalogCommand<?> node -> applyToNodes(node, now.millis());
-          case ReplicaCatalogCommand copy -> replicas.apply(copy);
+          case ReplicaCatalogCommand copy -> applyToReplicas(copy);
           case WorkspaceCommand workspace -> workspaces.apply(workspace);
         };
     return (R) reply;

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -44,8 +45,12 @@ final class ReplicaTracker {
   record RevokedReplica(WorkerId worker, FileId file, long at) {}
 
   /** This class's state in a snapshot. */
-  record Image(boolean suspended, List<RevokedReplica> revoked, Map<WorkerId, Long> lastDiscard) {
-    static final Image EMPTY = new Image(false, List.of(), Map.of());
+  record Image(
+      boolean suspended,
+      List<RevokedReplica> revoked,
+      Map<WorkerId, Long> lastDiscard,
+      List<BackupPins.PinnedBackup> backups) {
+    static final Image EMPTY = new Image(false, List.of(), Map.of(), List.of());
   }
 
   private final CatalogSequence sequence;
@@ -54,6 +59,7 @@ final class ReplicaTracker {
   private final SortedMap<Long, JobAttempt> liveAttempts;
   private final Map<WorkerId, Map<FileId, RevokedReplica>> revoked = new TreeMap<>();
   private final Map<WorkerId, Long> lastDiscard;
+  private final BackupPins backups;
   private boolean suspended;
 
   ReplicaTracker(
@@ -68,6 +74,7 @@ final class ReplicaTracker {
     this.liveAttempts = liveAttempts;
     image.revoked().forEach(this::revoke);
     lastDiscard = new TreeMap<>(image.lastDiscard());
+    backups = new BackupPins(image.backups(), tables);
     suspended = image.suspended();
   }
 
@@ -75,7 +82,8 @@ final class ReplicaTracker {
     return new Image(
         suspended,
         revoked.values().stream().flatMap(copies -> copies.values().stream()).toList(),
-        new TreeMap<>(lastDiscard));
+        new TreeMap<>(lastDiscard),
+        backups.image());
   }
 
   int apply(ReplicaCatalogCommand command) {
@@ -95,6 +103,8 @@ final class ReplicaTracker {
               .sum();
       case ReplicaCatalogCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
           confirmDiscarded(replicaReport);
+      case ReplicaCatalogCommand.PinBackup(long backup) -> backups.pin(backup);
+      case ReplicaCatalogCommand.ReleaseBackups(OptionalLong before) -> backups.release(before);
       case ReplicaCatalogCommand.SuspendGarbageCollection(boolean suspend) -> {
         suspended = suspend;
         yield 0;

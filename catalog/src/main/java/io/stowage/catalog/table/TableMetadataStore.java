@@ -131,6 +131,28 @@ public final class TableMetadataStore {
     store(name, versionsOf(name).pruned(this::isPinned));
   }
 
+  /** The numbers of the current versions of all published tables. */
+  public List<Long> currentVersions() {
+    return versionSets.values().stream()
+        .flatMap(set -> set.current().stream())
+        .map(TableVersion::number)
+        .toList();
+  }
+
+  /** Keeps these versions of published tables, with their second layouts. */
+  public void pinVersions(List<Long> numbers) {
+    pins.addAll(numbers);
+  }
+
+  public void unpinVersions(List<Long> numbers) {
+    numbers.forEach(pins::remove);
+    for (String name : List.copyOf(versionSets.keySet())) {
+      if (!versionsOf(name).retired().isEmpty()) {
+        store(name, versionsOf(name).pruned(this::isPinned));
+      }
+    }
+  }
+
   /**
    * Makes a new version current. Each of its files is either live, or was written by the attempt
    * that is being committed.

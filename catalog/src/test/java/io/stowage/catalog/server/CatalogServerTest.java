@@ -11,6 +11,8 @@ import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.codec.CatalogRequestCodec;
+
+import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
@@ -33,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -382,6 +385,25 @@ class CatalogServerTest {
       assertThat(group.catalog.call(later).dead()).isEmpty();
       group.catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
       assertThat(group.catalog.call(later).dead()).hasSize(1);
+    }
+  }
+
+  @Test
+  void theFilesOfABackupStayUntilTheNextHasBeenSavedOrTheyAreReleased() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      FileId first = s.write("t", w(0), w(1));
+      group.catalog.backUp(root.resolve("backup"));
+      FileId between = s.write("t", w(0), w(1));
+      FileId second = s.write("t", w(0), w(1));
+      var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(first, between, second));
+      assertThat(group.catalog.call(question).dead()).containsExactly(between);
+
+      group.catalog.backUp(root.resolve("backup"));
+      s.commit(s.start("t"), new TableChange.Drop());
+      assertThat(group.catalog.call(question).dead()).containsExactly(first, between);
+      group.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
+      assertThat(group.catalog.call(question).dead()).hasSize(3);
     }
   }
 

@@ -24,8 +24,10 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaTrackerTest {
@@ -270,6 +272,24 @@ class ReplicaTrackerTest {
     assertThat(catalog.call(new CatalogQuery.FindRepairs(9, failed)).repairs())
         .extracting(repair -> repair.file().id())
         .containsExactly(younger, last);
+  }
+
+  @Test
+  void theFilesOfABackupOutlastBackupsThatFailAndLeaveADrainedWorker() {
+    FileId saved = s.write("t", w(0), w(1), w(2));
+    FileId vector = s.deleteRow("t", w(0), w(1), w(2));
+    catalog.call(new ReplicaCatalogCommand.PinBackup(1));
+    catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(1)));
+    s.commit(s.start("t"), new TableChange.Drop());
+    LongStream.range(2, 9)
+        .forEach(failed -> catalog.call(new ReplicaCatalogCommand.PinBackup(failed)));
+    catalog.call(new MembershipCatalogCommand.Drain(w(0), true));
+    repair();
+    repair();
+    assertThat(garbage(w(1), List.of(saved, vector)).dead()).isEmpty();
+    assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker()))
+        .hasSize(3)
+        .doesNotContainKey(w(0));
   }
 
   private ReplicaRepairList.FileRepair onlyRepair(List<CopyRoute> failed) {

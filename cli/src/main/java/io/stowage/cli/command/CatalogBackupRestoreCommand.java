@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,8 +69,24 @@ public final class CatalogBackupRestoreCommand {
   void backup(
       @Parameters(paramLabel = "FILE") Path file, @Mixin CatalogAddressOptions catalogOptions)
       throws IOException {
-    catalogOptions.withCatalog(catalog -> catalog.backUp(file.toAbsolutePath()));
-    spec.commandLine().getOut().println("Wrote " + file + ".");
+    catalogOptions.withCatalog(
+        catalog -> {
+          String files =
+              catalog.backUp(file.toAbsolutePath())
+                  ? "Workers keep its tables' files until the next backup, or `stowage catalog release`."
+                  : "Until the cluster is at version 5, workers delete its tables' files as these are replaced.";
+          spec.commandLine().getOut().printf("Wrote %s.%n%s%n", file, files);
+        });
+  }
+
+  @Command(description = "Lets workers delete the files that are kept only for the latest backup.")
+  void release(@Mixin CatalogAddressOptions catalogOptions) throws IOException {
+    catalogOptions.withCatalog(
+        catalog -> catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty())));
+    spec.commandLine()
+        .getOut()
+        .println(
+            "Released. Take a new backup: the last one may now lose tables that change or are compacted.");
   }
 
   @Command(

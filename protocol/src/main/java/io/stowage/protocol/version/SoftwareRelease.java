@@ -58,6 +58,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int SAFE_REPAIR_VERSION = 5;
 
+  /** The cluster version from which a backup keeps its files from being deleted. */
+  public static final int BACKUP_PINS_VERSION = 5;
+
+  /** The cluster version from which long lists of files are sent in pages. */
+  public static final int PAGED_FILES_VERSION = 5;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 5;
 

@@ -9,6 +9,7 @@ import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Commands that record nodes joining and leaving. Heartbeats are not commands: coordinators watch
@@ -43,10 +44,23 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
    * with the worker in its resulting state: if that is another incarnation, or dead, it must
    * register again.
    *
+   * <p>From cluster version 5 on, an inventory may come in pages. Each speaks only for its range of
+   * ids, and the worker serves after the page whose range has no end.
+   *
    * @param files listed after the incarnation was issued
    */
-  record ReportInventory(WorkerId worker, long incarnation, List<FileId> files)
+  record ReportInventory(
+      WorkerId worker,
+      long incarnation,
+      List<FileId> files,
+      Optional<FileId> from,
+      Optional<FileId> before)
       implements MembershipCatalogCommand<RegisteredWorker> {
+    /** A whole inventory. */
+    public ReportInventory(WorkerId worker, long incarnation, List<FileId> files) {
+      this(worker, incarnation, files, Optional.empty(), Optional.empty());
+    }
+
     @Override
     public List<FileId> storedFiles() {
       return files;

@@ -44,6 +44,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
@@ -320,8 +321,9 @@ public final class CatalogState {
     if (worker.incarnation() != inventory.incarnation() || worker.state() != WorkerState.JOINING) {
       return worker;
     }
-    replicas.applyInventory(worker.id(), inventory.files());
-    return nodes.admit(worker, now);
+    replicas.applyInventory(
+        worker.id(), inventory.files(), new FileIdRange(inventory.from(), inventory.before()));
+    return inventory.before().isEmpty() ? nodes.admit(worker, now) : worker;
   }
 
   private synchronized Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope) {

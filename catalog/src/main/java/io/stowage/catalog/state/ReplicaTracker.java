@@ -8,6 +8,7 @@ import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
@@ -113,14 +114,15 @@ final class ReplicaTracker {
   }
 
   /**
-   * Makes a worker the holder of exactly the live files on its disk, except for revoked replicas.
+   * Within a range of ids, makes a worker the holder of exactly the live files on its disk, except
+   * for revoked replicas.
    */
-  void applyInventory(WorkerId worker, List<FileId> inventory) {
+  void applyInventory(WorkerId worker, List<FileId> inventory, FileIdRange range) {
     Set<FileId> present = new HashSet<>(inventory);
-    revokedOn(worker).keySet().retainAll(present);
+    revokedOn(worker).keySet().removeIf(file -> range.contains(file) && !present.contains(file));
     present.removeIf(revokedOn(worker)::containsKey);
     tables.changeHolders(present, (_, holders) -> with(List.of(worker), holders));
-    List<FileId> missing = tables.missingFrom(worker, present);
+    List<FileId> missing = tables.missingFrom(worker, present, range);
     tables.changeHolders(missing, (_, holders) -> without(worker, holders));
     if (missing.stream().anyMatch(tables::isInSecondLayout)) {
       emptyLostLayouts();

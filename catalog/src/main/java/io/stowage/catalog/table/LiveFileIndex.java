@@ -3,12 +3,13 @@ package io.stowage.catalog.table;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
  * has its own {@link AttemptFileGroup}, in which only the files that it needs have holders.
  */
 final class LiveFileIndex {
-  private final Map<Long, List<String>> keysOfAttempt = new HashMap<>();
+  private final NavigableMap<Long, List<String>> keysOfAttempt = new TreeMap<>();
   private final Multiset<WorkerId> replicaCounts = HashMultiset.create();
   private final Function<String, TableVersionSet> versionsOf;
 
@@ -31,6 +32,15 @@ final class LiveFileIndex {
   /** The attempts that wrote any live file. */
   Set<Long> attempts() {
     return keysOfAttempt.keySet();
+  }
+
+  /** Those of them that may have files in this range, in order. */
+  Set<Long> attemptsIn(FileIdRange range) {
+    return keysOfAttempt
+        .subMap(
+            range.from().map(FileId::attempt).orElse(Long.MIN_VALUE), true,
+            range.before().map(FileId::attempt).orElse(Long.MAX_VALUE), true)
+        .keySet();
   }
 
   /** The tables that have any of an attempt's files, in order. */

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -350,11 +351,11 @@ public final class TableMetadataStore {
   }
 
   /**
-   * The files that a worker is listed for but does not have.
+   * The files of a range that a worker is listed for but does not have.
    *
    * @param present the files that it has, and is listed for if they are live
    */
-  public List<FileId> missingFrom(WorkerId worker, Set<FileId> present) {
+  public List<FileId> missingFrom(WorkerId worker, Set<FileId> present, FileIdRange range) {
     // Compare the counts first, so that restarting a cluster does not scan all files for each
     // worker.
     if (present.stream().filter(file -> holders(file).isPresent()).count()
@@ -362,17 +363,16 @@ public final class TableMetadataStore {
       return List.of();
     }
     List<FileId> missing = new ArrayList<>();
-    liveFiles
-        .attempts()
-        .forEach(
-            attempt -> {
-              AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
-              for (int i = 0; i < group.size(); i++) {
-                if (group.holders(i).contains(worker) && !present.contains(group.id(i))) {
-                  missing.add(group.id(i));
-                }
-              }
-            });
+    for (long attempt : liveFiles.attemptsIn(range)) {
+      AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
+      for (int i = 0; i < group.size(); i++) {
+        if (group.holders(i).contains(worker)
+            && range.contains(group.id(i))
+            && !present.contains(group.id(i))) {
+          missing.add(group.id(i));
+        }
+      }
+    }
     return missing;
   }
 

@@ -24,6 +24,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -290,6 +291,29 @@ class ReplicaTrackerTest {
     assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker()))
         .hasSize(3)
         .doesNotContainKey(w(0));
+  }
+
+  @Test
+  void eachPageOfAnInventorySpeaksForItsRangeAndTheLastAdmitsTheWorker() {
+    FileId kept = s.write("a", w(0), w(1));
+    s.write("b", w(0), w(1));
+    FileId found = s.write("c", w(1), w(2));
+    s.write("d", w(0), w(1));
+    long incarnation =
+        catalog
+            .call(new MembershipCatalogCommand.RegisterWorker(spec(0, "m0"), "again"))
+            .incarnation();
+    var first =
+        new MembershipCatalogCommand.ReportInventory(
+            w(0), incarnation, List.of(kept), Optional.empty(), Optional.of(found));
+    var last =
+        new MembershipCatalogCommand.ReportInventory(
+            w(0), incarnation, List.of(found), Optional.of(found), Optional.empty());
+    assertThat(catalog.call(first).serves()).isFalse();
+    assertThat(catalog.call(last).serves()).isTrue();
+    assertThat(List.of("a", "b", "c", "d"))
+        .filteredOn(table -> holders(table).contains(w(0)))
+        .containsExactly("a", "c");
   }
 
   private ReplicaRepairList.FileRepair onlyRepair(List<CopyRoute> failed) {

@@ -13,7 +13,13 @@ import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.protocol.link.CoordinatorApi;
+import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
+import io.stowage.protocol.link.CoordinatorApi.MembershipStatus;
+import io.stowage.protocol.link.CoordinatorApi.SilentNodeReport;
+import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
+import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -113,16 +119,18 @@ public final class MembershipService implements CoordinatorApi {
   }
 
   @Override
-  public MembershipStatus reportInventory(WorkerIncarnation member, List<FileId> files) {
+  public MembershipStatus reportInventory(
+      WorkerIncarnation member, FileIdRange range, List<FileId> files) {
     if (!isCurrent(member)) {
       return status(false);
     }
     RegisteredWorker worker =
         catalog.call(
             new MembershipCatalogCommand.ReportInventory(
-                member.worker(), member.incarnation(), files));
+                member.worker(), member.incarnation(), files, range.from(), range.before()));
     view.refresh();
-    return status(worker.serves() && worker.incarnation() == member.incarnation());
+    return status(
+        worker.state() != WorkerState.DEAD && worker.incarnation() == member.incarnation());
   }
 
   @Override
@@ -207,6 +215,7 @@ public final class MembershipService implements CoordinatorApi {
         view.topology().workers().values().stream()
             .filter(worker -> worker.state() == WorkerState.DEAD)
             .map(RegisteredWorker::id)
-            .toList());
+            .toList(),
+        view.topology().clusterVersion());
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
@@ -72,7 +73,7 @@ class MembershipServiceTest {
                 UUID.randomUUID().toString(),
                 SoftwareRelease.CURRENT,
                 Optional.empty()));
-    assertThat(a.reportInventory(member, List.of()).current()).isTrue();
+    assertThat(a.reportInventory(member, FileIdRange.ALL, List.of()).current()).isTrue();
     return member;
   }
 

@@ -2,6 +2,7 @@ package io.stowage.protocol.link;
 
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -54,7 +55,8 @@ public interface CoordinatorApi {
       boolean current,
       long coordinator,
       List<NodeAddress> coordinators,
-      List<WorkerId> deadWorkers) {}
+      List<WorkerId> deadWorkers,
+      int clusterVersion) {}
 
   /**
    * The catalog's decision on which files a worker may delete.
@@ -73,9 +75,9 @@ public interface CoordinatorApi {
 
   /**
    * Reports the files that are synced on the worker's disk. They must have been listed after it
-   * registered.
+   * registered. From cluster version 5 on, they may be reported range by range, in order.
    */
-  MembershipStatus reportInventory(WorkerIncarnation member, List<FileId> files);
+  MembershipStatus reportInventory(WorkerIncarnation member, FileIdRange range, List<FileId> files);
 
   /**
    * Reports that the worker is alive. It also confirms that the coordinators that it has {@code

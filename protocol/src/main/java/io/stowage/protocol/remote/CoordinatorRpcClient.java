@@ -1,7 +1,13 @@
 package io.stowage.protocol.remote;
 
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.protocol.link.CoordinatorApi;
+import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
+import io.stowage.protocol.link.CoordinatorApi.MembershipStatus;
+import io.stowage.protocol.link.CoordinatorApi.SilentNodeReport;
+import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
+import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcDeadlineException;
@@ -35,10 +41,13 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
   }
 
   @Override
-  public MembershipStatus reportInventory(WorkerIncarnation member, List<FileId> files) {
-    var request = MembershipMessageCodec.encode(member, files);
+  public MembershipStatus reportInventory(
+      WorkerIncarnation member, FileIdRange range, List<FileId> files) {
+    var page = MembershipMessageCodec.encode(member, range, files);
     return MembershipMessageCodec.decode(
-        stub.call(CoordinatorRpcMethods.REPORT_INVENTORY, request, FROM_CATALOG));
+        range.equals(FileIdRange.ALL)
+            ? stub.call(CoordinatorRpcMethods.REPORT_INVENTORY, page.getFiles(), FROM_CATALOG)
+            : stub.call(CoordinatorRpcMethods.REPORT_INVENTORY_PAGE, page, FROM_CATALOG));
   }
 
   /**

@@ -21,6 +21,15 @@ final class CoordinatorRpcMethods {
               "report inventory",
               MembershipProto.MemberFiles.parser(),
               MembershipProto.MembershipStatus.parser());
+
+  /** It has a name of its own, so that no older coordinator takes a page for a whole inventory. */
+  static final RpcMethod<MembershipProto.InventoryPage, MembershipProto.MembershipStatus>
+      REPORT_INVENTORY_PAGE =
+          RpcMethod.of(
+              "report inventory page",
+              MembershipProto.InventoryPage.parser(),
+              MembershipProto.MembershipStatus.parser());
+
   static final RpcMethod<MembershipProto.Heartbeat, MembershipProto.MembershipStatus> HEARTBEAT =
       RpcMethod.of(
           "heartbeat",

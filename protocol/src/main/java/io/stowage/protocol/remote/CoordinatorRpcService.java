@@ -1,6 +1,7 @@
 package io.stowage.protocol.remote;
 
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.NetworkLinkLoad;
@@ -24,7 +25,17 @@ public final class CoordinatorRpcService {
             it -> MembershipMessageCodec.encode(link.register(MembershipMessageCodec.decode(it))))
         .answers(
             CoordinatorRpcMethods.REPORT_INVENTORY,
-            it -> MembershipMessageCodec.encode(link.reportInventory(member(it), files(it))))
+            it ->
+                MembershipMessageCodec.encode(
+                    link.reportInventory(member(it), FileIdRange.ALL, files(it))))
+        .answers(
+            CoordinatorRpcMethods.REPORT_INVENTORY_PAGE,
+            it ->
+                MembershipMessageCodec.encode(
+                    link.reportInventory(
+                        member(it.getFiles()),
+                        MembershipMessageCodec.rangeOf(it),
+                        files(it.getFiles()))))
         .answers(
             CoordinatorRpcMethods.HEARTBEAT,
             it ->

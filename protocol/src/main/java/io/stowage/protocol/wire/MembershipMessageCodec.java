@@ -1,8 +1,10 @@
 package io.stowage.protocol.wire;
 
+import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
 import io.stowage.protocol.link.CoordinatorApi.MembershipStatus;
@@ -90,9 +92,26 @@ public final class MembershipMessageCodec {
         .build();
   }
 
+  public static MembershipProto.InventoryPage encode(
+      WorkerIncarnation member, FileIdRange range, List<FileId> files) {
+    var message = MembershipProto.InventoryPage.newBuilder().setFiles(encode(member, files));
+    range.from().map(TableMessageCodec::encode).ifPresent(message::setFrom);
+    range.before().map(TableMessageCodec::encode).ifPresent(message::setBefore);
+    return message.build();
+  }
+
+  public static FileIdRange rangeOf(MembershipProto.InventoryPage message) {
+    return new FileIdRange(
+        given(message.hasFrom(), message.getFrom())
+            .map(TableMessageCodec::decode),
+        given(message.hasBefore(), message.getBefore())
+            .map(TableMessageCodec::decode));
+  }
+
   public static MembershipProto.MembershipStatus encode(MembershipStatus status) {
     return MembershipProto.MembershipStatus.newBuilder()
         .setCurrent(status.current())
+        .setClusterVersion(status.clusterVersion())
         .setCoordinator(status.coordinator())
         .addAllCoordinators(each(status.coordinators(), NodeAddress::toString))
         .addAllDeadWorkers(each(status.deadWorkers(), WorkerId::name))
@@ -104,7 +123,8 @@ public final class MembershipMessageCodec {
         message.getCurrent(),
         message.getCoordinator(),
         each(message.getCoordinatorsList(), NodeAddress::parse),
-        each(message.getDeadWorkersList(), WorkerId::new));
+        each(message.getDeadWorkersList(), WorkerId::new),
+        message.getClusterVersion());
   }
 
   public static MembershipProto.DeletionVerdict encode(DeletionVerdict verdict) {

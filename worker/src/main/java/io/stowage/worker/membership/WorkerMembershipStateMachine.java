@@ -1,9 +1,12 @@
 package io.stowage.worker.membership;
 
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +20,9 @@ import java.util.function.Supplier;
  * taken.
  */
 public final class WorkerMembershipStateMachine {
+  /** About 3 MB. Most inventories fit one page, which the catalog checks faster than several. */
+  static final int FILES_PER_PAGE = 250_000;
+
   private final WorkerFileInventory inventory;
   private final JoinedCatalogIdentityFile joined;
   private final CoordinatorDirectory coordinators;
@@ -29,7 +35,11 @@ public final class WorkerMembershipStateMachine {
 
   private record Registering(WorkerRegistration registration) implements Phase {}
 
-  private record Reporting(WorkerIncarnation member) implements Phase {}
+  private record Listing(WorkerIncarnation member) implements Phase {}
+
+  /** The first {@code reported} of the sorted files are known to the catalog. */
+  private record Reporting(WorkerIncarnation member, List<FileId> files, int reported)
+      implements Phase {}
 
   private record Serving(WorkerIncarnation member, FileGarbageCollector collector)
       implements Phase {}
@@ -51,7 +61,8 @@ public final class WorkerMembershipStateMachine {
   public Optional<WorkerIncarnation> member() {
     return switch (phase) {
       case Registering _ -> Optional.empty();
-      case Reporting(WorkerIncarnation member) -> Optional.of(member);
+      case Listing(WorkerIncarnation member) -> Optional.of(member);
+      case Reporting reporting -> Optional.of(reporting.member());
       case Serving serving -> Optional.of(serving.member());
     };
   }
@@ -74,9 +85,12 @@ public final class WorkerMembershipStateMachine {
       case Registering(WorkerRegistration registration) -> {
         WorkerIncarnation member = coordinators.ask(link -> link.register(registration));
         joined.remember(member.origin());
-        phase = new Reporting(member);
+        phase = new Listing(member);
       }
-      case Reporting(WorkerIncarnation member) -> report(member);
+      case Listing(WorkerIncarnation member) ->
+          phase = new Reporting(member, inventory.list().stream().sorted().toList(), 0);
+      case Reporting(WorkerIncarnation member, List<FileId> files, int reported) ->
+          report(member, files, reported);
       case Serving(WorkerIncarnation member, FileGarbageCollector collector) -> {
         if (member.incarnation() != deadIncarnation) {
           return collector.step();
@@ -88,13 +102,31 @@ public final class WorkerMembershipStateMachine {
     return Duration.ZERO;
   }
 
-  private void report(WorkerIncarnation member) {
-    List<FileId> files = inventory.list();
-    if (coordinators.ask(link -> link.reportInventory(member, files)).current()) {
+  private void report(WorkerIncarnation member, List<FileId> files, int start) {
+    int end =
+        files.size() - start > FILES_PER_PAGE && (start > 0 || takesPages(member))
+            ? start + FILES_PER_PAGE
+            : files.size();
+    var range =
+        new FileIdRange(
+            start == 0 ? Optional.empty() : Optional.of(files.get(start)),
+            end == files.size() ? Optional.empty() : Optional.of(files.get(end)));
+    if (!coordinators
+        .ask(link -> link.reportInventory(member, range, files.subList(start, end)))
+        .current()) {
+      phase = new Registering(registrations.get());
+    } else if (end < files.size()) {
+      phase = new Reporting(member, files, end);
+    } else {
       phase = new Serving(member, new FileGarbageCollector(inventory, coordinators, member));
       admitted.complete(null);
-    } else {
-      phase = new Registering(registrations.get());
     }
+  }
+
+  private boolean takesPages(WorkerIncarnation member) {
+    return coordinators
+            .ask(link -> link.heartbeat(member, List.of(), WorkerLoad.IDLE))
+            .clusterVersion()
+        >= SoftwareRelease.PAGED_FILES_VERSION;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
@@ -37,13 +38,14 @@ class WorkerMembershipStateMachineTest {
   private static final WorkerIncarnation FIRST =
       new WorkerIncarnation(new WorkerId("w"), 1, new CatalogOrigin(1, "o"));
   private static final MembershipStatus CURRENT =
-      new MembershipStatus(true, 0, List.of(), List.of());
+      new MembershipStatus(true, 0, List.of(), List.of(), SoftwareRelease.PAGED_FILES_VERSION);
   private static final SqlState SILENCE = SqlState.CONNECTION_FAILURE;
 
   private final Deque<Object> answers = new ArrayDeque<>();
   private final List<String> calls = new ArrayList<>();
   private final List<List<Object>> pages = new ArrayList<>();
   private final List<Object> confirmed = new ArrayList<>();
+  private final List<Object> ranges = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
   @TempDir Path folder;
 
@@ -60,6 +62,9 @@ class WorkerMembershipStateMachineTest {
                   }
                   if (method.getName().equals("confirmDiscarded")) {
                     confirmed.addAll((List<?>) arguments[2]);
+                  }
+                  if (method.getName().equals("reportInventory")) {
+                    ranges.add(arguments[1]);
                   }
                   if (method.getName().equals("findGarbage")) {
                     pages.add(List.copyOf((List<?>) arguments[2]));
@@ -118,21 +123,8 @@ class WorkerMembershipStateMachineTest {
   void showsSuspectsAtOnceAndTheRestAPageAtATime() {
     List<FileId> files =
         LongStream.range(0, 5000).mapToObj(attempt -> new FileId(attempt, 0, 0)).toList();
-    WorkerFileInventory inventory =
-        new WorkerFileInventory() {
-          @Override
-          public List<FileId> list() {
-            return files;
-          }
+    WorkerFileInventory inventory = inventoryOf(files);
 
-          @Override
-          public boolean has(FileId file) {
-            return true;
-          }
-
-          @Override
-          public void delete(FileId file) {}
-        };
     DeletionVerdict quiet = new DeletionVerdict(6, List.of(), List.of(), List.of());
 
     follow(
@@ -185,5 +177,36 @@ class WorkerMembershipStateMachineTest {
         "confirmed");
     assertThat(store.pathOf(files.get(1))).doesNotExist();
     assertThat(confirmed).containsExactly(files.get(3));
+  }
+
+  @Test
+  void reportsALargeInventoryInPagesAndRepeatsOnlyThePageThatFailed() {
+    int page = WorkerMembershipStateMachine.FILES_PER_PAGE;
+    List<FileId> files =
+        IntStream.rangeClosed(0, page).mapToObj(task -> new FileId(1, task, 0)).toList();
+    WorkerMembershipStateMachine membership = steward(inventoryOf(files.reversed()));
+    follow(membership, FIRST, CURRENT, CURRENT, SILENCE);
+    assertThat(membership.admitted()).isNotDone();
+    follow(membership, CURRENT);
+    assertThat(membership.admitted()).isDone();
+    var last = new FileIdRange(Optional.of(files.getLast()), Optional.empty());
+    assertThat(ranges).containsExactly(new FileIdRange(Optional.empty(), last.from()), last, last);
+  }
+
+  private static WorkerFileInventory inventoryOf(List<FileId> files) {
+    return new WorkerFileInventory() {
+      @Override
+      public List<FileId> list() {
+        return files;
+      }
+
+      @Override
+      public boolean has(FileId file) {
+        return true;
+      }
+
+      @Override
+      public void delete(FileId file) {}
+    };
   }
 }

@@ -12,6 +12,8 @@ import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.LiveAttempts;
+import io.stowage.catalog.reply.ManifestPage;
+import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
@@ -22,6 +24,7 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
@@ -43,8 +46,24 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   record ReadTables(UserIdentity user, List<RequiredPrivilege> needs)
       implements CatalogQuery<ReadTablesReply> {}
 
-  /** A table with its files and their present holders. Nothing is pinned. */
+  /**
+   * A table with its files and their present holders. Nothing is pinned. A large table does not fit
+   * the reply: see {@code ManifestReader}.
+   */
   record ReadManifest(String table) implements CatalogQuery<Optional<TableManifest>> {}
+
+  /** The first page of the same. It needs cluster version 5. */
+  record ReadFirstManifestPage(String table) implements CatalogQuery<Optional<ManifestPage>> {}
+
+  /** Empty if that version is no longer current or pinned. It needs cluster version 5. */
+  record ReadNextManifestPage(ManifestPosition from)
+      implements CatalogQuery<Optional<ManifestPage>> {}
+
+  /**
+   * A page of the files of all current and pinned versions, in the order of their ids, with their
+   * holders. It needs cluster version 5.
+   */
+  record ListLiveFiles(Optional<FileId> after) implements CatalogQuery<List<DataFile>> {}
 
   /**
    * A few of the tables whose names come after {@code after}, in order, with their files and

@@ -9,6 +9,8 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
+import io.stowage.catalog.reply.ManifestPage;
+import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -31,6 +33,8 @@ import io.stowage.catalog.schema.ObjectDefinitionStore;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
 import io.stowage.catalog.table.MetadataSize;
+
+import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.RepairObstacles;
 import io.stowage.catalog.table.ReplicaRepairFinder;
@@ -79,6 +83,7 @@ public final class CatalogState {
   private static final int MAX_REPAIRS = 10_000;
   private static final int MANIFESTS_PER_PAGE = 16;
   private static final int FILES_PER_PAGE = 10_000;
+  private static final int REPLICAS_PER_PAGE = 30_000;
 
   private final CatalogSequence sequence;
   private final NodeRegistry nodes;
@@ -335,6 +340,10 @@ public final class CatalogState {
       case CatalogQuery.ReadTables(UserIdentity user, List<RequiredPrivilege> needs) ->
           tablesFor(reader.require(user, needs));
       case CatalogQuery.ReadManifest(String name) -> manifest(names.keyOf(name));
+      case CatalogQuery.ReadFirstManifestPage(String name) -> firstPage(names.keyOf(name));
+      case CatalogQuery.ReadNextManifestPage(ManifestPosition from) -> nextPage(from);
+      case CatalogQuery.ListLiveFiles(Optional<FileId> after) ->
+          ready(tables.filesAfter(after, REPLICAS_PER_PAGE));
       case CatalogQuery.ListManifests(String after) -> manifests(after);
       case CatalogQuery.ListTables(String after, int limit) ->
           summaries(names.tableKeysAfter(after), limit);
@@ -402,6 +411,19 @@ public final class CatalogState {
   private Supplier<Optional<TableManifest>> manifest(String name) {
     TableVersionSet versionSet = tables.versionsOf(name);
     return () -> versionSet.current().map(versionSet::manifest);
+  }
+
+  private Supplier<Optional<ManifestPage>> firstPage(String key) {
+    TableVersionSet versionSet = tables.versionsOf(key);
+    ManifestPager pager = ManifestPager.forOneReply(nodes.clusterVersion());
+    return () ->
+        versionSet.current().map(version -> pager.first(key, versionSet, version, _ -> true));
+  }
+
+  private Supplier<Optional<ManifestPage>> nextPage(ManifestPosition from) {
+    TableVersionSet versionSet = tables.versionsOf(from.key());
+    ManifestPager pager = ManifestPager.forOneReply(nodes.clusterVersion());
+    return () -> pager.next(versionSet, from);
   }
 
   private Supplier<List<TableManifest>> manifests(String after) {

@@ -21,6 +21,8 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.ManifestPage;
+import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.Namespace;
@@ -30,6 +32,7 @@ import io.stowage.catalog.schema.SchemaCommandExecutor;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.CommitConflictDetector;
+import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersionSet;
@@ -47,6 +50,8 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
+
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -335,19 +340,27 @@ final class JobCommandProcessor {
 
   private BeginReply begun(JobRecord job, JobAttempt attempt, JobReadWriteSet readWriteSet) {
     Map<String, TableManifest> inputs = new TreeMap<>();
+    List<ManifestPosition> unread = new ArrayList<>();
+    ManifestPager pager = ManifestPager.forOneReply(nodes.clusterVersion());
     for (JobAttempt.PinnedInput input : attempt.inputs()) {
       String table = StorageKeys.nameOf(input.table());
-      inputs.put(
-          table,
-          tables.pinnedManifest(
-              input.table(), attempt.number(), layout -> readWriteSet.readsLayout(table, layout)));
+      ManifestPage page =
+          tables.pinnedPage(
+              input.table(),
+              attempt.number(),
+              layout -> readWriteSet.readsLayout(table, layout),
+              pager);
+      inputs.put(table, page.manifest());
+      page.next().ifPresent(unread::add);
     }
+
     return new BeginReply.Begun(
         attempt.number(),
         inputs,
         attempt.target().flatMap(tables::table),
         nodes.version(),
-        accessControl.requireUser(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES));
+        accessControl.requireUser(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES),
+        unread);
   }
 
   private CommitReply commit(JobCatalogCommand.Commit command, CatalogTime now) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
@@ -114,12 +115,13 @@ public final class TableMetadataStore {
 
   /** Returns the version of a table that an attempt has pinned, with all its second layouts. */
   public TableManifest pinnedManifest(String name, long attempt) {
-    return pinnedManifest(name, attempt, _ -> true);
+    return versionsOf(name).manifest(versionsOf(name).pinnedBy(attempt));
   }
 
-  /** Likewise, with only the second layouts whose names are {@code wanted}. */
-  public TableManifest pinnedManifest(String name, long attempt, Predicate<String> wanted) {
-    return versionsOf(name).manifest(versionsOf(name).pinnedBy(attempt), wanted);
+  /** Its first page, with only the second layouts whose names are {@code wanted}. */
+  public ManifestPage pinnedPage(
+      String key, long attempt, Predicate<String> wanted, ManifestPager pager) {
+    return pager.first(key, versionsOf(key), versionsOf(key).pinnedBy(attempt), wanted);
   }
 
   /** Keeps the version that was current when the attempt began, with its second layouts. */
@@ -374,6 +376,33 @@ public final class TableMetadataStore {
       }
     }
     return missing;
+  }
+
+  /**
+   * The live files after an id, in order, with their holders. It ends after the file with which
+   * they come to so many replicas.
+   */
+  public List<DataFile> filesAfter(Optional<FileId> after, int replicas) {
+    List<DataFile> files = new ArrayList<>();
+    int room = replicas;
+    for (long attempt : liveFiles.attemptsIn(new FileIdRange(after, Optional.empty()))) {
+      AttemptFileGroup group = liveFiles.group(attempt).orElseThrow();
+      int start =
+          after
+              .filter(id -> id.attempt() == attempt)
+              .map(id -> Math.abs(group.indexOf(id) + 1))
+              .orElse(0);
+      for (int i = start; i < group.size(); i++) {
+        if (!group.holders(i).isEmpty()) {
+          files.add(group.file(i).forCopying());
+          room -= group.holders(i).size();
+          if (room <= 0) {
+            return files;
+          }
+        }
+      }
+    }
+    return files;
   }
 
   private boolean isPinned(TableVersion version) {

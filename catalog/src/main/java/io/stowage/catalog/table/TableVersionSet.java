@@ -4,6 +4,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
@@ -12,14 +13,12 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -123,35 +122,7 @@ public final class TableVersionSet {
 
   /** A version's files, and those of the second layouts whose names are {@code wanted}. */
   TableManifest manifest(TableVersion version, Predicate<String> wanted) {
-    Table table = version.table();
-    List<SecondLayout> layouts =
-        table.secondLayouts().stream().filter(layout -> wanted.test(layout.name())).toList();
-    Map<String, TableManifest.LayoutFiles> layoutFiles = new HashMap<>();
-    for (SecondLayout layout : layouts) {
-      TableVersion.LayoutFileSets stored = version.filesOf(layout);
-      layoutFiles.put(
-          layout.name(),
-          new TableManifest.LayoutFiles(
-              inPartitionOrder(files(stored.files(), layout.layout()), layout.layout()),
-              stored
-                  .remainder()
-                  .map(this::group, AttemptFileGroup::id)
-                  .collect(Collectors.toSet())));
-    }
-    return new TableManifest(
-        table.withSecondLayouts(layouts),
-        inPartitionOrder(dataFiles(version), table.layout()),
-        layoutFiles);
-  }
-
-  private List<DataFile> inPartitionOrder(Stream<DataFile> files, Layout layout) {
-    Comparator<DataFile> order =
-        layout.partitioning() instanceof TablePartitioning.Partitioned partitioned
-            ? Comparator.comparing(
-                file -> file.interval().from().orElse(null),
-                Comparator.nullsFirst(partitioned.scheme().routing()::compare))
-            : Comparator.comparingInt(DataFile::partition);
-    return files.sorted(order).toList();
+    return ManifestPager.whole(this, version, wanted);
   }
 
   AttemptFileGroup group(long attempt) {

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.catalogclient;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -126,6 +127,10 @@ public final class JobCatalogClient {
 
   /** Begins an attempt. This takes one log entry, even for a job that was not yet recorded. */
   public BeginReply begin(JobReadWriteSet readWriteSet) {
+    return ManifestReader.withWholeInputs(catalog, sendBegin(readWriteSet));
+  }
+
+  private BeginReply sendBegin(JobReadWriteSet readWriteSet) {
     if (sent) {
       return submit()
           .<BeginReply>map(BeginReply.Superseded::new)

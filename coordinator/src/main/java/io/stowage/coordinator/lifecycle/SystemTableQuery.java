@@ -1,7 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
 import com.google.common.base.Suppliers;
-import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.client.ManifestReader;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.engine.TempQuotaAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
@@ -64,9 +64,10 @@ record SystemTableQuery(
     Map<String, TableManifest> inputs = new HashMap<>();
     for (TableVersionAssumption assumption : planned.readWriteSet().assumptions()) {
       Optional<TableManifest> input =
-          context
-              .catalogFor(request.jobSettings())
-              .call(new CatalogQuery.ReadManifest(assumption.table()))
+          ManifestReader.current(
+                  context.catalogFor(request.jobSettings()),
+                  assumption.table(),
+                  context.clusterView().topology().clusterVersion())
               .filter(found -> assumption.holdsFor(found.table()));
       if (input.isEmpty()) {
         return new AttemptOutcome.StalePlan(List.of(assumption.table()));

@@ -5,9 +5,11 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerApiProvider;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,14 +17,16 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Has every worker verify the checksums of its replicas, table by table, and reports those that are
- * damaged or missing so that repair replaces them. The coordinator drives this because only the
- * catalog knows which files a worker should have, and their checksums. For one thread.
+ * Has every worker verify the checksums of its replicas, a page of files at a time, and reports
+ * those that are damaged or missing so that repair replaces them. The coordinator drives this
+ * because only the catalog knows which files a worker should have, and their checksums. For one
+ * thread.
  */
 public final class ChecksumScrubber {
   private static final Duration SHORTEST_STEP = Duration.ofSeconds(1);
@@ -33,7 +37,8 @@ public final class ChecksumScrubber {
   private final WorkerApiProvider workers;
   private final RepairSettings settings;
   private final Map<WorkerId, Deque<DataFile>> unread = new TreeMap<>();
-  private String table = "";
+  private Optional<FileId> lastFile = Optional.empty();
+  private String lastTable = "";
   private long asOf;
 
   public ChecksumScrubber(Catalog catalog, WorkerApiProvider workers, RepairSettings settings) {
@@ -44,7 +49,7 @@ public final class ChecksumScrubber {
 
   /** Checks about a second's worth of files on each holder, and returns how long to pause. */
   public Duration step(ClusterTopology topology) {
-    if (unread.isEmpty() && !startNextTables()) {
+    if (unread.isEmpty() && !startNextPage(topology)) {
       return settings.scrubPause();
     }
     ReplicaChangeReport damaged = new ReplicaChangeReport(topology, asOf);
@@ -76,19 +81,31 @@ public final class ChecksumScrubber {
   }
 
   /** False at the end of a pass. */
-  private boolean startNextTables() {
+  private boolean startNextPage(ClusterTopology topology) {
     asOf = catalog.call(new CatalogQuery.ListLiveAttempts()).asOf();
-    List<TableManifest> next = catalog.call(new CatalogQuery.ListManifests(table));
-    if (next.isEmpty()) {
-      table = "";
-      return false;
-    }
-    table = next.getLast().table().name();
-    for (DataFile file : next.stream().flatMap(TableManifest::allFiles).toList()) {
-      DataFile bare = file.heldBy(List.of());
+    Optional<List<DataFile>> page =
+        topology.clusterVersion() >= SoftwareRelease.PAGED_FILES_VERSION
+            ? nextFiles()
+            : nextTables();
+    for (DataFile file : page.orElse(List.of())) {
+      DataFile bare = file.forCopying().heldBy(List.of());
       file.holders()
           .forEach(holder -> unread.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(bare));
     }
-    return true;
+    return page.isPresent();
+  }
+
+  private Optional<List<DataFile>> nextFiles() {
+    List<DataFile> files = catalog.call(new CatalogQuery.ListLiveFiles(lastFile));
+    lastFile = files.isEmpty() ? Optional.empty() : Optional.of(files.getLast().id());
+    return lastFile.map(_ -> files);
+  }
+
+  private Optional<List<DataFile>> nextTables() {
+    List<TableManifest> tables = catalog.call(new CatalogQuery.ListManifests(lastTable));
+    lastTable = tables.isEmpty() ? "" : tables.getLast().table().name();
+    return tables.isEmpty()
+        ? Optional.empty()
+        : Optional.of(tables.stream().flatMap(TableManifest::allFiles).toList());
   }
 }

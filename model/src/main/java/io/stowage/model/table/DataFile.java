@@ -5,6 +5,7 @@ import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +70,20 @@ public record DataFile(
   public DataFile inPartition(int other) {
     return new DataFile(
         id, interval, other, rows, size, checksum, holders, subpartition, deletionVector);
+  }
+
+  /** The same file, with its interval and then that of its deletion vector mapped to others. */
+  public DataFile withIntervals(UnaryOperator<RoutingInterval> mapping) {
+    return new DataFile(
+        id,
+        mapping.apply(interval),
+        partition,
+        rows,
+        size,
+        checksum,
+        holders,
+        subpartition,
+        deletionVector.map(vector -> vector.withIntervals(mapping)));
   }
 
   public DataFile heldBy(List<WorkerId> workers) {

@@ -1,6 +1,9 @@
 package io.stowage.model.table;
 
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.TablePartitioning;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,29 @@ public record TableManifest(Table table, List<DataFile> files, Map<String, Layou
       next += file.storedRows();
     }
     return first;
+  }
+
+  /** The same files, sorted by partition. Within one, they keep their order. */
+  public TableManifest inPartitionOrder() {
+    Map<String, LayoutFiles> sorted = new HashMap<>();
+    layouts.forEach(
+        (name, layout) ->
+            sorted.put(
+                name,
+                new LayoutFiles(
+                    inPartitionOrder(layout.files(), table.secondLayout(name).layout()),
+                    layout.remainder())));
+    return new TableManifest(table, inPartitionOrder(files, table.layout()), sorted);
+  }
+
+  private static List<DataFile> inPartitionOrder(List<DataFile> files, Layout layout) {
+    Comparator<DataFile> order =
+        layout.partitioning() instanceof TablePartitioning.Partitioned partitioned
+            ? Comparator.comparing(
+                file -> file.interval().from().orElse(null),
+                Comparator.nullsFirst(partitioned.scheme().routing()::compare))
+            : Comparator.comparingInt(DataFile::partition);
+    return files.stream().sorted(order).toList();
   }
 
   /** One part, described as a table of its own. */

@@ -4,6 +4,7 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
@@ -14,11 +15,14 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerDirectory;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Stages and tasks, to and from messages. Each worker that they name is listed once, with its
@@ -81,7 +85,8 @@ public final class StageMessageCodec {
    * Encodes tasks. Their files are sent without holders, because a replicated table's file has one
    * for every worker.
    */
-  public static StageProto.Tasks encode(List<Task> tasks, WorkerDirectory directory) {
+  public static StageProto.Tasks encode(
+      List<Task> tasks, WorkerDirectory directory, int clusterVersion) {
     MessageInternTable<WorkerId> workers = new MessageInternTable<>();
     var message = StageProto.Tasks.newBuilder();
     for (Task task : tasks) {
@@ -91,7 +96,8 @@ public final class StageMessageCodec {
               .setId(task.id())
               .setWorker(workers.of(task.worker()))
               .setPartition(task.partition())
-              .putAllSources(eachValue(task.sources(), source -> encode(source, workers)))
+              .putAllSources(
+                  eachValue(task.sources(), source -> encode(source, workers, clusterVersion)))
               .addAllDestinations(each(task.destinations(), to -> encode(to, workers)));
       task.externalOutput().map(ExternalMessageCodec::encode).ifPresent(sent::setExternalOutput);
     }
@@ -165,18 +171,15 @@ public final class StageMessageCodec {
   }
 
   private static StageProto.TaskInput encode(
-      TaskInput source, MessageInternTable<WorkerId> workers) {
+      TaskInput source, MessageInternTable<WorkerId> workers, int clusterVersion) {
     var message = StageProto.TaskInput.newBuilder();
     switch (source) {
       case TaskInput.Files(
               List<DataFile> files,
               TaskInput.Portion portion,
               List<Long> firstRowIds) -> {
-        var read =
-            message
-                .getFilesBuilder()
-                .addAllFiles(each(files, file -> TableMessageCodec.encode(file.withoutHolders())))
-                .addAllFirstRowIds(firstRowIds);
+        var read = message.getFilesBuilder().addAllFirstRowIds(firstRowIds);
+        addFiles(files, read, clusterVersion);
         if (!portion.equals(TaskInput.Portion.WHOLE)) {
           read.setPortion(encode(portion));
         }
@@ -194,6 +197,33 @@ public final class StageMessageCodec {
     return message.build();
   }
 
+  private static void addFiles(
+      List<DataFile> files, StageProto.TaskInput.Files.Builder message, int clusterVersion) {
+    MessageInternTable<RoutingInterval> intervals = new MessageInternTable<>();
+    UnaryOperator<RoutingInterval> byNumber =
+        interval -> {
+          message.addIntervalNumbers(intervals.of(interval));
+          return RoutingInterval.ALL;
+        };
+    for (DataFile file : files) {
+      DataFile sent =
+          clusterVersion >= SoftwareRelease.PAGED_FILES_VERSION
+              ? file.withIntervals(byNumber)
+              : file;
+      message.addFiles(TableMessageCodec.encode(sent.withoutHolders()));
+    }
+    message.addAllIntervals(each(intervals.values(), LayoutMessageCodec::encode));
+  }
+
+  private static List<DataFile> decodeFiles(StageProto.TaskInput.Files message) {
+    List<DataFile> files = each(message.getFilesList(), TableMessageCodec::decode);
+    List<RoutingInterval> intervals = each(message.getIntervalsList(), LayoutMessageCodec::decode);
+    Iterator<Integer> numbers = message.getIntervalNumbersList().iterator();
+    return intervals.isEmpty()
+        ? files
+        : each(files, file -> file.withIntervals(_ -> intervals.get(numbers.next())));
+  }
+
   private static StageProto.TaskInput.Portion encode(TaskInput.Portion portion) {
     return StageProto.TaskInput.Portion.newBuilder()
         .setIndex(portion.index())
@@ -209,7 +239,7 @@ public final class StageMessageCodec {
     return switch (message.getKindCase()) {
       case FILES ->
           new TaskInput.Files(
-              each(message.getFiles().getFilesList(), TableMessageCodec::decode),
+              decodeFiles(message.getFiles()),
               message.getFiles().hasPortion()
                   ? decode(message.getFiles().getPortion())
                   : TaskInput.Portion.WHOLE,

@@ -1,0 +1,105 @@
+package io.stowage.catalog.client;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Maps;
+import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.ManifestPage;
+import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Reads the pages of a table's files, and puts them together. */
+public final class ManifestReader {
+  private final List<DataFile> files = new ArrayList<>();
+  private final Map<String, List<DataFile>> layoutFiles = new HashMap<>();
+  private final Map<String, Set<FileId>> remainders = new HashMap<>();
+
+  /** Many files have equal bounds and holders, which would take most of the memory. */
+  private final Interner<RoutingInterval> intervals = Interners.newStrongInterner();
+
+  private final Interner<List<WorkerId>> holders = Interners.newStrongInterner();
+
+  private ManifestReader() {}
+
+  /** A table as it is now. Empty if there is none, or if it changed while it was being read. */
+  public static Optional<TableManifest> current(Catalog catalog, String table, int clusterVersion) {
+    return clusterVersion < SoftwareRelease.PAGED_FILES_VERSION
+        ? catalog.call(new CatalogQuery.ReadManifest(table))
+        : catalog
+            .call(new CatalogQuery.ReadFirstManifestPage(table))
+            .flatMap(
+                first ->
+                    first.next().isEmpty()
+                        ? Optional.of(first.manifest())
+                        : new ManifestReader().read(catalog, first));
+  }
+
+  /** The reply with all the files of its inputs, or as stale if its attempt has ended meanwhile. */
+  public static BeginReply withWholeInputs(Catalog catalog, BeginReply reply) {
+    if (!(reply instanceof BeginReply.Begun begun) || begun.unread().isEmpty()) {
+      return reply;
+    }
+    Map<String, TableManifest> inputs = new TreeMap<>(begun.inputs());
+    for (ManifestPosition next : begun.unread()) {
+      String table = StorageKeys.nameOf(next.key());
+      var first = new ManifestPage(Objects.requireNonNull(inputs.get(table)), Optional.of(next));
+      Optional<TableManifest> whole = new ManifestReader().read(catalog, first);
+      if (whole.isEmpty()) {
+        return new BeginReply.Stale(List.of(table));
+      }
+      inputs.put(table, whole.get());
+    }
+    return begun.withWholeInputs(inputs);
+  }
+
+  private Optional<TableManifest> read(Catalog catalog, ManifestPage first) {
+    add(first.manifest());
+    for (Optional<ManifestPosition> next = first.next(); next.isPresent(); ) {
+      Optional<ManifestPage> page = catalog.call(new CatalogQuery.ReadNextManifestPage(next.get()));
+      if (page.isEmpty()) {
+        return Optional.empty();
+      }
+      add(page.get().manifest());
+      next = page.get().next();
+    }
+    Map<String, TableManifest.LayoutFiles> layouts =
+        Maps.transformEntries(
+            layoutFiles,
+            (name, own) ->
+                new TableManifest.LayoutFiles(own, remainders.getOrDefault(name, Set.of())));
+    return Optional.of(
+        new TableManifest(first.manifest().table(), files, layouts).inPartitionOrder());
+  }
+
+  private void add(TableManifest page) {
+    page.files().stream().map(this::interned).forEach(files::add);
+    page.layouts()
+        .forEach(
+            (name, layout) -> {
+              layoutFiles
+                  .computeIfAbsent(name, _ -> new ArrayList<>())
+                  .addAll(layout.files().stream().map(this::interned).toList());
+              remainders.computeIfAbsent(name, _ -> new HashSet<>()).addAll(layout.remainder());
+            });
+  }
+
+  private DataFile interned(DataFile file) {
+    return file.heldBy(holders.intern(file.holders())).withIntervals(intervals::intern);
+  }
+}

@@ -1,0 +1,146 @@
+package io.stowage.catalog.table;
+
+import io.stowage.catalog.reply.ManifestPage;
+import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Cuts the lists of files for one reply, so that no reply grows with a table. All the pages that
+ * one pager makes share its room.
+ */
+public final class ManifestPager {
+  private static final long REPLY_BYTES = 8 << 20;
+  private static final int BYTES_PER_FILE = 64;
+  private static final int BYTES_PER_HOLDER = 24;
+  private static final int BYTES_PER_VALUE = 16;
+
+  private long room;
+
+  private ManifestPager(long room) {
+    this.room = room;
+  }
+
+  /** Before cluster version 5 it cuts nothing, since a reader would take a page for the whole. */
+  public static ManifestPager forOneReply(int clusterVersion) {
+    return new ManifestPager(
+        clusterVersion >= SoftwareRelease.PAGED_FILES_VERSION ? REPLY_BYTES : Long.MAX_VALUE);
+  }
+
+  static TableManifest whole(TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
+    return new ManifestPager(Long.MAX_VALUE)
+        .first(version.table().name(), versionSet, version, wanted)
+        .manifest();
+  }
+
+  /** The first page of a version, with the second layouts whose names are {@code wanted}. */
+  public ManifestPage first(
+      String key, TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
+    List<String> layouts =
+        version.table().secondLayouts().stream().map(SecondLayout::name).filter(wanted).toList();
+    return page(versionSet, version, new ManifestPosition(key, version.number(), layouts, 0, 0, 0));
+  }
+
+  /** Empty if the version is no longer current or pinned. */
+  public Optional<ManifestPage> next(TableVersionSet versionSet, ManifestPosition from) {
+    return versionSet.versions().stream()
+        .filter(version -> version.number() == from.version())
+        .findFirst()
+        .map(version -> page(versionSet, version, from));
+  }
+
+  private ManifestPage page(
+      TableVersionSet versionSet, TableVersion version, ManifestPosition from) {
+    List<SecondLayout> layouts =
+        from.layouts().stream().map(version.table()::secondLayout).toList();
+    List<List<DataFile>> parts =
+        Stream.<List<DataFile>>generate(ArrayList::new).limit(1L + layouts.size()).toList();
+    Optional<ManifestPosition> next = Optional.empty();
+    for (int part = from.part(); part < parts.size() && next.isEmpty(); part++) {
+      Optional<SecondLayout> layout =
+          part == 0 ? Optional.empty() : Optional.of(layouts.get(part - 1));
+      ManifestPosition start = part == from.part() ? from : from.at(part, 0, 0);
+      next = fill(parts.get(part), versionSet, version, layout, start);
+    }
+    Map<String, TableManifest.LayoutFiles> layoutFiles = new HashMap<>();
+    for (int i = 0; i < layouts.size(); i++) {
+      StoredFileSet remainder = version.filesOf(layouts.get(i)).remainder();
+      Set<FileId> uncovered =
+          parts.getFirst().stream()
+              .map(DataFile::id)
+              .filter(
+                  id ->
+                      remainder.contains(id.attempt(), versionSet.group(id.attempt()).indexOf(id)))
+              .collect(Collectors.toSet());
+      layoutFiles.put(
+          layouts.get(i).name(), new TableManifest.LayoutFiles(parts.get(i + 1), uncovered));
+    }
+    var manifest =
+        new TableManifest(
+            version.table().withSecondLayouts(layouts), parts.getFirst(), layoutFiles);
+    return new ManifestPage(manifest.inPartitionOrder(), next);
+  }
+
+  /** Adds the files of one part, oldest first. Returns where it ran out of room, if it did. */
+  private Optional<ManifestPosition> fill(
+      List<DataFile> files,
+      TableVersionSet versionSet,
+      TableVersion version,
+      Optional<SecondLayout> secondLayout,
+      ManifestPosition from) {
+    StoredFileSet stored =
+        secondLayout.map(each -> version.filesOf(each).files()).orElse(version.files());
+    Layout layout = secondLayout.map(SecondLayout::layout).orElse(version.table().layout());
+    for (var ofAttempt : stored.positions().entrySet()) {
+      long attempt = ofAttempt.getKey();
+      if (attempt < from.attempt()) {
+        continue;
+      }
+      AttemptFileGroup group = versionSet.group(attempt);
+      BitSet indexes = ofAttempt.getValue();
+      int start = attempt == from.attempt() ? from.index() : 0;
+      for (int i = indexes.nextSetBit(start); i >= 0; i = indexes.nextSetBit(i + 1)) {
+        if (room <= 0) {
+          return Optional.of(from.at(from.part(), attempt, i));
+        }
+        files.add(version.deletionVectors().attach(group.file(i, layout), versionSet::group));
+        room -= bytesOf(files.getLast());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Roughly what a file takes in a message. */
+  static long bytesOf(DataFile file) {
+    return BYTES_PER_FILE
+        + (long) BYTES_PER_HOLDER * file.holders().size()
+        + bytesOf(file.interval().from())
+        + bytesOf(file.interval().to())
+        + file.subpartition().map(Value::characters).orElse(0)
+        + file.deletionVector().map(ManifestPager::bytesOf).orElse(0L);
+  }
+
+  private static long bytesOf(Optional<RoutingPoint> bound) {
+    long bytes = 0;
+    for (Value value : bound.map(RoutingPoint::values).orElse(List.of())) {
+      bytes += BYTES_PER_VALUE + Value.characters(value);
+    }
+    return bytes;
+  }
+}

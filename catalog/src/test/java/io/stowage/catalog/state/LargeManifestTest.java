@@ -1,0 +1,114 @@
+package io.stowage.catalog.state;
+
+import static io.stowage.catalog.client.CatalogTestDriver.w;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.client.ManifestReader;
+import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A table whose list of files is longer than any one message may be. */
+class LargeManifestTest {
+  private static final int FILES = 2000;
+  private static final Scheme LONG_BOUNDS =
+      Scheme.of(
+          new Routing.Range(List.of(DataType.TEXT), List.of(SortDirection.ASC)),
+          Stream.of("b", "y")
+              .map(letter -> new RoutingPoint(List.of(new Value.Text(letter.repeat(30_000)))))
+              .toList());
+
+  private final Catalog inMemory = new InMemoryCatalog(InstantSource.system());
+  private final Catalog catalog =
+      new Catalog() {
+        @Override
+        public <R> R call(CatalogRequest<R> request) {
+          R reply = inMemory.call(request);
+          assertThat(CatalogRequestCodec.encodeReply(request, reply).length)
+              .isLessThan(RpcTransport.MAX_MESSAGE_BYTES / 4);
+          return reply;
+        }
+      };
+  private final CatalogTestDriver s = new CatalogTestDriver(catalog, 3);
+
+  @BeforeEach
+  void writeTheTable() {
+    Layout layout = CatalogTestDriver.partitioned(LONG_BOUNDS);
+    CatalogTestDriver.RunningJob job = s.start("t");
+    List<DataFile> files =
+        IntStream.range(0, FILES)
+            .mapToObj(i -> CatalogTestDriver.file(job, i, LONG_BOUNDS.interval(i % 3), w(0), w(1)))
+            .toList();
+    s.commit(job, new TableChange.Create(CatalogTestDriver.contents(layout, files)));
+    s.addLayout("t", "second", catalog.topology().placement());
+    s.appendHashed("t", catalog.topology().placement());
+  }
+
+  @Test
+  void aJobReadsTheFilesThatItPinned() {
+    TableManifest pinned = whole();
+    BeginReply first = s.start("out", "t").begun();
+    s.commit(s.start("t"), new TableChange.Truncate());
+    var begun = (BeginReply.Begun) ManifestReader.withWholeInputs(catalog, first);
+    assertThat(
+            begun.inputs().values().stream()
+                .map(TableManifest::files)
+                .toList()
+                .equals(List.of(pinned.files())))
+        .isTrue();
+  }
+
+  @Test
+  void anAttemptThatHasEndedGetsNoPartOfATableForTheWhole() {
+    CatalogTestDriver.RunningJob job = s.start("out", "t");
+    s.cancel(job.job());
+    s.commit(s.start("t"), new TableChange.Truncate());
+    assertThat(ManifestReader.withWholeInputs(catalog, job.begun()))
+        .isInstanceOf(BeginReply.Stale.class);
+  }
+
+  @Test
+  void thePagesAreTogetherTheTableWithItsSecondLayouts() {
+    TableManifest read =
+        ManifestReader.current(catalog, "t", SoftwareRelease.PAGED_FILES_VERSION).orElseThrow();
+    assertThat(read.equals(whole())).isTrue();
+    assertThat(read.part(new TablePart.Remainder("second")).files()).hasSize(3);
+  }
+
+  @Test
+  void theScrubberIsToldOfEveryFileOnce() {
+    List<FileId> all = whole().allFiles().map(DataFile::id).sorted().toList();
+    assertThat(catalog.call(new CatalogQuery.ListLiveFiles(Optional.of(all.get(9)))))
+        .extracting(DataFile::id)
+        .isEqualTo(all.subList(10, all.size()));
+  }
+
+  private TableManifest whole() {
+    return inMemory.call(new CatalogQuery.ReadManifest("t")).orElseThrow();
+  }
+}

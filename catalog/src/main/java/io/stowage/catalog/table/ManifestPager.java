@@ -43,7 +43,8 @@ public final class ManifestPager {
         clusterVersion >= SoftwareRelease.PAGED_FILES_VERSION ? REPLY_BYTES : Long.MAX_VALUE);
   }
 
-  static TableManifest whole(TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
+  static TableManifest whole(
+      TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
     return new ManifestPager(Long.MAX_VALUE)
         .first(version.table().name(), versionSet, version, wanted)
         .manifest();

@@ -5,6 +5,7 @@ import io.stowage.model.table.FileId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.ToLongFunction;
 
 /**
  * Tells which missing copies have waited for spare capacity as long as they may.
@@ -17,9 +18,13 @@ import java.util.Deque;
 final class ReplicaDeadlineTracker {
   private static final int SAMPLES_PER_DEADLINE = 100;
 
+  private static final int RECALLED_SAMPLES = 10;
+
   private final Duration deadline;
   private final Deque<Sample> recent = new ArrayDeque<>();
   private Sample expired = new Sample(Duration.ZERO, Long.MAX_VALUE, Long.MIN_VALUE);
+
+  private boolean knowsThePast;
 
   private record Sample(Duration at, long oldestWaiting, long newest) {}
 
@@ -36,16 +41,39 @@ final class ReplicaDeadlineTracker {
 
   void observe(ReplicaRepairList repairs, Duration now) {
     if (needsSample(now)) {
-      long oldest =
-          repairs.repairs().stream()
-              .mapToLong(repair -> repair.file().id().attempt())
-              .min()
-              .orElse(Long.MAX_VALUE);
-      recent.add(new Sample(now, oldest, repairs.asOf()));
+      recent.add(new Sample(now, oldestOf(repairs), repairs.asOf()));
     }
+
     while (!recent.isEmpty() && now.minus(recent.getFirst().at()).compareTo(deadline) >= 0) {
       expired = recent.removeFirst();
+      knowsThePast = true;
     }
+  }
+
+  /**
+   * Makes up, once, for the samples from before this process started. A copy that is missing now is
+   * taken to have been missing since its file was written.
+   *
+   * @param newestAgo gives a number that no attempt had exceeded so long ago
+   */
+  void recall(ReplicaRepairList repairs, Duration now, ToLongFunction<Duration> newestAgo) {
+    Duration step = deadline.dividedBy(RECALLED_SAMPLES);
+    for (int i = 0; i < RECALLED_SAMPLES && !knowsThePast; i++) {
+      // It is dated a step early, so that no file waits too long.
+      Duration at = now.minus(step.multipliedBy(i + 1L));
+      if (recent.isEmpty() || at.compareTo(recent.getFirst().at()) < 0) {
+        recent.addFirst(
+            new Sample(at, oldestOf(repairs), newestAgo.applyAsLong(step.multipliedBy(i))));
+      }
+    }
+    knowsThePast = true;
+  }
+
+  private static long oldestOf(ReplicaRepairList repairs) {
+    return repairs.repairs().stream()
+        .mapToLong(repair -> repair.file().id().attempt())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   boolean isOverdue(FileId file) {

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.placement.Copyset;
@@ -13,6 +14,7 @@ import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
@@ -27,6 +29,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -98,6 +101,10 @@ public final class ReplicaRepairer {
                 topology.clusterVersion() >= SoftwareRelease.SAFE_REPAIR_VERSION
                     ? List.copyOf(avoided)
                     : List.of()));
+    if (isComplete(topology)) {
+      deadline.recall(
+          listed, clock.get(), ago -> newestAttemptAt(now.minus(ago)).orElse(listed.asOf()));
+    }
     deadline.observe(listed, clock.get());
     List<ReplicaRepairList.FileRepair> due = listed.repairs().stream().filter(this::isDue).toList();
     Map<TransferPriority, List<ReplicaRepairList.FileRepair>> byPriority =
@@ -149,6 +156,31 @@ public final class ReplicaRepairer {
             worker ->
                 !worker.serves()
                     && !worker.changedWithin(settings.patience().toMillis(), now.toEpochMilli()));
+  }
+
+  /** While a member is awaited, the copies that it should get are not listed. */
+  private static boolean isComplete(ClusterTopology topology) {
+    Set<WorkerId> members = topology.placement().members();
+    return !members.isEmpty() && members.stream().allMatch(topology::serves);
+  }
+
+  /** A number that no attempt had exceeded at this time, if any job has been begun since. */
+  private OptionalLong newestAttemptAt(Instant time) {
+    var filter =
+        new JobFilter(
+            JobFilter.Range.ALL,
+            new JobFilter.Range(time.toEpochMilli(), Long.MAX_VALUE),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
+    return catalog
+        .call(new CatalogQuery.ListJobs(filter, false, false, CatalogQuery.MAX_PAGE))
+        .stream()
+        .filter(filter::accepts)
+        .flatMap(job -> job.attempt().stream())
+        .mapToLong(later -> later.number() - 1)
+        .min();
   }
 
   private void noteLiveAttempts() {

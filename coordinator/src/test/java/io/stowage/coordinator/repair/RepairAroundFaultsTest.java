@@ -28,7 +28,9 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -40,8 +42,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rounds of repair over a real catalog, and workers that answer at once as the test says. */
 class RepairAroundFaultsTest {
@@ -49,13 +54,10 @@ class RepairAroundFaultsTest {
   private final Set<WorkerId> damaged = new HashSet<>();
   private final Set<WorkerId> silent = new HashSet<>();
   private final Set<WorkerId> full = new HashSet<>();
+  private final WorkerLoadMonitor load = new WorkerLoadMonitor();
   private final ReplicaRepairer repairer =
       new ReplicaRepairer(
-          catalog,
-          this::worker,
-          new WorkerLoadMonitor(),
-          RepairSettings.of(Duration.ofHours(1)),
-          () -> Duration.ZERO);
+          catalog, this::worker, load, RepairSettings.of(Duration.ofHours(1)), () -> Duration.ZERO);
   private final CoordinatorId coordinator =
       catalog.call(
           new MembershipCatalogCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "m", "c"));
@@ -95,6 +97,15 @@ class RepairAroundFaultsTest {
     full.addAll(catalog.call(new CatalogQuery.FindRepairs(1)).repairs().getFirst().targets());
     rounds(3);
     assertThat(holders()).hasSize(3).doesNotContainAnyElementsOf(full);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 2", "61, 3"})
+  void aCoordinatorThatHasJustStartedKnowsHowLongAThirdCopyHasWaited(int minutes, int copies) {
+    write(w(0), w(1));
+    IntStream.range(0, 5).forEach(i -> load.report(w(i), WorkerLoad.of(new NetworkLinkLoad(1))));
+    var _ = repairer.round(catalog.topology(), Instant.now().plus(Duration.ofMinutes(minutes)));
+    assertThat(holders()).hasSize(copies);
   }
 
   private void rounds(int count) {

@@ -102,10 +102,8 @@ public final class MembershipMessageCodec {
 
   public static FileIdRange rangeOf(MembershipProto.InventoryPage message) {
     return new FileIdRange(
-        given(message.hasFrom(), message.getFrom())
-            .map(TableMessageCodec::decode),
-        given(message.hasBefore(), message.getBefore())
-            .map(TableMessageCodec::decode));
+        given(message.hasFrom(), message.getFrom()).map(TableMessageCodec::decode),
+        given(message.hasBefore(), message.getBefore()).map(TableMessageCodec::decode));
   }
 
   public static MembershipProto.MembershipStatus encode(MembershipStatus status) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.TableChange;
@@ -21,13 +22,17 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.link.FutureCombinators;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -57,11 +62,15 @@ record OutputCommitter(
     TableChange change = awaitReplicas(written);
     RetryBackoff deferrals = new RetryBackoff(FIRST_DEFERRAL, LONGEST_DEFERRAL, DEFERRAL_TIME);
     int recopies = 0;
+    Set<WorkerId> failedTargets = ConcurrentHashMap.newKeySet();
     while (true) {
       cancellation.check();
-      switch (jobClient.commit(attemptContext.attempt(), change, finalMetrics(answer))) {
+      Set<WorkerId> silent = silentHolders(change);
+      TableChange confirmed =
+          change.withFiles(change.files().stream().map(file -> without(silent, file)).toList());
+      switch (jobClient.commit(attemptContext.attempt(), confirmed, finalMetrics(answer))) {
         case CommitReply.Published(JobRecord job) -> {
-          context.replicaReporter().awaitLateCopies(attemptContext, change.files());
+          context.replicaReporter().awaitLateCopies(attemptContext, confirmed.files());
           return new AttemptOutcome.Recorded(
               job, answer.map(rows -> ResultRowStream.of(rows.fields(), rows.rows())));
         }
@@ -77,7 +86,7 @@ record OutputCommitter(
                 SqlState.INSUFFICIENT_RESOURCES,
                 "the output could not be kept on enough machines; try again when more workers are up");
           }
-          change = copiedAgain(change, Set.copyOf(files));
+          change = copiedAgain(change, Set.copyOf(files), silent, failedTargets);
         }
         case CommitReply.Deferred(long senior) -> {
           if (!deferrals.pauseUnlessExhausted(cancellation)) {
@@ -89,6 +98,44 @@ record OutputCommitter(
         }
       }
     }
+  }
+
+  /**
+   * Calls the holders of the output, until two machines have answered for each file. A holder may
+   * have died since it confirmed its replica, which the catalog learns only seconds later.
+   */
+  private Set<WorkerId> silentHolders(TableChange change) {
+    ClusterTopology topology = context.clusterView().topology();
+    Map<WorkerId, CompletableFuture<Boolean>> pings = new TreeMap<>();
+    List<CompletableFuture<Void>> settled = new ArrayList<>();
+    for (List<WorkerId> holders :
+        change.files().stream().map(DataFile::holders).distinct().toList()) {
+      Set<WorkerId> answered = ConcurrentHashMap.newKeySet();
+      CompletableFuture<Void> enough = new CompletableFuture<>();
+      List<CompletableFuture<Void>> answers = new ArrayList<>();
+      for (WorkerId holder : holders) {
+        answers.add(
+            pings
+                .computeIfAbsent(holder, attemptContext.execution()::ping)
+                .thenAccept(
+                    alive -> {
+                      if (alive
+                          && answered.add(holder)
+                          && topology.liveMachines(answered).size() >= Copyset.SAFE_COPIES) {
+                        enough.complete(null);
+                      }
+                    }));
+      }
+      FutureCombinators.forward(FutureCombinators.allOf(answers), enough);
+      settled.add(enough);
+    }
+    boolean inTime = await(FutureCombinators.allOf(settled).thenApply(_ -> true), false, COPY_TIME);
+    return Set.copyOf(Maps.filterValues(pings, ping -> !ping.getNow(inTime)).keySet());
+  }
+
+  private static DataFile without(Set<WorkerId> workers, DataFile file) {
+    return file.heldBy(
+        file.holders().stream().filter(holder -> !workers.contains(holder)).toList());
   }
 
   private JobMetrics finalMetrics(Optional<StatementRows.InMemory> answer) {
@@ -128,14 +175,15 @@ record OutputCommitter(
             .toList());
   }
 
-  private TableChange copiedAgain(TableChange change, Set<FileId> unsafe) {
+  private TableChange copiedAgain(
+      TableChange change, Set<FileId> unsafe, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
     ClusterTopology topology = context.clusterView().refresh();
     List<CompletableFuture<DataFile>> files =
         change.files().stream()
             .map(
                 file ->
                     unsafe.contains(file.id())
-                        ? copy(file, topology)
+                        ? copy(file, topology, silent, failedTargets)
                             .completeOnTimeout(file, COPY_TIME.toMillis(), TimeUnit.MILLISECONDS)
                         : CompletableFuture.completedFuture(file))
             .toList();
@@ -148,15 +196,14 @@ record OutputCommitter(
   /**
    * Brings a file back to its full number of replicas. The catalog accepts a replica only from a
    * worker whose incarnation is older than the attempt.
+   *
+   * @param failedTargets the workers that have taken no copy, which are asked last. It is added to.
    */
-  private CompletableFuture<DataFile> copy(DataFile file, ClusterTopology topology) {
+  private CompletableFuture<DataFile> copy(
+      DataFile file, ClusterTopology topology, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
     Predicate<WorkerId> isTrusted =
-        id ->
-            topology
-                .worker(id)
-                .filter(
-                    worker -> worker.serves() && worker.incarnation() < attemptContext.attempt())
-                .isPresent();
+        id -> !silent.contains(id) && topology.servesSince(id, attemptContext.attempt());
+
     List<WorkerId> sound = file.holders().stream().filter(isTrusted).toList();
     WorkerId source =
         Stream.concat(sound.stream(), file.holders().stream().filter(topology::serves))
@@ -167,21 +214,25 @@ record OutputCommitter(
                         SqlState.INSUFFICIENT_RESOURCES,
                         "every worker that had written file %s is down; try again"
                             .formatted(file.id())));
+    int missing = Math.max(1, Copyset.COPIES - sound.size());
+    List<WorkerId> untried =
+        topology.spares(sound, missing, isTrusted.and(id -> !failedTargets.contains(id)));
     List<WorkerId> targets =
-        topology.spares(sound, topology.workers().size()).stream()
-            .filter(isTrusted)
-            .limit(Math.max(1, Copyset.COPIES - sound.size()))
-            .toList();
+        untried.isEmpty() ? topology.spares(sound, missing, isTrusted) : untried;
+
     CompletableFuture<DataFile> result = CompletableFuture.completedFuture(file);
     for (WorkerId target : targets) {
       result =
           result.thenCombine(
               attemptContext.execution().copy(file, source, target),
-              (soFar, copied) ->
-                  copied
-                      ? soFar.heldBy(
-                          Stream.concat(soFar.holders().stream(), Stream.of(target)).toList())
-                      : soFar);
+              (soFar, copied) -> {
+                if (!copied) {
+                  failedTargets.add(target);
+                  return soFar;
+                }
+                return soFar.heldBy(
+                    Stream.concat(soFar.holders().stream(), Stream.of(target)).toList());
+              });
     }
     return result;
   }

@@ -16,6 +16,7 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
@@ -51,6 +52,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
   private final InProcessEngine engine;
   private final List<TestCoordinator> coordinators = new ArrayList<>();
   private final Set<WorkerId> losingNextPing = ConcurrentHashMap.newKeySet();
+
+  /** The workers that fail the copies which a coordinator orders. */
+  final Set<WorkerId> takingNoCopies = ConcurrentHashMap.newKeySet();
 
   /**
    * Stands between a coordinator and the catalog. It may act before or after a call, or lose it.
@@ -191,6 +195,13 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   private AttemptExecution openAttempt(long attempt) {
     return new ForwardingAttemptExecution(engine.open(attempt)) {
+      @Override
+      public CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to) {
+        return takingNoCopies.contains(to)
+            ? CompletableFuture.completedFuture(false)
+            : super.copy(file, from, to);
+      }
+
       @Override
       public CompletableFuture<Boolean> ping(WorkerId worker) {
         return losingNextPing.remove(worker)

@@ -1,0 +1,63 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.model.table.WorkerId;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A table of one file is written on six workers, and loses replicas before it is committed. */
+class OutputCommitterTest {
+  private static final String CREATE =
+      "CREATE OR REPLACE TABLE t UNPARTITIONED PARTITIONS 1 AS SELECT 1 AS k";
+
+  @TempDir Path folder;
+
+  @Test
+  void aHolderThatHasDiedUnnoticedIsNotOneOfTheTwoMachines() {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      List<WorkerId> dying = homeOfT(cluster).subList(1, 3);
+      AtomicBoolean deferred = new AtomicBoolean();
+      cluster.first().interceptor =
+          (request, call) -> {
+            if (request instanceof JobCatalogCommand.Commit && !deferred.getAndSet(true)) {
+              dying.forEach(cluster.engine()::kill);
+              return new CommitReply.Deferred(0);
+            }
+            return call.get();
+          };
+      cluster.connect().run(CREATE);
+      assertThat(cluster.manifest("t").files().getFirst().holders())
+          .filteredOn(holder -> !dying.contains(holder))
+          .hasSizeGreaterThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void aCopyThatTheFirstSparesDoNotTakeGoesToTheNext() {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      List<WorkerId> home = homeOfT(cluster);
+      cluster
+          .first()
+          .before(
+              JobCatalogCommand.Commit.class,
+              () -> {
+                home.subList(1, 3).forEach(cluster::killAndDeclareDead);
+                cluster.takingNoCopies.addAll(
+                    cluster.catalog().topology().spares(home.subList(0, 1), 2));
+              });
+      SessionTestClient client = cluster.connect();
+      client.run(CREATE);
+      assertThat(client.lastJob("retries")).isEqualTo("0");
+    }
+  }
+
+  private static List<WorkerId> homeOfT(InMemoryTestCluster cluster) {
+    return cluster.catalog().topology().placement().homeOfPartition("t", 0, 1).members();
+  }
+}

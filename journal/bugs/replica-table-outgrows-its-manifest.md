@@ -12,6 +12,6 @@ files by id, which also takes it to those of transactions and backups. A task na
 
 **Test.** `LargeManifestTest`. The script stays in `scripts/bugs`, since it also covers the messages to workers.
 
-**Cost.** A job whose inputs have more than about 50,000 files makes further calls to the catalog. Cluster version 5 adds `Begun.unread`, the queries
+**Cost.** A job whose inputs have more than about 20,000 files makes further calls to the catalog. Cluster version 5 adds `Begun.unread`, the queries
 `ReadFirstManifestPage`, `ReadNextManifestPage` and `ListLiveFiles`, and numbered intervals in tasks. A table that is too large for version 4 can be
 read once the upgrade has been finalized.

@@ -176,7 +176,7 @@ public final class CatalogMemoryLimit {
   private StowageException full(String advice) {
     return new StowageException(
         SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-        "the catalog has room for %,d MB of metadata, and is full; %s, or give its members more memory"
+        "the catalog has room for %,d MB of metadata, and is full; %s, release the files of the last backup, or give its members more memory"
             .formatted(capacity >> 20, advice));
   }
 

@@ -32,9 +32,8 @@ import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.ObjectDefinitionStore;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
-import io.stowage.catalog.table.MetadataSize;
-
 import io.stowage.catalog.table.ManifestPager;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.OvergrownTableFinder;
 import io.stowage.catalog.table.RepairObstacles;
 import io.stowage.catalog.table.ReplicaRepairFinder;

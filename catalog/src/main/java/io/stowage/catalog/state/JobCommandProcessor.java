@@ -50,7 +50,6 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;

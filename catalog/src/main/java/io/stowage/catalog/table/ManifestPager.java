@@ -3,12 +3,10 @@ package io.stowage.catalog.table;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TableManifest;
-import io.stowage.model.type.Value;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,10 +24,8 @@ import java.util.stream.Stream;
  * one pager makes share its room.
  */
 public final class ManifestPager {
-  private static final long REPLY_BYTES = 8 << 20;
-  private static final int BYTES_PER_FILE = 64;
+
   private static final int BYTES_PER_HOLDER = 24;
-  private static final int BYTES_PER_VALUE = 16;
 
   private long room;
 
@@ -40,7 +36,7 @@ public final class ManifestPager {
   /** Before cluster version 5 it cuts nothing, since a reader would take a page for the whole. */
   public static ManifestPager forOneReply(int clusterVersion) {
     return new ManifestPager(
-        clusterVersion >= SoftwareRelease.PAGED_FILES_VERSION ? REPLY_BYTES : Long.MAX_VALUE);
+        clusterVersion >= SoftwareRelease.PAGED_FILES_VERSION ? MetadataSize.PAGE : Long.MAX_VALUE);
   }
 
   static TableManifest whole(
@@ -127,21 +123,9 @@ public final class ManifestPager {
     return Optional.empty();
   }
 
-  /** Roughly what a file takes in a message. */
-  static long bytesOf(DataFile file) {
-    return BYTES_PER_FILE
+  private static long bytesOf(DataFile file) {
+    return MetadataSize.of(file)
         + (long) BYTES_PER_HOLDER * file.holders().size()
-        + bytesOf(file.interval().from())
-        + bytesOf(file.interval().to())
-        + file.subpartition().map(Value::characters).orElse(0)
         + file.deletionVector().map(ManifestPager::bytesOf).orElse(0L);
-  }
-
-  private static long bytesOf(Optional<RoutingPoint> bound) {
-    long bytes = 0;
-    for (Value value : bound.map(RoutingPoint::values).orElse(List.of())) {
-      bytes += BYTES_PER_VALUE + Value.characters(value);
-    }
-    return bytes;
   }
 }

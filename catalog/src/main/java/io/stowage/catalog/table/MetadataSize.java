@@ -35,7 +35,7 @@ public final class MetadataSize {
   static final int FILE = 40;
 
   /** A list in a reply ends with the item that passes this, far below the limit of a message. */
-  private static final long PAGE = 8 << 20;
+  static final long PAGE = 8 << 20;
 
   private static final int BOUND = 36;
   private static final int NUMBER = 16;

@@ -3,8 +3,6 @@ package io.stowage.catalog.table;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.layout.TablePartitioning;
-
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;

@@ -162,7 +162,7 @@ public final class RemoteCatalog implements Catalog {
       }
       return pinned;
     } catch (StowageException e) {
-      // A catalog that was founded by mistake answers nothing, and has pinned nothing.
+      // A catalog that has stopped itself answers nothing, and has pinned nothing.
       if (e.state() != SqlState.CANNOT_CONNECT_NOW) {
         throw e;
       }

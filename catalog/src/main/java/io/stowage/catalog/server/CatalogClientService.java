@@ -10,6 +10,7 @@ import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.state.CatalogImage;
+import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.CatalogOrigin;

@@ -48,6 +48,10 @@ record CatalogOriginState(
     return new CatalogOriginState(origin, predecessor, number);
   }
 
+  boolean isTrusted() {
+    return forgotten == 0 && predecessor.isEmpty();
+  }
+
   void requireTrusted() {
     if (forgotten != 0) {
       throw new StowageException(

@@ -60,7 +60,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -166,9 +165,8 @@ public final class CatalogState {
    * @param log commits a command, and returns once this member has applied it or has given up
    */
   public Optional<CatalogImage> backUp(long backup, Consumer<CatalogCommand<?>> log) {
-    // A catalog that was founded by mistake takes no command, but can be kept by way of a backup.
-    if (nodes.clusterVersion() < SoftwareRelease.BACKUP_PINS_VERSION
-        || originState.predecessor().isPresent()) {
+    // A catalog that has stopped itself takes no command, but can be kept by way of a backup.
+    if (nodes.clusterVersion() < SoftwareRelease.BACKUP_PINS_VERSION || !originState.isTrusted()) {
       return Optional.of(image());
     }
     awaitedImages.put(backup, Optional.empty());

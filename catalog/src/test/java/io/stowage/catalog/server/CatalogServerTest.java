@@ -11,7 +11,6 @@ import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.codec.CatalogRequestCodec;
-
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;

@@ -74,7 +74,7 @@ public final class CatalogBackupRestoreCommand {
           String files =
               catalog.backUp(file.toAbsolutePath())
                   ? "Workers keep its tables' files until the next backup, or `stowage catalog release`."
-                  : "Until the cluster is at version 5, workers delete its tables' files as these are replaced.";
+                  : "Its tables' files are not kept for it. That takes a catalog that answers, at cluster version 5.";
           spec.commandLine().getOut().printf("Wrote %s.%n%s%n", file, files);
         });
   }

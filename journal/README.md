@@ -418,7 +418,6 @@ The Spark engine, and the last check of every promise from the outside.
 - The cost of joining a table with hundreds of [subpartitions](subpartitions.md) is not measured. EXPLAIN does not show the files that are skipped, and no system table lists the values.
 - Dropping one day empties a second layout that covers it.
 - The simulation and `bench faults` neither change columns nor provoke a [split of a growing range](growing-ranges.md).
-- `string_agg` ignores the ORDER BY of a subquery below it, which PostgreSQL in practice follows. It needs [an ORDER BY of its own](../docs/types.md#aggregates).
 - The fuzzers do not generate TIMESTAMPTZ, REAL, UUID, BYTEA, JSON, `string_agg` or covariances; fixed scripts compare them with PostgreSQL. [Their known differences](../docs/types.md).
 
 ### Limits and failures

@@ -70,6 +70,11 @@ class ScriptsAgreeWithPostgresTest {
     "real-uuid-bytea.sql, true",
     "aggregates.sql, false",
     "json.sql, false",
+    "numeric.sql, false",
+    "char.sql, false",
+    "intervals.sql, false",
+    "patterns.sql, false",
+    "subquery-order.sql, false",
     "columns.sql, false"
   })
   void everyStatementHasTheSameOutcome(String script, boolean alsoInBinary) throws Exception {
@@ -191,7 +196,7 @@ class ScriptsAgreeWithPostgresTest {
       header.add(
           columns.getColumnLabel(c)
               + (columns.unwrap(PGResultSetMetaData.class).getFormat(c) == 1 ? " binary " : " ")
-              + columns.getColumnTypeName(c).replaceFirst("jsonb?|varchar", "text"));
+              + columns.getColumnTypeName(c).replaceFirst("jsonb?|varchar|bpchar", "text"));
     }
     List<String> rows = new ArrayList<>();
     while (result.next()) {

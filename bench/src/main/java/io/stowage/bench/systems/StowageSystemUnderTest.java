@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,15 +157,37 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
             for (int i = 1; i <= described.getColumnCount(); i++) {
               columns.add(
                   new WorkloadTable.Column(
-                      '"' + described.getColumnName(i) + '"', type(described, i)));
+                      '"' + described.getColumnName(i) + '"',
+                      type(connection, table, described, i)));
             }
             return columns;
           }
         });
   }
 
-  private static String type(ResultSetMetaData described, int column) throws SQLException {
-    int scale = described.getScale(column);
+  /**
+   * A NUMERIC without a scale has room for more places than its query gave, but shows only those
+   * for a zero.
+   */
+  private static int placesShown(Connection connection, String table, String column)
+      throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet zero =
+            statement.executeQuery(
+                "SELECT coalesce(CASE WHEN false THEN \"%s\" END, 0)::text FROM (SELECT 1) one LEFT JOIN %s ON false"
+                    .formatted(column, table))) {
+      zero.next();
+      return new BigDecimal(zero.getString(1)).scale();
+    }
+  }
+
+  private static String type(
+      Connection connection, String table, ResultSetMetaData described, int column)
+      throws SQLException {
+    int scale =
+        described.getScale(column) < QUOTIENT_SCALE
+            ? described.getScale(column)
+            : placesShown(connection, table, described.getColumnName(column));
     return switch (described.getColumnType(column)) {
       case Types.NUMERIC -> scale < QUOTIENT_SCALE ? "DECIMAL(38, " + scale + ")" : "DOUBLE";
       case Types.BIT -> "BOOLEAN";

@@ -2,8 +2,13 @@ package io.stowage.cli.transfer;
 
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.external.ParquetExportWriter;
@@ -12,11 +17,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -24,6 +32,9 @@ import org.postgresql.copy.CopyOut;
  * Writes a table as one Parquet file, in the table's order. The file appears whole or not at all.
  */
 public final class TableExporter {
+  /** A column with a smaller scale has had it declared. */
+  private static final int FEWEST_SPARE_PLACES = 10;
+
   private TableExporter() {}
 
   /** Returns the number of rows. */
@@ -31,16 +42,18 @@ public final class TableExporter {
       throws SQLException, IOException {
     String query = "SELECT * FROM " + table;
     List<Field> fields = fieldsOf(connection, query);
+    List<Field> written = narrowed(connection, table, fields);
     DurableFolders.create(file.toAbsolutePath().resolveSibling(""));
     CopyOut copy =
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyOut("COPY (" + query + ") TO STDOUT (FORMAT blocks)");
-    try (ParquetExportWriter parquet = new ParquetExportWriter(file, fields)) {
+    try (ParquetExportWriter parquet = new ParquetExportWriter(file, written)) {
       BlockCodec codec = new BlockCodec(fields.stream().map(Field::type).toList());
+      CompiledProjection conversion = conversion(fields, written);
       for (byte[] block = copy.readFromCopy(); block != null; block = copy.readFromCopy()) {
-        parquet.write(codec.decode(block));
+        parquet.write(conversion.apply(codec.decode(block)));
       }
       if (!fieldsOf(connection, query).equals(fields)) {
         throw new StowageException(
@@ -50,6 +63,47 @@ public final class TableExporter {
       parquet.finish();
     }
     return copy.getHandledRowCount();
+  }
+
+  /**
+   * A NUMERIC without a scale has places to spare. The file gets only as many as the values show.
+   */
+  private static List<Field> narrowed(Connection connection, String table, List<Field> fields)
+      throws SQLException {
+    List<Field> narrowed = new ArrayList<>();
+    for (Field field : fields) {
+      DataType type = field.type();
+      if (type.precision() == DataType.MAX_PRECISION && type.scale() >= FEWEST_SPARE_PLACES) {
+        String places =
+            "SELECT coalesce(max(length(split_part(%s::text, '.', 2))), %d) FROM %s"
+                .formatted(SqlQuoting.name(field.name()), type.scale(), table);
+        try (Statement statement = connection.createStatement();
+            ResultSet result = statement.executeQuery(places)) {
+          result.next();
+          type = DataType.decimal(type.precision(), result.getInt(1));
+        }
+      }
+      narrowed.add(new Field(field.name(), type));
+    }
+    return narrowed;
+  }
+
+  /** It fails rather than round a value that was written after the places were counted. */
+  private static CompiledProjection conversion(List<Field> from, List<Field> to) {
+    List<Column> columns =
+        IntStream.range(0, from.size())
+            .mapToObj(i -> new Column(i, from.get(i).name(), from.get(i).type()))
+            .toList();
+    return CompiledProjection.compile(
+        IntStream.range(0, to.size())
+            .<Expr>mapToObj(
+                i ->
+                    to.get(i).equals(from.get(i))
+                        ? columns.get(i)
+                        : FunctionCall.of(
+                            ScalarFunction.EXACT_CAST, to.get(i).type(), columns.get(i)))
+            .toList(),
+        columns);
   }
 
   static List<Field> fieldsOf(Connection connection, String query) throws SQLException {

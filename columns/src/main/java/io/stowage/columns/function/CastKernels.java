@@ -16,6 +16,9 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Optional;
 
 /** The kernels for CAST, between every two types that PostgreSQL converts. */
@@ -38,6 +41,25 @@ final class CastKernels {
           throw new StowageException(
               SqlState.DATATYPE_MISMATCH, "cannot cast type %s to %s".formatted(from, to));
         });
+  }
+
+  static ScalarKernel exact(DataType from, DataType to) {
+    // As in any cast to DECIMAL, a DOUBLE counts with 15 digits and a REAL with 6.
+    MathContext digits =
+        new MathContext(from.equals(DataType.REAL) ? 6 : 15, RoundingMode.HALF_EVEN);
+    return in -> {
+      VectorBuilder out = VectorBuilder.of(to, in.rows());
+      for (int row = 0; row < in.rows(); row++) {
+        RowSizeAndCancellationGuard.checkCancelled();
+        Value value = in.vector(0).value(row, from);
+        String text =
+            value instanceof Value.Real(double real) && Double.isFinite(real)
+                ? new BigDecimal(real, digits).toString()
+                : ValueTextFormat.format(from, value);
+        out.append(ValueTextFormat.parseExactly(to, text));
+      }
+      return out.build();
+    };
   }
 
   private static Optional<ScalarKernel> convert(DataType from, DataType to) {
@@ -106,6 +128,11 @@ final class CastKernels {
         out.append(scratch, digits(((LongVector) values).values()[row], scratch), scratch.length);
       } else if (type.equals(DataType.BOOLEAN)) {
         out.append(Boolean.toString(((LongVector) values).values()[row] != 0));
+      } else if (values instanceof TextVector bytes
+          && type.equals(DataType.UUID)
+          && bytes.length(row) == 0) {
+        // A lookup table is built for all entries of a dictionary, also the empty ones under NULLs.
+        out.append("");
       } else {
         out.append(ValueTextFormat.format(type, values.value(row, type)));
       }

@@ -8,11 +8,13 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.type.DataType;
+import java.math.BigDecimal;
 import java.util.function.BiFunction;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToDoubleBiFunction;
 
 /** Builds kernels from operations on numbers. */
 final class NumericKernels {
@@ -93,6 +95,16 @@ final class NumericKernels {
       double[] a = in.doubles(0);
       double[] b = in.doubles(1);
       return DoubleVector.generate(in.rows(), i -> function.applyAsDouble(a[i], b[i]));
+    };
+  }
+
+  /** A function of the first and the last argument, which are DECIMALs. */
+  static ScalarKernel ofDecimals(
+      FunctionCall call, ToDoubleBiFunction<BigDecimal, BigDecimal> function) {
+    return in -> {
+      DecimalArithmetic first = exacts(call, in, 0);
+      DecimalArithmetic last = exacts(call, in, call.arguments().size() - 1);
+      return DoubleVector.generate(in.rows(), i -> function.applyAsDouble(first.at(i), last.at(i)));
     };
   }
 

@@ -11,6 +11,7 @@ import static io.stowage.columns.function.TextKernels.writingText;
 
 import io.stowage.columns.number.CheckedDoubleMath;
 import io.stowage.columns.number.DecimalArithmetic;
+import io.stowage.columns.number.DecimalPowers;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.text.JsonText;
@@ -35,6 +36,7 @@ public final class ScalarKernelRegistry {
       case NOT -> whole(truth -> truth ^ 1);
       case CAST -> CastKernels.between(call.argument(0).type(), call.type());
 
+      case EXACT_CAST -> CastKernels.exact(call.argument(0).type(), call.type());
       case ADD -> arithmetic(call, DecimalArithmetic::add, DoubleArithmetic::add);
       case SUBTRACT, DIFFERENCE ->
           arithmetic(call, DecimalArithmetic::subtract, DoubleArithmetic::subtract);
@@ -50,8 +52,15 @@ public final class ScalarKernelRegistry {
       case TRUNC ->
           NumericKernels.rounding(
               call, RoundingRule.TOWARD_ZERO, x -> x < 0 ? Math.ceil(x) : Math.floor(x));
-      case POWER -> NumericKernels.reals(CheckedDoubleMath::power);
-      case SQRT -> real(CheckedDoubleMath::sqrt);
+      case POWER ->
+          takesDecimals(call)
+              ? NumericKernels.ofDecimals(call, DecimalPowers::power)
+              : NumericKernels.reals(CheckedDoubleMath::power);
+      case SQRT ->
+          takesDecimals(call)
+              ? NumericKernels.ofDecimals(call, (x, _) -> DecimalPowers.sqrt(x))
+              : real(CheckedDoubleMath::sqrt);
+      case LOG -> NumericKernels.ofDecimals(call, DecimalPowers::log);
       case CBRT -> real(StrictMath::cbrt);
       case EXP -> real(CheckedDoubleMath::exp);
       case LN -> real(CheckedDoubleMath::ln);
@@ -138,6 +147,7 @@ public final class ScalarKernelRegistry {
       case JSON_CHECK -> returningText((in, i) -> Utf8Slice.of(JsonText.checked(in.string(0, i))));
       case JSON_NORMALIZE ->
           returningText((in, i) -> Utf8Slice.of(JsonText.normalized(in.string(0, i))));
+      case JSON_KEY -> returningText((in, i) -> Utf8Slice.of(JsonText.key(in.string(0, i))));
       case JSON_FIELD -> findingText((in, i) -> JsonText.field(in.string(0, i), in.string(1, i)));
       case JSON_ELEMENT ->
           findingText((in, i) -> JsonText.element(in.string(0, i), in.longs(1)[i]));
@@ -178,5 +188,9 @@ public final class ScalarKernelRegistry {
       long[] moments = in.longs(1);
       return LongVector.generate(in.rows(), i -> field.applyAsLong(moments[i]));
     };
+  }
+
+  private static boolean takesDecimals(FunctionCall call) {
+    return call.argument(0).type().kind() == DataType.Kind.DECIMAL;
   }
 }

@@ -5,6 +5,8 @@ import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.Int128VectorBuilder;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -28,6 +30,9 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
 
   /** Rounding to more places than this, either way, is like rounding to this many. */
   private static final int MAX_PLACES = 2 * DataType.MAX_PRECISION;
+
+  /** A quotient usually has so many places. */
+  private static final int QUOTIENT_PLACES = 16;
 
   public Vector add(DecimalArithmetic other, DataType type) {
     return finish(
@@ -59,7 +64,28 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
     Optional<Vector> quotients =
         atScale(dividendScale)
             .flatMap(a -> divisors.flatMap(b -> UnscaledDecimalArithmetic.divide(a, b, rounding)));
-    return finish(quotients, type, i -> at(i).divide(other.at(i), type.scale(), rounding.mode));
+    Vector result =
+        finish(quotients, type, i -> at(i).divide(other.at(i), type.scale(), rounding.mode));
+    if (type.scale() > 0 && UnscaledDecimalArithmetic.hasZero(result)) {
+      requireNoUnderflow(other, new DecimalArithmetic(result, type.scale()));
+    }
+    return result;
+  }
+
+  /**
+   * PostgreSQL gives a tiny quotient as many places as it needs. One that would vanish here is an
+   * error.
+   */
+  private void requireNoUnderflow(DecimalArithmetic divisors, DecimalArithmetic quotients) {
+    for (int i = 0; i < unscaled.size(); i++) {
+      if (quotients.at(i).signum() == 0
+          && at(i).signum() != 0
+          && at(i).abs().movePointRight(QUOTIENT_PLACES).compareTo(divisors.at(i).abs()) < 0) {
+        throw new StowageException(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+            "a quotient is too small for a DECIMAL; cast its dividend to DOUBLE");
+      }
+    }
   }
 
   public Vector modulo(DecimalArithmetic other, DataType type) {
@@ -181,7 +207,7 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
     return UnscaledDecimalArithmetic.shift(unscaled, newScale - scale, RoundingRule.HALF_AWAY);
   }
 
-  private BigDecimal at(int row) {
+  public BigDecimal at(int row) {
     return unscaled instanceof Int128Vector wide
         ? new BigDecimal(wide.unscaled(row), scale)
         : BigDecimal.valueOf(((LongVector) unscaled).values()[row], scale);

@@ -63,6 +63,15 @@ public final class DoubleArithmetic {
     if (!(scaled < 0x1p52)) {
       return value;
     }
+    // Near a boundary the 15 digits of a cast to DECIMAL decide, so that 1.3225 rounds up although
+    // its DOUBLE is a little less.
+    if (0.25 < scaled
+        && scaled < 1e13
+        && Math.abs(2 * scaled - Math.rint(2 * scaled)) < scaled * 1e-14) {
+      return Math.copySign(
+          new BigDecimal(value, SIGNIFICANT).setScale((int) places, rounding.mode).doubleValue(),
+          value);
+    }
     double whole =
         rounding == RoundingRule.HALF_AWAY ? (double) Math.round(scaled) : Math.floor(scaled);
     double magnitude = places < 0 && whole != 0 ? whole * unit : whole / unit;

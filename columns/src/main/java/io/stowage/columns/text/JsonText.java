@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Reads parts of JSON texts, as PostgreSQL's operators on json do. A part keeps the spelling and
@@ -128,7 +129,12 @@ public final class JsonText {
 
   /** The text as jsonb writes it. */
   public static String normalized(String json) {
-    return read(json, JsonText::normalized);
+    return read(json, parser -> normalized(parser, UnaryOperator.identity()));
+  }
+
+  /** The same text for all values that jsonb takes as equal. */
+  public static String key(String json) {
+    return read(json, parser -> normalized(parser, BigDecimal::stripTrailingZeros));
   }
 
   private static Optional<List<String>> elements(String json) {
@@ -156,7 +162,8 @@ public final class JsonText {
     return json.substring(start, (int) parser.currentLocation().getCharOffset());
   }
 
-  private static String normalized(JsonParser parser) throws IOException {
+  private static String normalized(JsonParser parser, UnaryOperator<BigDecimal> numbers)
+      throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
         Map<String, String> fields = new TreeMap<>(KEY_ORDER);
@@ -164,7 +171,7 @@ public final class JsonText {
         while (parser.nextToken() != JsonToken.END_OBJECT) {
           String key = parser.currentName();
           parser.nextToken();
-          String field = quoted(key) + ": " + normalized(parser);
+          String field = quoted(key) + ": " + normalized(parser, numbers);
           fields.put(key, field);
           length += field.length();
           requireRoom(length);
@@ -175,14 +182,14 @@ public final class JsonText {
         List<String> elements = new ArrayList<>();
         long length = 0;
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(normalized(parser));
+          elements.add(normalized(parser, numbers));
           length += elements.getLast().length();
           requireRoom(length);
         }
         yield joined("[", elements, "]");
       }
       case VALUE_STRING -> quoted(parser.getText());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> plain(parser.getDecimalValue());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> plain(numbers.apply(parser.getDecimalValue()));
       default -> parser.getText();
     };
   }

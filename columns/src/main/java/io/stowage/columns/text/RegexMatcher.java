@@ -7,25 +7,22 @@ import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A regular expression with PostgreSQL's flags, matched in linear time. That rules out
- * back-references and look-around, which are errors.
+ * A regular expression of PostgreSQL. RE2 finds its matches in linear time, which rules out
+ * back-references and look-around, and {@link RegexDissector} finds its groups.
  */
 public final class RegexMatcher {
-  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[^\\\\][*+?}]\\?");
-
-  /** What RE2 calls PostgreSQL's escapes y, Y, Z, b (a backspace) and B (a backslash). */
-  private static final List<String> ESCAPES = List.of("b", "B", "z", "x08", "\\");
 
   /** The most characters of an expression, and the most instructions of its program. */
   private static final int LARGEST_PROGRAM = 20_000;
 
-  /** A match keeps the position of every group for every instruction. */
+  /** The work of finding the groups grows with their number times the size of the program. */
   private static final int MOST_POSITIONS = 1 << 20;
 
   /**
@@ -35,50 +32,43 @@ public final class RegexMatcher {
   private static final int LONG_MATCH = 100_000;
 
   private final Pattern pattern;
+  private final RegexNode tree;
+  private final int groupCount;
+  private final boolean prefersShortest;
   private final long size;
   private final boolean global;
 
   public RegexMatcher(String expression, String flags) {
-    int options = Pattern.DOTALL;
-    for (int flag : flags.codePoints().toArray()) {
-      int caseOnly = options & Pattern.CASE_INSENSITIVE;
-      options =
-          switch (flag) {
-            case 'i' -> options | Pattern.CASE_INSENSITIVE;
-            case 'c' -> options & ~Pattern.CASE_INSENSITIVE;
-            case 's' -> caseOnly | Pattern.DOTALL;
-            case 'n', 'm' -> caseOnly | Pattern.MULTILINE;
-            case 'p' -> caseOnly;
-            case 'w' -> caseOnly | Pattern.DOTALL | Pattern.MULTILINE;
-            case 'g', 'q', 't' -> options;
-            default ->
-                throw new StowageException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "invalid regular expression option: \"%c\"".formatted(flag));
-          };
-    }
     if (expression.length() > LARGEST_PROGRAM) {
       throw tooComplex();
     }
-    // PostgreSQL prefers the longest match, unless a quantifier asks for the shortest.
-    options |= LAZY_QUANTIFIER.matcher(expression).find() ? 0 : Pattern.LONGEST_MATCH;
     try {
-      String syntax = flags.contains("q") ? Pattern.quote(expression) : inRe2Syntax(expression);
+      RegexParser parser = new RegexParser(expression, flags);
+      tree = parser.parse();
+      groupCount = parser.groups();
+      prefersShortest = tree.preference() == RegexNode.Preference.SHORTEST;
+      StringBuilder re2 = new StringBuilder();
+      tree.writeTo(re2);
+      String syntax = re2.toString();
       size = RegexSizeEstimator.of(syntax, LARGEST_PROGRAM);
       if (size > LARGEST_PROGRAM) {
         throw tooComplex();
       }
-      pattern = Pattern.compile(syntax, options);
+      pattern = Pattern.compile(syntax, prefersShortest ? 0 : Pattern.LONGEST_MATCH);
     } catch (PatternSyntaxException e) {
       throw new StowageException(
           SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getMessage(), e);
     } catch (StackOverflowError _) {
       throw tooComplex();
     }
-    if (size * pattern.groupCount() > MOST_POSITIONS) {
+    if (size * groupCount > MOST_POSITIONS) {
       throw tooComplex();
     }
     global = flags.contains("g");
+  }
+
+  public boolean hasGroups() {
+    return groupCount > 0;
   }
 
   public boolean isFoundIn(String text) {
@@ -88,8 +78,8 @@ public final class RegexMatcher {
   /** A group of the first match, if there is one. */
   public Optional<String> group(String text, long group) {
     Matcher match = matcher(text);
-    return 0 <= group && group <= match.groupCount() && find(match, 0)
-        ? Optional.ofNullable(groupOf(match, (int) group))
+    return 0 <= group && group <= groupCount && find(match, 0)
+        ? Optional.ofNullable(new Match(text, match).group((int) group))
         : Optional.empty();
   }
 
@@ -103,8 +93,9 @@ public final class RegexMatcher {
     int next = 0;
     while (next <= text.length() && find(match, next)) {
       write(text.substring(copied, match.start()), out);
-      expand(replacement, match, out);
-      copied = match.end();
+      Match found = new Match(text, match);
+      expand(replacement, found, out);
+      copied = found.end;
       boolean empty = match.start() == copied;
       if (!global || (empty && copied == text.length())) {
         break;
@@ -114,7 +105,7 @@ public final class RegexMatcher {
     write(text.substring(copied), out);
   }
 
-  private static void expand(String replacement, Matcher match, TextVectorBuilder out) {
+  private static void expand(String replacement, Match match, TextVectorBuilder out) {
     int copied = 0;
     for (int at = replacement.indexOf('\\');
         at >= 0 && at + 1 < replacement.length();
@@ -125,8 +116,8 @@ public final class RegexMatcher {
         write(replacement.substring(copied, group >= 0 ? at : at + 1), out);
         copied = at + 2;
       }
-      if (0 <= group && group <= match.groupCount()) {
-        write(Objects.requireNonNullElse(groupOf(match, group), ""), out);
+      if (group >= 0) {
+        write(Objects.requireNonNullElse(match.group(group), ""), out);
       }
     }
     write(replacement.substring(copied), out);
@@ -146,17 +137,40 @@ public final class RegexMatcher {
    */
   private static boolean find(Matcher match, int from) {
     RowSizeAndCancellationGuard.checkCancelled();
-    try {
-      return match.find(from);
-    } catch (StackOverflowError _) {
-      throw tooComplex();
+    return withinStack(() -> match.find(from));
+  }
+
+  /** A match that RE2 has found, with the end and the groups that PostgreSQL gives it. */
+  private final class Match {
+    private final String text;
+    private final int start;
+    private final int end;
+    private @Nullable Map<Integer, String> groups;
+
+    Match(String text, Matcher found) {
+      this.text = text;
+      this.start = found.start();
+      this.end =
+          prefersShortest
+              ? withinStack(
+                  () -> new RegexDissector(text, found.start(), found.end()).shortestEnd(tree))
+              : found.end();
+    }
+
+    @Nullable String group(int number) {
+      if (number == 0) {
+        return text.substring(start, end);
+      }
+      if (groups == null) {
+        groups = withinStack(() -> new RegexDissector(text, start, end).groups(tree));
+      }
+      return groups.get(number);
     }
   }
 
-  /** Finding a group runs the match again. */
-  private static @Nullable String groupOf(Matcher match, int group) {
+  private static <T> T withinStack(Supplier<T> work) {
     try {
-      return match.group(group);
+      return work.get();
     } catch (StackOverflowError _) {
       throw tooComplex();
     }
@@ -190,17 +204,5 @@ public final class RegexMatcher {
     public String toString() {
       return text;
     }
-  }
-
-  private static String inRe2Syntax(String expression) {
-    StringBuilder result = new StringBuilder();
-    boolean escaped = false;
-    for (int i = 0; i < expression.length(); i++) {
-      char character = expression.charAt(i);
-      int known = escaped ? "yYZbB".indexOf(character) : -1;
-      result.append(known < 0 ? String.valueOf(character) : ESCAPES.get(known));
-      escaped = !escaped && character == '\\';
-    }
-    return result.toString();
   }
 }

@@ -16,18 +16,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats TIMESTAMPs by a TO_CHAR pattern. */
 public final class TimestampFormatter {
-  /** Quoted text, a keyword with its modifiers, or any other character. */
+  private static final String NAMES =
+      "MONTH|MON|DAY|DY|A\\.M\\.|P\\.M\\.|AM|PM|B\\.C\\.|A\\.D\\.|BC|AD|RM|FX";
+  private static final String NUMBERS =
+      "Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IDDD|IW|ID|I|CC|Q|MM|WW|W|DDD|DD|D|J|HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]";
+
+  /**
+   * A keyword with its modifiers, quoted text, or any other character. These are all of
+   * PostgreSQL's keywords.
+   */
   private static final Pattern TOKEN =
       Pattern.compile(
-          """
-          "(?<quoted>[^"]*)"?
-          | (?<bare>FM|fm)? (?:
-              (?<name>MONTH|Month|month|MON|Mon|mon|DAY|Day|day|DY|Dy|dy|AM|PM|am|pm|BC|AD|bc|ad)
-            | (?<number>(?i:YYYY|YYY|YY|Y|IYYY|IW|ID|CC|Q|MM|WW|W|DDD|DD|D|J
-                           |HH24|HH12|HH|MI|SSSSS?|SS|MS|US)) (?<ordinal>TH|th)? )
-          | .
-          """,
+"""
+(?<prefix>FM|fm|TM|tm)?+
+(?: (?: (?<zone>TZ|tz|OF|of) | (?<name>Month|Mon|Day|Dy|%s|%s) | (?<number>%s|%s) ) (?: (?<ordinal>TH|th) | SP )?
+  | "(?<quoted> (?: \\\\. | [^"] )*+ )"?
+  | (?: \\\\ (?=") )? (?<other>.)
+  | \\z )
+"""
+              .formatted(
+                  NAMES, NAMES.toLowerCase(Locale.ROOT), NUMBERS, NUMBERS.toLowerCase(Locale.ROOT)),
           Pattern.COMMENTS | Pattern.DOTALL);
+
+  private static final List<String> ROMAN_MONTHS =
+      List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
 
   /** Full names are padded to the longest: "September" and "Wednesday". */
   private static final int NAME_WIDTH = 9;
@@ -45,13 +57,21 @@ public final class TimestampFormatter {
     }
     Matcher token = TOKEN.matcher(pattern);
     while (token.find()) {
-      boolean padded = token.group("bare") == null;
-      if (token.group("name") != null) {
-        parts.add(name(token.group("name"), padded));
+      String prefix =
+          Objects.requireNonNullElse(token.group("prefix"), "").toUpperCase(Locale.ROOT);
+      if (token.group("zone") != null) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "to_char has no TZ, TZH, TZM or OF; use EXTRACT(TIMEZONE ...), and put other text in double quotes");
+      } else if (token.group("name") != null) {
+        parts.add(name(token.group("name"), prefix));
       } else if (token.group("number") != null) {
-        parts.add(number(token.group("number"), padded, token.group("ordinal")));
+        parts.add(number(token.group("number"), !prefix.equals("FM"), token.group("ordinal")));
       } else {
-        String literal = Objects.requireNonNullElse(token.group("quoted"), token.group());
+        String literal =
+            token.group("quoted") == null
+                ? Objects.requireNonNullElse(token.group("other"), "")
+                : token.group("quoted").replaceAll("(?s)\\\\(.)", "$1");
         parts.add(_ -> literal);
       }
     }
@@ -77,11 +97,21 @@ public final class TimestampFormatter {
 
   private static Digits digits(String keyword) {
     return switch (keyword) {
-      case "YYYY" -> Digits.of(4, "year").then(Math::abs);
+      case "YYYY", "Y,YYY" -> Digits.of(4, "year").then(Math::abs);
       case "YYY" -> Digits.of(3, "year").then(year -> Math.abs(year % 1000));
       case "YY" -> Digits.of(2, "year").then(year -> Math.abs(year % 100));
       case "Y" -> Digits.of(1, "year").then(year -> Math.abs(year % 10));
       case "IYYY" -> Digits.of(4, "isoyear").then(Math::abs);
+      case "IYY", "IY", "I" ->
+          Digits.of(keyword.length(), "isoyear")
+              .then(year -> Math.abs(year) % Math.powExact(10, keyword.length()));
+      case "IDDD" ->
+          new Digits(
+              3,
+              time ->
+                  DateTimeFields.ofTimestamp("week").applyAsLong(time) * 7
+                      - 7
+                      + DateTimeFields.ofTimestamp("isodow").applyAsLong(time));
       case "IW" -> Digits.of(2, "week");
       case "ID" -> Digits.of(1, "isodow");
       case "CC" -> Digits.of(2, "century");
@@ -97,26 +127,39 @@ public final class TimestampFormatter {
       case "HH12", "HH" -> Digits.of(2, "hour").then(hour -> (hour + 11) % 12 + 1);
       case "MI" -> Digits.of(2, "minute");
       case "SS" -> Digits.of(2, "second").then(micros -> micros / DateTimeArithmetic.SECOND);
-      case "MS" -> Digits.of(3, "milliseconds").then(millis -> millis % 1000);
-      case "US" -> Digits.of(6, "second").then(micros -> micros % DateTimeArithmetic.SECOND);
+      case "MS" -> fraction(3);
+      case "US" -> fraction(6);
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction(keyword.charAt(2) - '0');
       default ->
           new Digits(
               1, time -> Math.floorMod(time, DateTimeArithmetic.DAY) / DateTimeArithmetic.SECOND);
     };
   }
 
+  private static Digits fraction(int places) {
+    return Digits.of(places, "second")
+        .then(micros -> micros % DateTimeArithmetic.SECOND / Math.powExact(10, 6 - places));
+  }
+
   private static LongFunction<String> number(
-      String keyword, boolean padded, @Nullable String ordinal) {
-    Digits digits = digits(keyword.toUpperCase(Locale.ROOT));
+      String written, boolean padded, @Nullable String ordinal) {
+    String keyword = written.toUpperCase(Locale.ROOT);
+    Digits digits = digits(keyword);
+    int width = padded || keyword.matches("MS|US|FF.|Y,YYY") ? digits.width() : 0;
     return time -> {
       long value = digits.value().applyAsLong(time);
-      String text = Long.toString(value);
-      String zeros = padded ? "0".repeat(Math.max(0, digits.width() - text.length())) : "";
-      return zeros + text + (ordinal == null ? "" : inCaseOf(ordinal, ordinalSuffix(value)));
+      StringBuilder text = new StringBuilder(Long.toString(Math.abs(value)));
+      text.insert(0, "0".repeat(Math.max(0, width - text.length())))
+          .insert(0, value < 0 ? "-" : "");
+      if (keyword.equals("Y,YYY")) {
+        text.insert(text.length() - 3, ',');
+      }
+      return text + (ordinal == null ? "" : inCaseOf(ordinal, ordinalSuffix(Math.abs(value))));
     };
   }
 
-  private static LongFunction<String> name(String keyword, boolean padded) {
+  private static LongFunction<String> name(String written, String prefix) {
+    String keyword = written.replace(".", "");
     String upper = keyword.toUpperCase(Locale.ROOT);
     LongFunction<String> full =
         switch (upper) {
@@ -126,6 +169,10 @@ public final class TimestampFormatter {
               time ->
                   DayOfWeek.of(GregorianDateMath.isoWeekday(DateTimeArithmetic.toDate(time)))
                       .name();
+          case "RM" ->
+              time ->
+                  ROMAN_MONTHS.get(GregorianDateMath.month(DateTimeArithmetic.toDate(time)) - 1);
+          case "FX" -> _ -> "";
           case "AM", "PM" ->
               time ->
                   Math.floorMod(time, DateTimeArithmetic.DAY) < DateTimeArithmetic.DAY / 2
@@ -134,13 +181,19 @@ public final class TimestampFormatter {
           default ->
               time -> GregorianDateMath.year(DateTimeArithmetic.toDate(time)) > 0 ? "AD" : "BC";
         };
-    boolean spelledOut = upper.equals("MONTH") || upper.equals("DAY");
+    LongFunction<String> name = time -> inCaseOf(keyword, full.apply(time));
+    return switch (upper) {
+      case "MONTH", "DAY" -> prefix.isEmpty() ? padded(name, NAME_WIDTH) : name;
+      case "MON", "DY" -> time -> name.apply(time).substring(0, 3);
+      case "RM" -> prefix.equals("FM") ? name : padded(name, "VIII".length());
+      default -> written.contains(".") ? time -> name.apply(time).replaceAll("\\w", "$0.") : name;
+    };
+  }
+
+  private static LongFunction<String> padded(LongFunction<String> name, int width) {
     return time -> {
-      String name = inCaseOf(keyword, full.apply(time));
-      if (!spelledOut) {
-        return name.substring(0, Math.min(name.length(), 3));
-      }
-      return padded ? name + " ".repeat(NAME_WIDTH - name.length()) : name;
+      String text = name.apply(time);
+      return text + " ".repeat(width - text.length());
     };
   }
 

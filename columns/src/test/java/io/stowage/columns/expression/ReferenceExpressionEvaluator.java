@@ -77,17 +77,26 @@ record ReferenceExpressionEvaluator(List<Value> row) {
     };
   }
 
+  /** A quotient with places must not vanish for being less than 1e-16. */
+  private static BigDecimal quotient(BigDecimal a, BigDecimal b, DataType type) {
+    BigDecimal quotient =
+        a.divide(b, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
+    if (type.scale() > 0
+        && quotient.signum() == 0
+        && a.signum() != 0
+        && a.divide(b, 16, RoundingMode.DOWN).signum() == 0) {
+      throw new StowageException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "underflow");
+    }
+    return quotient;
+  }
+
   private static BigDecimal arithmetic(FunctionCall call, BigDecimal a, BigDecimal b) {
     return switch (call.function()) {
       case CAST -> a;
       case ADD -> a.add(b);
       case SUBTRACT -> a.subtract(b);
       case MULTIPLY -> a.multiply(b);
-      case DIVIDE ->
-          a.divide(
-              nonZero(b),
-              call.type().scale(),
-              call.type().isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
+      case DIVIDE -> quotient(a, nonZero(b), call.type());
       case MODULO -> a.remainder(nonZero(b));
       case NEGATE -> a.negate();
       case ABS -> a.abs();

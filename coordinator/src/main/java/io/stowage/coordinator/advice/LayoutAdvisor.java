@@ -328,7 +328,8 @@ public final class LayoutAdvisor {
                   lookup(tables),
                   cluster,
                   Instant.ofEpochMilli(run.submittedAt()),
-                  run.submission().user())
+                  run.submission().user(),
+                  true)
               .bind(statement);
       JobPlan plan = optimize(query, lookup(tables));
       double estimated = estimatedBytes(plan);

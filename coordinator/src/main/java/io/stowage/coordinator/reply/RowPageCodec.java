@@ -107,8 +107,7 @@ public final class RowPageCodec {
       for (int i = 0; i < fields.size(); i++) {
         boolean isNull = row.get(i) instanceof Value.Null;
         byte[] text =
-            (isNull ? "" : ValueTextFormat.format(fields.get(i).type(), row.get(i)))
-                .getBytes(StandardCharsets.UTF_8);
+            (isNull ? "" : fields.get(i).format(row.get(i))).getBytes(StandardCharsets.UTF_8);
         out.writeBytes(
             length.putInt(0, isNull ? EncodedResultRows.NULL_LENGTH : text.length).array());
         out.writeBytes(text);

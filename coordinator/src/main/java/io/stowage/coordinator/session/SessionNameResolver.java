@@ -10,6 +10,7 @@ import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -70,7 +71,12 @@ final class SessionNameResolver {
       return NameResolution.PUBLIC;
     }
     List<String> names = unqualifiedNames(statement);
-    return names.isEmpty()
+    // Any view may call current_schema(), which needs the path too.
+    boolean needsPath =
+        statement.names().findAny().isPresent()
+            || (statement instanceof SqlStatement.Planned
+                && statement.text().toLowerCase(Locale.ROOT).contains("current_schema"));
+    return !needsPath
         ? NameResolution.PUBLIC
         : catalog.get().resolve(user, scope(transaction), searchPath, names);
   }

@@ -85,9 +85,10 @@ record SettingDefinition(
           fixed("lc_ctype", "C", "c"),
           fixed("password_encryption", "scram-sha-256", "scram-sha-256"),
           TIME_ZONE,
-          free("IntervalStyle", "postgres").reportedToClient(),
+          fixed("IntervalStyle", "postgres", "postgres").reportedToClient(),
           free("application_name", "").reportedToClient(),
-          free("extra_float_digits", "1"),
+          // Any of these asks for the shortest text that reads back exactly.
+          oneOf("extra_float_digits", "1", "2", "3"),
           SEARCH_PATH,
           free("client_min_messages", "notice"),
           fixed("bytea_output", "hex", "hex"),

@@ -33,6 +33,7 @@ record AlterColumnsPlanner(PlanningSnapshot snapshot, SqlStatement.AlterColumns 
             .allMatch(
                 action -> !(action instanceof ColumnAction.DropColumn drop) || drop.cascade());
     return ColumnActionBinder.bind(table, statement.actions())
+        .map(snapshot.binder()::storable)
         .map(fields -> new TableChange.AlterFields(table.layoutVersion(), fields, cascade));
   }
 }

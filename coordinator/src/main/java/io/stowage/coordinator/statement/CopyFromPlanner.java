@@ -55,7 +55,13 @@ record CopyFromPlanner(
         instanceof
         SqlStatement.CreateTableFrom(String text, SqlStatement.CreateTable table, CopyOptions _)) {
       return new SqlStatement.CreateTableAs(
-          text, table.table(), table.ifExists(), List.of(), table.layout(), LOADED);
+          text,
+          table.table(),
+          table.ifExists(),
+          List.of(),
+          table.layout(),
+          LOADED,
+          snapshot.binder().storable(table.fields()));
     }
     SqlStatement.CopyIn copy = (SqlStatement.CopyIn) statement;
     return new SqlStatement.Insert(copy.text(), copy.table(), copy.columns(), LOADED);

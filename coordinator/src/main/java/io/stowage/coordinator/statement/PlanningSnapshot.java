@@ -20,11 +20,13 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.PlanSizeLimit;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
@@ -88,16 +90,25 @@ public record PlanningSnapshot(
   }
 
   public StatementBinder binder() {
-    return new StatementBinder(tables, cluster(), now, user.name());
+    return new StatementBinder(
+        tables,
+        cluster(),
+        now,
+        user.name(),
+        topology.clusterVersion() >= SoftwareRelease.TYPE_DETAILS_VERSION);
   }
 
   /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */
   public List<Field> inputFields(SqlStatement statement) {
     TableChangeBuilder.rejectView(statement, tables);
-    if (statement instanceof SqlStatement.CopyIn copy) {
-      return binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList();
-    }
-    return ((SqlStatement.CreateTableFrom) statement).definition().fields();
+    List<Field> fields =
+        statement instanceof SqlStatement.CopyIn copy
+            ? binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList()
+            : binder().storable(((SqlStatement.CreateTableFrom) statement).definition().fields());
+    // A CHAR(n) is loaded as TEXT, and loses its trailing spaces on its way into the table.
+    return fields.stream()
+        .map(field -> field.rules().padded() ? field.withRules(FieldConstraints.NONE) : field)
+        .toList();
   }
 
   ClusterShape cluster() {

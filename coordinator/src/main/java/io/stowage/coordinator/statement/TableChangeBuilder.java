@@ -17,6 +17,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
@@ -67,11 +68,12 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
 
   TableChange createEmpty(SqlStatement.CreateTable create) {
     check(create);
-    Layout declared = snapshot.binder().layout(create.layout(), create.fields());
+    List<Field> fields = snapshot.binder().storable(create.fields());
+    Layout declared = snapshot.binder().layout(create.layout(), fields);
     return create(
         create.ifExists(),
         TableChange.TableContents.empty(
-            create.fields(), declared.withPartitioning(placed(declared.partitioning()))));
+            fields, declared.withPartitioning(placed(declared.partitioning()))));
   }
 
   TableChange drop(SqlStatement.DropTable drop) {

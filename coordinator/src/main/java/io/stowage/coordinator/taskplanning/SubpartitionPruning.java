@@ -20,6 +20,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.fact.ColumnLiteralComparison;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -155,7 +156,11 @@ public final class SubpartitionPruning {
           || !literal.type().keyType().equals(column.type().keyType())) {
         return Optional.empty();
       }
-      tests.add(compared(ScalarFunction.NOT_DISTINCT, literal.value()));
+      // No row equals a constant that its column cannot hold.
+      if (!(literal.value() instanceof Value.Exact(BigDecimal number))
+          || number.precision() <= column.type().precision()) {
+        tests.add(compared(ScalarFunction.NOT_DISTINCT, literal.value()));
+      }
     }
     return Optional.of(new FunctionCall(ScalarFunction.OR, tests, DataType.BOOLEAN));
   }

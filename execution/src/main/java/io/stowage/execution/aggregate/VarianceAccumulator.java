@@ -1,12 +1,15 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 
 /**
  * VAR_POP or VAR_SAMP from the exact count {@code n}, sum {@code s} and sum of squares {@code q}:
  * {@code n * q - s * s}, rounded once, over {@code n * n} or {@code n * (n - 1)}. The textbook
- * warns against this formula for its cancellation, which cannot hurt exact sums.
+ * warns against this formula for its cancellation, which cannot hurt exact sums. The values are
+ * DOUBLEs, or DECIMALs of scale 0.
  */
 final class VarianceAccumulator extends ExactDoubleAccumulator {
   // A square is two doubles: the rounded product, and what rounding lost.
@@ -31,23 +34,38 @@ final class VarianceAccumulator extends ExactDoubleAccumulator {
   @Override
   void addRows(Vector values, int[] groups) {
     for (int row = 0; row < values.size(); row++) {
-      addRow((DoubleVector) values, row, SUMS * groups[row]);
+      addRow(values, row, SUMS * groups[row]);
     }
   }
 
   @Override
   public void addRange(Vector values, int from, int to, int group) {
     for (int row = from; row < to; row++) {
-      addRow((DoubleVector) values, row, SUMS * group);
+      addRow(values, row, SUMS * group);
     }
   }
 
-  private void addRow(DoubleVector values, int row, int at) {
+  private void addRow(Vector values, int row, int at) {
     if (values.isNull(row)) {
       return;
     }
-    double value = values.values()[row];
     sums.add(at + COUNT, 1);
+    if (values instanceof DoubleVector doubles) {
+      addValue(doubles.values()[row], at);
+    } else if (values instanceof LongVector longs
+        && Math.abs((double) longs.values()[row]) < 0x1p53) {
+      addValue((double) longs.values()[row], at);
+    } else {
+      ExactBinaryFraction whole =
+          values instanceof Int128Vector wide
+              ? new ExactBinaryFraction(wide.unscaled(row), 0)
+              : ExactBinaryFraction.of(((LongVector) values).values()[row]);
+      sums.add(at + SUM, whole, 0);
+      sums.add(at + SQUARES, whole.times(whole), 0);
+    }
+  }
+
+  private void addValue(double value, int at) {
     sums.add(at + SUM, value);
     addProduct(at + SQUARES, value, value);
   }

@@ -40,7 +40,11 @@ public final class PgBinaryFormat {
     if (type.dataType().equals(DataType.TEXT)) {
       return text;
     }
-    return switch (ValueTextFormat.parse(type.dataType(), new String(text, UTF_8))) {
+    String written = new String(text, UTF_8);
+    // A number keeps the trailing zeros that its text has, which may be fewer than its type's.
+    return switch (type.is(PgBaseType.NUMERIC)
+        ? new Value.Exact(new BigDecimal(written))
+        : ValueTextFormat.parse(type.dataType(), written)) {
       case Value.Exact(BigDecimal exact) -> PgNumericCodec.encode(exact);
       case Value.Real(double real) when type.is(PgBaseType.FLOAT4) ->
           bigEndian(Float.floatToIntBits((float) real), type.size());

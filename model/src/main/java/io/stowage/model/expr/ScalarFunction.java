@@ -37,6 +37,8 @@ public enum ScalarFunction {
   LEAST,
   /** One value, converted to the call's type. */
   CAST,
+  /** A number or a TEXT, converted to the call's DECIMAL type. It fails rather than round. */
+  EXACT_CAST,
 
   /**
    * The five arithmetic functions take two integers, two DOUBLEs, or two DECIMALs of any scales. A
@@ -57,7 +59,12 @@ public enum ScalarFunction {
   ROUND,
   /** As {@link #ROUND}. */
   TRUNC,
-  /** From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. */
+  /** A base and a number, both DECIMALs: a DOUBLE, which is exact for a whole power of the base. */
+  LOG,
+  /**
+   * From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. POWER and SQRT also take DECIMALs, and
+   * then round only their result.
+   */
   POWER,
   SQRT,
   CBRT,
@@ -159,6 +166,11 @@ public enum ScalarFunction {
   JSON_CHECK,
   /** A JSON text in the form that jsonb gives it. */
   JSON_NORMALIZE,
+  /**
+   * As {@link #JSON_NORMALIZE}, but without trailing zeros in numbers, so that equal values have
+   * the same text.
+   */
+  JSON_KEY,
   /** A JSON text and a key: the text of the object's last field of that name, or NULL. */
   JSON_FIELD,
   /**

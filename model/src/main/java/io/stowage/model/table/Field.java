@@ -3,6 +3,9 @@ package io.stowage.model.table;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,6 +40,13 @@ public record Field(
     return new Field(name, type, rules, other);
   }
 
+  /** One of its values, which is not NULL, as clients see it. */
+  public String format(Value value) {
+    return value instanceof Value.Exact(BigDecimal number) && rules.fewestPlaces().isPresent()
+        ? ValueTextFormat.formatDecimal(number, rules.fewestPlaces().getAsInt())
+        : ValueTextFormat.format(type, value);
+  }
+
   /** Its identity, given its position in its table. */
   public FieldIdentity identityAt(int position) {
     return identity.orElseGet(() -> FieldIdentity.original(position));
@@ -51,7 +61,7 @@ public record Field(
   }
 
   /** Throws unless one table may have all these. */
-  public static void requireFewEnough(List<Field> fields) {
+  public static void requireFewEnough(List<?> fields) {
     if (fields.size() > MOST_PER_TABLE) {
       throw new StowageException(
           SqlState.TOO_MANY_COLUMNS,

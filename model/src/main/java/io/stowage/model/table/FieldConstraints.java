@@ -4,13 +4,40 @@ import io.stowage.model.type.Value;
 import java.util.OptionalInt;
 
 /**
- * The constraints and default of a column. Writers check the first two for every row.
+ * The constraints and default of a column, and what its type leaves unsaid. Writers check the first
+ * two for every row.
  *
  * @param required NOT NULL
- * @param length the most characters of a VARCHAR(n)
+ * @param length the most characters of a VARCHAR(n) or CHAR(n)
  * @param fallback its DEFAULT
+ * @param padded whether it is a CHAR(n). Its values are stored without trailing spaces, and shown
+ *     with them.
+ * @param fewestPlaces present for a DECIMAL whose scale the user did not write. No value is rounded
+ *     to that scale, and trailing zeros are shown only up to so many places.
  */
-public record FieldConstraints(boolean required, OptionalInt length, Value fallback) {
+public record FieldConstraints(
+    boolean required,
+    OptionalInt length,
+    Value fallback,
+    boolean padded,
+    OptionalInt fewestPlaces) {
   public static final FieldConstraints NONE =
       new FieldConstraints(false, OptionalInt.empty(), Value.NULL);
+
+  public FieldConstraints(boolean required, OptionalInt length, Value fallback) {
+    this(required, length, fallback, false, OptionalInt.empty());
+  }
+
+  public FieldConstraints withRequired(boolean other) {
+    return new FieldConstraints(other, length, fallback, padded, fewestPlaces);
+  }
+
+  public FieldConstraints withFallback(Value other) {
+    return new FieldConstraints(required, length, other, padded, fewestPlaces);
+  }
+
+  /** As a cluster before version 5 can store them. */
+  public FieldConstraints withoutTypeDetails() {
+    return new FieldConstraints(required, length, fallback);
+  }
 }

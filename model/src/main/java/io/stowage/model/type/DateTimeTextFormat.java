@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,7 +26,7 @@ final class DateTimeTextFormat {
   private static final Pattern MOMENT =
       Pattern.compile(
           """
-          (?<year>\\d{4,9}) (?<mark>[-/]?) (?<month>\\d\\d?) \\k<mark> (?<day>\\d\\d?)
+          (?<year>\\d{4,9}) (?<mark>[-/]) (?<month>\\d\\d?) \\k<mark> (?<day>\\d\\d?)
           (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
               (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) \\b )? )?
           (?: \\s* (?<early>BC|AD) )?
@@ -37,7 +38,7 @@ final class DateTimeTextFormat {
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
   private static final Pattern COMPACT_DATE =
-      Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)(?![\\d/-])");
+      Pattern.compile("^(\\d{4}|\\d\\d)(\\d\\d)(\\d\\d)(?![\\d/.-])");
 
   private DateTimeTextFormat() {}
 
@@ -102,7 +103,11 @@ final class DateTimeTextFormat {
     if (moment.equalsIgnoreCase("epoch")) {
       return new Moment(0, 0);
     }
-    Matcher parts = MOMENT.matcher(COMPACT_DATE.matcher(moment).replaceFirst("$1-$2-$3"));
+    Matcher parts =
+        MOMENT.matcher(
+            COMPACT_DATE
+                .matcher(moment)
+                .replaceFirst(date -> centuryOf(date.group(1), moment) + "$1-$2-$3"));
     if (!parts.matches()) {
       throw new StowageException(
           SqlState.INVALID_DATETIME_FORMAT,
@@ -117,6 +122,20 @@ final class DateTimeTextFormat {
     }
     long day = epochDay(year, number(parts, "month"), number(parts, "day"), text);
     return new Moment(day, microOfDay(parts, text), Optional.of(parts));
+  }
+
+  /**
+   * The digits to put before a year. As in PostgreSQL, one of two digits lies from 1970 to 2069,
+   * unless it is BC.
+   */
+  private static String centuryOf(String year, String moment) {
+    if (year.length() > 2) {
+      return "";
+    }
+    if (moment.toUpperCase(Locale.ROOT).contains("BC")) {
+      return "00";
+    }
+    return Integer.parseInt(year) < 70 ? "20" : "19";
   }
 
   /** Whether the text is {@link #USUAL}, up to its date or its seconds or any later digit. */

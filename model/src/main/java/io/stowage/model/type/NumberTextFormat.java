@@ -111,6 +111,14 @@ final class NumberTextFormat {
     throw outOfRange("numeric field overflow: \"%s\" does not fit %s".formatted(text, type));
   }
 
+  static void requireUnrounded(DataType type, BigDecimal rounded, String text) {
+    if (rounded.compareTo(parseUnrounded(text)) != 0) {
+      throw outOfRange(
+          "%s has more than the %d places that this NUMERIC can keep; round it, or write a scale as in NUMERIC(20,4)"
+              .formatted(text.strip(), type.scale()));
+    }
+  }
+
   private static BigDecimal parseUnrounded(String text) {
     String number = text.trim();
     try {

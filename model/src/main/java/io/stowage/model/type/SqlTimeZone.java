@@ -39,7 +39,7 @@ public record SqlTimeZone(String name, ZoneRules rules) {
       Stream.of(
               """
           z=0 zulu=0 ut=0 utc=0 uct=0 gmt=0 wet=0 bst=60 cet=60 met=60 cest=120 mest=120 eet=120 ist=120
-          sast=120 eest=180 msk=180 pkt=300 hkt=480 sgt=480 awst=480 jst=540 kst=540 acst=570 aest=600
+          sast=120 eest=180 pkt=300 hkt=480 sgt=480 awst=480 jst=540 kst=540 acst=570 aest=600
           aedt=660 nzst=720 nzdt=780 brt=-180 adt=-180 nst=-210 ast=-240 edt=-240 est=-300 cdt=-300
           cst=-360 mdt=-360 mst=-420 pdt=-420 pst=-480 akdt=-480 akst=-540 hst=-600"""
                   .split("\\s"))
@@ -93,6 +93,10 @@ public record SqlTimeZone(String name, ZoneRules rules) {
   }
 
   private static Optional<SqlTimeZone> abbreviated(String name) {
+    if (name.equalsIgnoreCase("msk")) {
+      // Its offset has changed over the years.
+      return Optional.of(new SqlTimeZone(name, ZoneId.of("Europe/Moscow").getRules()));
+    }
     return Optional.ofNullable(ABBREVIATIONS.get(name.toLowerCase(Locale.ROOT)))
         .map(minutes -> new SqlTimeZone(name, ZoneOffset.ofTotalSeconds(60 * minutes).getRules()));
   }
@@ -119,8 +123,16 @@ public record SqlTimeZone(String name, ZoneRules rules) {
   /** A name for which {@link #named} gives this zone, as it does not for the region CET. */
   public String unambiguousName() {
     return !rules.isFixedOffset() && abbreviated(name).isPresent()
-        ? Map.of("WET", "Europe/Lisbon", "EET", "Europe/Athens")
-            .getOrDefault(name, "Europe/Brussels")
+        ? Map.of(
+                "WET",
+                "Europe/Lisbon",
+                "EET",
+                "Europe/Athens",
+                "CET",
+                "Europe/Brussels",
+                "MET",
+                "Europe/Brussels")
+            .getOrDefault(name, name)
         : name;
   }
 

@@ -3,6 +3,7 @@ package io.stowage.model.type;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Locale;
 
 /**
@@ -37,6 +38,23 @@ public final class ValueTextFormat {
       case BYTEA -> BinaryTextFormat.parseBytea(text);
       case BYTES -> throw new IllegalArgumentException("BYTES has no text form");
     };
+  }
+
+  /** As {@link #parse}, but a DECIMAL that would have to be rounded is an error. */
+  public static Value parseExactly(DataType type, String text) {
+    Value value = parse(type, text);
+    if (value instanceof Value.Exact(BigDecimal rounded)) {
+      NumberTextFormat.requireUnrounded(type, rounded, text);
+    }
+    return value;
+  }
+
+  /** Writes a DECIMAL without those trailing zeros that come after so many places. */
+  public static String formatDecimal(BigDecimal number, int fewestPlaces) {
+    BigDecimal shortest = number.stripTrailingZeros();
+    return shortest
+        .setScale(Math.max(shortest.scale(), fewestPlaces), RoundingMode.UNNECESSARY)
+        .toPlainString();
   }
 
   /** Writes a value as clients see it. A BOOLEAN is t or f here, unlike in a cast to TEXT. */

@@ -32,6 +32,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version that added stored joins. */
   public static final int STORED_JOINS_VERSION = 4;
 
+  /**
+   * The cluster version from which a column records that it is a CHAR(n), or a DECIMAL without a
+   * scale.
+   */
+  public static final int TYPE_DETAILS_VERSION = 5;
+
   /** The cluster version from which the catalog refuses to outgrow its members' memory. */
   public static final int CATALOG_CAPACITY_VERSION = 5;
 

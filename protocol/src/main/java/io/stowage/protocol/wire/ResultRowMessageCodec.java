@@ -37,7 +37,8 @@ public final class ResultRowMessageCodec {
     var message =
         WorkerProto.ReadPageRequest.newBuilder().setAttempt(attempt).setTask(task).setPage(page);
     return switch (form) {
-      case ResultRowFormat.Values(String timeZone) -> message.setTimeZone(timeZone).build();
+      case ResultRowFormat.Values values ->
+          message.setTimeZone(values.timeZone()).putAllFewestPlaces(values.fewestPlaces()).build();
       case ResultRowFormat.Copy copy -> message.setForm(encode(copy)).build();
     };
   }
@@ -45,7 +46,7 @@ public final class ResultRowMessageCodec {
   public static ResultRowFormat decode(WorkerProto.ReadPageRequest message) {
     return message.hasForm()
         ? decode(message.getForm())
-        : new ResultRowFormat.Values(message.getTimeZone());
+        : new ResultRowFormat.Values(message.getTimeZone(), message.getFewestPlacesMap());
   }
 
   private static WorkerProto.CopyForm encode(ResultRowFormat.Copy form) {
@@ -61,6 +62,7 @@ public final class ResultRowMessageCodec {
                       .setEscape(lines.escape())
                       .setNullText(lines.nullText())
                       .setTimeZone(lines.timeZone())
+                      .putAllFewestPlaces(lines.fewestPlaces())
                       .addAllAlwaysQuoted(lines.alwaysQuoted()))
               .build();
     };
@@ -76,7 +78,8 @@ public final class ResultRowMessageCodec {
             (char) lines.getEscape(),
             lines.getNullText(),
             lines.getAlwaysQuotedList(),
-            lines.getTimeZone())
+            lines.getTimeZone(),
+            lines.getFewestPlacesMap())
         : new ResultRowFormat.Blocks();
   }
 

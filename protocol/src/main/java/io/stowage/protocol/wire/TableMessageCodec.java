@@ -31,8 +31,10 @@ public final class TableMessageCodec {
             .setName(field.name())
             .setType(ValueMessageCodec.encode(field.type()))
             .setRequired(field.rules().required())
+            .setPadded(field.rules().padded())
             .setFallback(ValueMessageCodec.encode(field.rules().fallback()));
     field.rules().length().ifPresent(message::setLength);
+    field.rules().fewestPlaces().ifPresent(message::setFewestPlaces);
     field
         .identity()
         .ifPresent(
@@ -49,7 +51,11 @@ public final class TableMessageCodec {
         new FieldConstraints(
             message.getRequired(),
             message.hasLength() ? OptionalInt.of(message.getLength()) : OptionalInt.empty(),
-            message.hasFallback() ? ValueMessageCodec.decode(message.getFallback()) : Value.NULL);
+            message.hasFallback() ? ValueMessageCodec.decode(message.getFallback()) : Value.NULL,
+            message.getPadded(),
+            message.hasFewestPlaces()
+                ? OptionalInt.of(message.getFewestPlaces())
+                : OptionalInt.empty());
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(

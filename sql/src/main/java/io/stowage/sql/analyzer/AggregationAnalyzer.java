@@ -7,6 +7,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -41,9 +42,11 @@ final class AggregationAnalyzer {
   private final LogicalPlanBuilder input;
   private final FromClauseNamespace from;
   private final SqlToken select;
+  private final List<SortKey> inputOrder;
   private final Map<Column, ColumnReference> references = new HashMap<>();
   private final Map<List<?>, BoundExpression> results = new HashMap<>();
   private final Map<Expr, Integer> firstKeyWithValue = new HashMap<>();
+  private final Map<Expr, Expr> partsOfKeys = new HashMap<>();
   private Map<Expr, Integer> keys = Map.of();
 
   private @Nullable GroupByPlanner grouping;
@@ -55,7 +58,9 @@ final class AggregationAnalyzer {
       SubqueryPlaceholders subqueries,
       LogicalPlanBuilder input,
       FromClauseNamespace from,
-      SqlToken select) {
+      SqlToken select,
+      List<SortKey> inputOrder) {
+    this.inputOrder = inputOrder;
     this.subqueries = subqueries;
     this.input = input;
     this.from = from;
@@ -89,8 +94,28 @@ final class AggregationAnalyzer {
             clause.distinct() ? sets.stream().distinct().toList() : sets);
   }
 
+  /**
+   * Equal keys may look different, as {@code 1 day} and {@code 24 hours} do. What is not grouped by
+   * comes from any of the group's rows.
+   */
+  void keepPartsOf(BoundExpression key, Expr grouped) {
+    for (Expr part : key.parts()) {
+      if (!keys.containsKey(part) && part.columns().findAny().isPresent()) {
+        partsOfKeys.put(
+            part,
+            ConditionalFunctionResolver.when(
+                ConditionalFunctionResolver.isNotNull(key(grouped).orElseThrow()),
+                grouping().accumulator().min(part)));
+      }
+    }
+  }
+
   boolean isUsed() {
     return grouping != null;
+  }
+
+  boolean computesAnyOf(Set<Column> columns) {
+    return results.values().stream().flatMap(BoundExpression::columns).anyMatch(columns::contains);
   }
 
   void noteReference(FromClauseNamespace.VisibleColumn column, SqlToken token) {
@@ -110,7 +135,19 @@ final class AggregationAnalyzer {
             return OrderedSetAggregatePlanner.apply(name, arguments, passes, grouping());
           }
           List<BoundExpression> guarded =
-              arguments.stream().map(a -> a.map(value -> guarded(value, passes))).toList();
+              AggregateFunctionResolver.inOrder(name, arguments, inputOrder).stream()
+                  .map(a -> a.map(value -> guarded(value, passes)))
+                  .toList();
+          if (distinct
+              && Set.of("sum", "avg").contains(name)
+              && arguments.stream()
+                  .anyMatch(
+                      a -> a instanceof BoundExpression.Interval interval && interval.hasDays())) {
+            throw new StowageException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                name
+                    + "(DISTINCT ...) of INTERVALs with days is not supported; use SELECT DISTINCT in a subquery");
+          }
           return AggregateFunctionResolver.apply(
               name, guarded, grouping().accumulator(distinct, passes));
         });
@@ -146,7 +183,9 @@ final class AggregationAnalyzer {
 
   /** The column in which a key comes out, NULL where a grouping set lacks it. */
   Optional<Expr> key(Expr expr) {
-    return Optional.ofNullable(keys.get(expr)).map(grouping().keys()::get);
+    return Optional.ofNullable(keys.get(expr))
+        .<Expr>map(grouping().keys()::get)
+        .or(() -> Optional.ofNullable(partsOfKeys.get(expr)));
   }
 
   private Expr afterGrouping(Expr expr) {

@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -29,7 +30,8 @@ public final class AnalyzedQuery {
   /** {@code targets} are the fields that an INSERT fills, and otherwise empty. */
   public static AnalyzedQuery of(
       QueryExpression query, BindingEnvironment environment, List<Field> targets) {
-    StatementBindingContext context = new StatementBindingContext(environment);
+    StatementBindingContext context =
+        new StatementBindingContext(environment, query.token().resolution());
     return new AnalyzedQuery(
         context, new QueryBinder(context).bind(query, NameScope.outermost(), targets));
   }
@@ -37,19 +39,22 @@ public final class AnalyzedQuery {
   /** The rows that a DELETE, UPDATE or MERGE changes, as {@link RowChangeBinder} describes them. */
   public static AnalyzedQuery of(
       RowChangeSyntax change, Table target, BindingEnvironment environment) {
-    StatementBindingContext context = new StatementBindingContext(environment);
+    StatementBindingContext context =
+        new StatementBindingContext(environment, change.target().resolution());
     return new AnalyzedQuery(context, new RowChangeBinder(context, change, target).bind());
   }
 
   public static UniqueKeyEffects keyEffectsOf(
       RowChangeSyntax change, Table target, BindingEnvironment environment) {
-    return new RowChangeBinder(new StatementBindingContext(environment), change, target)
+    return new RowChangeBinder(
+            new StatementBindingContext(environment, change.target().resolution()), change, target)
         .keyEffects();
   }
 
   /** All the rows of a table. */
   public static AnalyzedQuery of(Table table, BindingEnvironment environment) {
-    StatementBindingContext context = new StatementBindingContext(environment);
+    StatementBindingContext context =
+        new StatementBindingContext(environment, NameResolution.PUBLIC);
     return new AnalyzedQuery(context, BoundQuery.scan(table, context.ids));
   }
 
@@ -68,6 +73,14 @@ public final class AnalyzedQuery {
 
   /** The top-level ORDER BY. */
   public List<SortKey> order() {
+    return query.isOrderInherited() ? List.of() : query.order();
+  }
+
+  /**
+   * The order in which a client gets the rows, which may also be that of the subquery that the
+   * query reads.
+   */
+  public List<SortKey> resultOrder() {
     return query.order();
   }
 

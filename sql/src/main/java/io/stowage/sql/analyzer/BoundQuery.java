@@ -20,19 +20,29 @@ import java.util.stream.Stream;
  * A query whose names and types are resolved: its plan and its output columns.
  *
  * @param fields the outputs, each either a constant or an expression over the plan's columns
- * @param order the query's ORDER BY. In a subquery it matters only to that subquery's own LIMIT.
+ * @param order the query's ORDER BY
+ * @param isOrderInherited whether that is the ORDER BY of the subquery that it reads. A table need
+ *     not keep such an order.
  */
 record BoundQuery(
-    LogicalPlan plan, List<String> names, List<BoundExpression> fields, List<SortKey> order) {
+    LogicalPlan plan,
+    List<String> names,
+    List<BoundExpression> fields,
+    List<SortKey> order,
+    boolean isOrderInherited) {
   static BoundQuery of(RelationPlan relation, List<String> names) {
-    return new BoundQuery(relation.plan(), names, relation.fields(), List.of());
+    return new BoundQuery(relation.plan(), names, relation.fields(), List.of(), false);
   }
 
   static BoundQuery scan(Table table, ColumnIdAllocator ids) {
     List<Column> columns = table.fields().stream().map(f -> ids.fresh(f.name(), f.type())).toList();
     List<Integer> positions = IntStream.range(0, columns.size()).boxed().toList();
     return of(
-        RelationPlan.of(LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE))),
+        new RelationPlan(
+            LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE)),
+            positions.stream()
+                .map(i -> BoundExpression.of(columns.get(i), table.fields().get(i)))
+                .toList()),
         table.fields().stream().map(Field::name).toList());
   }
 
@@ -42,7 +52,16 @@ record BoundQuery(
 
   /** The same query with its first columns renamed. */
   BoundQuery renamed(List<SqlToken> aliases) {
-    return new BoundQuery(plan, renamed(names, aliases), fields, order);
+    return withNames(renamed(names, aliases));
+  }
+
+  BoundQuery withNames(List<String> others) {
+    return new BoundQuery(plan, others, fields, order, isOrderInherited);
+  }
+
+  /** The same rows in the same order, from another plan that has the same columns. */
+  BoundQuery withPlan(LogicalPlan other) {
+    return new BoundQuery(other, names, fields, order, isOrderInherited);
   }
 
   static List<String> renamed(List<String> names, List<SqlToken> aliases) {

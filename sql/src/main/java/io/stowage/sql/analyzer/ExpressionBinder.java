@@ -47,7 +47,8 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
         : expression
             .token()
             .locateErrors(
-                () -> BoundExpression.of(TypeCoercion.assign(bindNode(expression), target)));
+                () ->
+                    BoundExpression.of(TypeCoercion.assign(bindNode(expression), target), target));
   }
 
   ExpressionBinder in(ClauseContext clause) {
@@ -103,7 +104,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
   }
 
   private static BoundExpression cast(BoundExpression value, Optional<ParsedTypeName> type) {
-    return type.map(name -> BoundExpression.of(TypeCoercion.explicit(value, name)))
+    return type.map(name -> TypeCoercion.cast(value, name))
         .orElseGet(() -> ScalarFunctionResolver.call("interval", value));
   }
 

@@ -3,15 +3,18 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.subquery.SignedZeros;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
 import io.stowage.sql.syntax.FromClauseItem.Alias;
@@ -19,6 +22,7 @@ import io.stowage.sql.syntax.FromClauseItem.JoinCriteria;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,8 +39,15 @@ import java.util.function.UnaryOperator;
  * @param outer the scope around the query that has this clause
  */
 record FromClauseBinder(StatementBindingContext context, NameScope outer) {
-  /** A plan, and the names of its columns. */
-  record BoundFrom(LogicalPlan plan, FromClauseNamespace names) {}
+  /**
+   * A plan, the names of its columns, and the order of its rows if it is a subquery with an ORDER
+   * BY.
+   */
+  record BoundFrom(LogicalPlan plan, FromClauseNamespace names, List<SortKey> order) {
+    BoundFrom(LogicalPlan plan, FromClauseNamespace names) {
+      this(plan, names, List.of());
+    }
+  }
 
   BoundFrom bind(Optional<FromClauseItem> from) {
     return from.map(item -> bind(item, FromClauseNamespace.empty()))
@@ -69,7 +80,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     }
     return new BoundFrom(
         new LogicalPlanBuilder(context.ids, query.plan()).extend(copies).build(),
-        FromClauseNamespace.of(name, query.names(), values));
+        FromClauseNamespace.of(name, query.names(), values),
+        query.order());
   }
 
   /** {@code before} has the sources to the left, which only what is lateral can see. */
@@ -145,8 +157,16 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
   }
 
   private BoundFrom join(FromClauseItem.JoinedTable join, FromClauseNamespace before) {
-    BoundFrom left = bind(join.left(), before);
-    BoundFrom right = bind(join.right(), before.followedBy(left.names()));
+    BoundFrom first = bind(join.left(), before);
+    BoundFrom second = bind(join.right(), before.followedBy(first.names()));
+    SignedZeros zeros = new SignedZeros(context.subqueries, first.plan().columns());
+    BoundFrom right = new BoundFrom(zeros.restore(second.plan()), second.names());
+    BoundFrom left =
+        zeros.signs().isEmpty()
+            ? first
+            : new BoundFrom(
+                new LogicalPlanBuilder(context.ids, first.plan()).extend(zeros.signs()).build(),
+                first.names());
     if (join.kind().pads(JoinSide.LEFT)
         && !Collections.disjoint(
             context.subqueries.freeColumns(right.plan()), left.plan().columns())) {
@@ -220,7 +240,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     }
     Predicate<JoinSide> isWidest =
         side ->
-            !(either instanceof BoundExpression.Typed(Expr value))
+            !(either instanceof BoundExpression.Typed(Expr value, _))
                 || side.of(pair).value().is(value.type().kind());
     JoinSide side =
         kind == JoinKind.RIGHT || (kind == JoinKind.INNER && !isWidest.test(JoinSide.LEFT))
@@ -229,7 +249,11 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     if (isWidest.test(side)) {
       return side.of(pair);
     }
-    Expr value = side.of(pair).value().value();
+    Expr own = side.of(pair).value().value();
+    // A cast would hide the layout, and a narrower integer differs only in that it overflows
+    // sooner.
+    DataType common = either.value().type();
+    Expr value = common.isInteger() ? own : TypeCoercion.to(own, common);
     Column copy = context.ids.fresh(name, value.type());
     plan.extend(List.of(new Assignment(copy, value)));
     return new VisibleColumn(Optional.empty(), name, BoundExpression.of(copy));

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -51,7 +52,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
   }
 
   private BoundExpression scalar(String name) {
-    Optional<BoundExpression> sessionValue = expressions.context().environment.sessionValue(name);
+    Optional<BoundExpression> sessionValue = expressions.context().sessionValue(name);
     boolean isSeries = name.equals(SelectListGenerateSeries.FUNCTION);
     if (!ScalarFunctionResolver.exists(name)
         && sessionValue.isEmpty()
@@ -145,14 +146,20 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
   private AggregationAnalyzer aggregation(Stream<Column> read) {
     Set<Column> columns =
         read.flatMap(expressions.context().subqueries::reads).collect(Collectors.toSet());
-    ClauseContext owner =
+    Predicate<NameScope> aggregates =
+        each ->
+            each.clause().aggregation().filter(other -> other.computesAnyOf(columns)).isPresent();
+    NameScope scope =
         expressions
             .scope()
             .outwards()
-            .filter(scope -> scope.names().hasAnyOf(columns))
+            .filter(aggregates.or(each -> each.names().hasAnyOf(columns)))
             .findFirst()
-            .orElse(expressions.scope())
-            .clause();
+            .orElse(expressions.scope());
+    if (aggregates.test(scope)) {
+      throw error(SqlState.GROUPING_ERROR, "an aggregate is not allowed in another aggregate");
+    }
+    ClauseContext owner = scope.clause();
     return owner
         .aggregation()
         .orElseThrow(

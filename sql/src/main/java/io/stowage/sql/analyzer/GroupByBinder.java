@@ -12,6 +12,7 @@ import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,14 +51,25 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
         values,
         keys.stream().map(key -> IntervalArithmetic.groupable(key.value())).toList(),
         clause);
-    for (int i = 0; severalSets && i < values.size(); i++) {
-      if (values.get(i) instanceof Literal constant
-          && !(keys.get(i).value() instanceof BoundExpression.Interval)) {
-        BoundExpression key = BoundExpression.of(aggregation.key(constant).orElseThrow());
-        outputOfConstant(keys.get(i), clause.keys().get(i).value())
-            .ifPresent(output -> list.replace(output, key));
+    for (int i = 0; i < values.size(); i++) {
+      BoundKey key = keys.get(i);
+      if (severalSets && values.get(i) instanceof Literal constant) {
+        BoundExpression grouped =
+            withGroupable(key.value(), aggregation.key(constant).orElseThrow());
+        outputOfConstant(key, clause.keys().get(i).value())
+            .ifPresent(output -> list.replace(output, grouped));
+      } else if (key.value() instanceof BoundExpression.Interval
+          || key.value().detail() == TypeDetail.Simple.JSONB) {
+        aggregation.keepPartsOf(key.value(), values.get(i));
       }
     }
+  }
+
+  /** The term, with another expression in place of the one by which it is grouped. */
+  private static BoundExpression withGroupable(BoundExpression term, Expr other) {
+    return term instanceof BoundExpression.Interval interval
+        ? new BoundExpression.Interval(interval.months(), other, interval.days())
+        : BoundExpression.of(other).with(term.detail());
   }
 
   /**
@@ -100,7 +112,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
         output.map(this::output).orElseGet(() -> expressions.in(withOutputs).bind(key));
     // The plan computes the key under the name that the user knows it by.
     Optional<String> name = output.map(list.names()::get).or(written::alias);
-    if (value instanceof BoundExpression.Typed(FunctionCall call)
+    if (value instanceof BoundExpression.Typed(FunctionCall call, _)
         && name.isPresent()
         && !name.get().equals(OutputColumnNames.UNNAMED)) {
       plan.column(call, name.get());
@@ -141,10 +153,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
     Expr expr = IntervalArithmetic.groupable(value);
     Column copy = plan.ids().fresh(list.names().get(output), expr.type());
     plan.extend(List.of(new Assignment(copy, expr)));
-    BoundExpression own =
-        value instanceof BoundExpression.Interval interval
-            ? new BoundExpression.Interval(interval.months(), copy)
-            : BoundExpression.of(copy);
+    BoundExpression own = withGroupable(value, copy);
     list.replace(output, own);
     return own;
   }

@@ -11,6 +11,7 @@ import io.stowage.sql.syntax.ExpressionSyntax.NestedQuery;
 import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,32 +35,42 @@ record PredicateBinder(ExpressionBinder expressions) {
 
   BoundExpression anyOfList(ExpressionSyntax.AnyOfList any) {
     List<BoundExpression> left = row(any.left());
-    if (left.size() == 1 && any.operator().equals("=")) {
-      return ScalarFunctionResolver.apply(
-          "in", Stream.concat(left.stream(), expressions.bind(any.candidates()).stream()).toList());
+    if (left.size() == 1) {
+      return anyOf(
+          any.operator(),
+          left.getFirst(),
+          TypeCoercion.inList(left.getFirst(), expressions.bind(any.candidates())));
     }
     return ScalarFunctionResolver.apply(
         "or", any.candidates().stream().map(c -> compare(any.operator(), left, row(c))).toList());
   }
 
   BoundExpression anyOfArray(ExpressionSyntax.AnyOfArray any) {
-    if (any.array() instanceof ExpressionSyntax.ArrayOfList list && !list.elements().isEmpty()) {
+    if (any.left() instanceof ExpressionSyntax.Row
+        && any.array() instanceof ExpressionSyntax.ArrayOfList list
+        && !list.elements().isEmpty()) {
       return anyOfList(
           new ExpressionSyntax.AnyOfList(any.token(), any.operator(), any.left(), list.elements()));
     }
-    BoundExpression left = expressions.bind(any.left());
-    List<BoundExpression> elements = ArrayTyping.elements(expressions.bind(any.array()));
+    return anyOf(
+        any.operator(),
+        expressions.bind(any.left()),
+        ArrayTyping.elements(expressions.bind(any.array())));
+  }
+
+  private static BoundExpression anyOf(
+      String operator, BoundExpression left, List<BoundExpression> elements) {
     if (elements.isEmpty()) {
       return BoundExpression.of(Literal.FALSE);
     }
-    if (any.operator().equals("=")) {
+    if (operator.equals("=")) {
       return ScalarFunctionResolver.apply(
           "in", Stream.concat(Stream.of(left), elements.stream()).toList());
     }
     return ScalarFunctionResolver.apply(
         "or",
         elements.stream()
-            .map(element -> ScalarFunctionResolver.call(any.operator(), left, element))
+            .map(element -> ScalarFunctionResolver.call(operator, left, element))
             .toList());
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.SqlToken;
@@ -48,7 +49,14 @@ record QueryBinder(StatementBindingContext context) {
     LogicalPlanCopier.Copy copy = LogicalPlanCopier.copy(context.subqueries, withQuery.plan());
     List<BoundExpression> fields =
         withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
-    return BoundQuery.of(new RelationPlan(copy.plan(), fields), withQuery.names());
+    return new BoundQuery(
+        copy.plan(),
+        withQuery.names(),
+        fields,
+        withQuery.order().stream()
+            .map(key -> new SortKey(copy.renaming().column(key.column()), key.direction()))
+            .toList(),
+        true);
   }
 
   /** A WITH query is computed once, unless it reads the row of an enclosing query. */
@@ -69,9 +77,7 @@ record QueryBinder(StatementBindingContext context) {
       if (context.subqueries.freeColumns(plan).isEmpty()) {
         plan = context.shared.rereadable(context.decorrelator.decorrelate(plan));
       }
-      scope =
-          scope.with(
-              name.value(), BoundQuery.of(new RelationPlan(plan, query.fields()), query.names()));
+      scope = scope.with(name.value(), query.withPlan(plan));
     }
     return scope;
   }

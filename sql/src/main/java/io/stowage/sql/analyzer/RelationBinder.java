@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
@@ -11,7 +12,8 @@ import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.ParsedQuery;
-import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,9 +56,8 @@ record RelationBinder(StatementBindingContext context) {
     context.expanding.push(view);
     try {
       ParsedQuery parsed = ParsedQuery.parse(TokenCursor.of(view.query()).takeUntil(_ -> false));
-      return BoundQuery.of(
-          guarded(view, new QueryBinder(context).bind(parsed.tree(), NameScope.outermost())),
-          view.fields().stream().map(Field::name).toList());
+      return guarded(view, new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()))
+          .withNames(view.fields().stream().map(Field::name).toList());
     } catch (SqlTextException e) {
       if (context.expanding.size() > 1) {
         throw e;
@@ -74,12 +75,22 @@ record RelationBinder(StatementBindingContext context) {
    * of that user's that moved into the view would tell of the other rows: by failing on one, or
    * just by how many rows the job then scans and shuffles.
    */
-  private RelationPlan guarded(View view, BoundQuery query) {
+  private BoundQuery guarded(View view, BoundQuery query) {
     TableLookup tables = context.environment.tables();
-    return view.inputs().stream().map(View.Input::relation).anyMatch(tables::isClosed)
-        ? new RelationPlan(
-            context.shared.sealed(context.decorrelator.decorrelate(query.plan())), query.fields())
-        : query.relation();
+    if (view.inputs().stream().map(View.Input::relation).noneMatch(tables::isClosed)) {
+      return query;
+    }
+    LogicalPlanBuilder rows =
+        new LogicalPlanBuilder(context.ids, context.decorrelator.decorrelate(query.plan()));
+    // The view may be ordered by values that it does not show, so only each row's number leaves it.
+    List<SortKey> order =
+        query.order().isEmpty()
+            ? List.of()
+            : List.of(
+                SortKey.ascending(
+                    rows.column(WindowPlanner.rowNumber(rows, List.of(), query.order()))));
+    return new BoundQuery(
+        context.shared.sealed(rows.build()), query.names(), query.fields(), order, true);
   }
 
   /** An input of a view, with the columns that it had when the view was created. */
@@ -99,8 +110,11 @@ record RelationBinder(StatementBindingContext context) {
               ? BoundExpression.of(Literal.nullOf(column.field().type()))
               : present.fields().get(position));
     }
-    return BoundQuery.of(
-        new RelationPlan(present.plan(), fields),
-        input.columns().stream().map(column -> column.field().name()).toList());
+    return new BoundQuery(
+        present.plan(),
+        input.columns().stream().map(column -> column.field().name()).toList(),
+        fields,
+        present.order(),
+        true);
   }
 }

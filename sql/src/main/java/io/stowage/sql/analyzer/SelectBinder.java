@@ -7,9 +7,9 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
-import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Limit;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.syntax.ExpressionSyntax;
@@ -48,6 +48,12 @@ final class SelectBinder {
   private final SelectListGenerateSeries series;
 
   /**
+   * As in PostgreSQL, the rows of an ordered subquery keep their order until something else orders
+   * or groups them.
+   */
+  private final List<SortKey> inputOrder;
+
+  /**
    * The column computed for each expression, so that a sort key that equals an output uses the same
    * column.
    */
@@ -64,12 +70,13 @@ final class SelectBinder {
       FromClauseBinder.BoundFrom from) {
     this.context = context;
     this.select = select;
+    this.inputOrder = from.order();
 
     this.scope = outer.nested(from.names(), ClauseContext.plain("WHERE"));
     this.plan = new LogicalPlanBuilder(context.ids, from.plan());
     this.list = new SelectList(select.items(), scope);
     this.aggregation =
-        new AggregationAnalyzer(context.subqueries, plan, from.names(), select.token());
+        new AggregationAnalyzer(context.subqueries, plan, from.names(), select.token(), inputOrder);
     this.windows = new WindowFunctionAnalyzer(select.windows(), context.ids);
     this.series = new SelectListGenerateSeries(plan);
   }
@@ -122,9 +129,12 @@ final class SelectBinder {
     }
 
     UnaryOperator<BoundExpression> regrouped = group(having);
-    windows.compute(plan, regrouped);
+    List<SortKey> kept = aggregation.isUsed() ? List.of() : inputOrder;
+    windows.compute(plan, regrouped, kept);
     List<BoundExpression> fields = project(outputs.stream().map(regrouped).toList());
-    List<SortKey> order = order(query.orderBy(), sortKeys.stream().map(regrouped).toList());
+    boolean inherits = query.orderBy().isEmpty() && !select.distinct();
+    List<SortKey> order =
+        inherits ? kept : order(query.orderBy(), sortKeys.stream().map(regrouped).toList());
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn.stream().map(regrouped).toList(), order);
     }
@@ -132,7 +142,7 @@ final class SelectBinder {
     List<BoundExpression> needed =
         Stream.concat(fields.stream(), order.stream().map(k -> BoundExpression.of(k.column())))
             .toList();
-    return new BoundQuery(plan.select(needed).plan(), list.names(), fields, order);
+    return new BoundQuery(plan.select(needed).plan(), list.names(), fields, order, inherits);
   }
 
   /**
@@ -141,7 +151,7 @@ final class SelectBinder {
    */
   private UnaryOperator<BoundExpression> group(Optional<BoundExpression> having) {
     boolean grouped = having.isPresent() || aggregation.isUsed();
-    if (grouped || windows.isUsed()) {
+    if (grouped || windows.isUsed() || !select.distinctOn().isEmpty()) {
       series.requireAbsent();
     }
     if (!grouped) {
@@ -168,8 +178,19 @@ final class SelectBinder {
             .map(field -> plan.column(IntervalArithmetic.groupable(field)))
             .distinct()
             .toList();
-    plan.add(Aggregate.of(keys.isEmpty() ? List.of(plan.column(Literal.TRUE)) : keys, List.of()));
-    return columns;
+    GroupByPlanner distinct =
+        new GroupByPlanner(
+            plan, keys.isEmpty() ? List.of(plan.column(Literal.TRUE)) : List.copyOf(keys));
+    // Equal INTERVALs may differ in their days, and those of any row will do.
+    List<BoundExpression> kept =
+        columns.stream()
+            .map(
+                field ->
+                    field.map(
+                        part -> keys.contains(part) ? part : distinct.accumulator().min(part)))
+            .toList();
+    distinct.finish();
+    return kept;
   }
 
   private static void requireSelected(
@@ -191,6 +212,7 @@ final class SelectBinder {
     Map<Column, SortKey> order = new LinkedHashMap<>();
     for (int i = 0; i < keys.size(); i++) {
       if (!keys.get(i).isConstant()) {
+        IntervalArithmetic.requireOrdered(keys.get(i));
         Column column = keyColumn(keys.get(i));
         order.putIfAbsent(column, new SortKey(column, written.get(i).direction()));
       }
@@ -237,7 +259,8 @@ final class SelectBinder {
 
   private Column keyColumn(BoundExpression key) {
     return plan.column(
-        IntervalArithmetic.sortable(key.map(value -> column(value, OutputColumnNames.UNNAMED))));
+        IntervalArithmetic.distinguishable(
+            key.map(value -> column(value, OutputColumnNames.UNNAMED))));
   }
 
   private Column column(Expr value, String name) {

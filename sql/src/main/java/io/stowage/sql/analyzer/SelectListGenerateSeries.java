@@ -56,6 +56,7 @@ final class SelectListGenerateSeries {
 
   private static SqlTextException refusal(SqlToken function) {
     return function.unsupported(
-        "generate_series beside an aggregate, a window or another series", "put it in FROM");
+        "generate_series beside an aggregate, a window, DISTINCT ON or another series",
+        "put it in FROM");
   }
 }

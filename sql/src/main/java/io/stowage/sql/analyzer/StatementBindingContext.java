@@ -1,11 +1,15 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.expr.Literal;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.subquery.SharedSubplanRegistry;
 import io.stowage.sql.subquery.SubqueryDecorrelator;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
+import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -23,8 +27,26 @@ final class StatementBindingContext {
   final SharedSubplanRegistry shared = new SharedSubplanRegistry(subqueries);
   final SubqueryDecorrelator decorrelator = new SubqueryDecorrelator(subqueries, shared);
 
-  StatementBindingContext(BindingEnvironment environment) {
+  private final NameResolution resolution;
+
+  StatementBindingContext(BindingEnvironment environment, NameResolution resolution) {
     this.environment = environment;
+    this.resolution = resolution;
+  }
+
+  /**
+   * The value of a function that describes the session. Within a view, too, it is the session that
+   * reads it.
+   */
+  Optional<BoundExpression> sessionValue(String function) {
+    return function.equals("current_schema")
+        ? Optional.of(
+            BoundExpression.of(
+                resolution
+                    .currentSchema()
+                    .map(Literal::text)
+                    .orElse(Literal.nullOf(DataType.TEXT))))
+        : environment.sessionValue(function);
   }
 
   /** The zone in which the view that is being bound was created; empty outside views. */

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -46,19 +45,33 @@ final class WindowFunctionAnalyzer {
   private final Map<Partitioning, Map<PendingCall, BoundExpression>> pending =
       new LinkedHashMap<>();
 
-  /** What the calls of one operator have in common. */
+  /**
+   * What the calls of one operator have in common. Some have no ORDER BY and yet depend on the
+   * order of their rows.
+   */
   private record Partitioning(
-      List<BoundExpression> keys, List<BoundExpression> order, List<SortDirection> directions) {
-    WindowPlanner over(LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading) {
-      Function<BoundExpression, Column> column =
-          term -> plan.column(IntervalArithmetic.sortable(term));
+      List<BoundExpression> keys,
+      List<BoundExpression> order,
+      List<SortDirection> directions,
+      boolean usesInputOrder) {
+    WindowPlanner over(
+        LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading, List<SortKey> inputOrder) {
       return new WindowPlanner(
           plan,
-          keys.stream().map(reading).filter(key -> !key.isConstant()).map(column).toList(),
-          IntStream.range(0, order.size())
-              .mapToObj(
-                  i -> new SortKey(column.apply(reading.apply(order.get(i))), directions.get(i)))
-              .toList());
+          keys.stream()
+              .map(reading)
+              .filter(key -> !key.isConstant())
+              .map(key -> plan.column(IntervalArithmetic.distinguishable(key)))
+              .toList(),
+          usesInputOrder
+              ? inputOrder
+              : IntStream.range(0, order.size())
+                  .mapToObj(
+                      i ->
+                          new SortKey(
+                              plan.column(IntervalArithmetic.sortable(reading.apply(order.get(i)))),
+                              directions.get(i)))
+                  .toList());
     }
   }
 
@@ -92,7 +105,8 @@ final class WindowFunctionAnalyzer {
         new Partitioning(
             binder.bind(window.partitionBy()),
             binder.bind(window.orderBy().stream().map(OrderByItem::key).toList()),
-            window.orderBy().stream().map(OrderByItem::direction).toList());
+            window.orderBy().stream().map(OrderByItem::direction).toList(),
+            window.orderBy().isEmpty() && dependsOnOrder(function, window));
     List<BoundExpression> arguments = new ArrayList<>(given);
     if (function.equals(AggregateFunctionResolver.STRING_AGG)) {
       // It joins its values in the order of the window.
@@ -103,7 +117,8 @@ final class WindowFunctionAnalyzer {
       }
     }
     WindowPlanner trial =
-        partitioning.over(new LogicalPlanBuilder(ids, LogicalPlanBuilder.oneRow()), term -> term);
+        partitioning.over(
+            new LogicalPlanBuilder(ids, LogicalPlanBuilder.oneRow()), term -> term, List.of());
     WindowFrame frame = frame(window, trial, binder);
     return pending
         .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
@@ -119,10 +134,11 @@ final class WindowFunctionAnalyzer {
    * Adds the window operators. {@code reading} restates an expression in terms of the plan's
    * current columns.
    */
-  void compute(LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading) {
+  void compute(
+      LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading, List<SortKey> inputOrder) {
     pending.forEach(
         (partitioning, calls) -> {
-          WindowPlanner window = partitioning.over(plan, reading);
+          WindowPlanner window = partitioning.over(plan, reading, inputOrder);
           List<Assignment> results = new ArrayList<>();
           calls.forEach(
               (call, placeholders) -> {
@@ -131,7 +147,14 @@ final class WindowFunctionAnalyzer {
                         .map(a -> a.isConstant() ? a : reading.apply(a))
                         .toList();
                 Iterator<Expr> parts =
-                    window.call(call.function(), arguments, call.frame()).parts().iterator();
+                    window
+                        .call(
+                            call.function(),
+                            AggregateFunctionResolver.inOrder(
+                                call.function(), arguments, inputOrder),
+                            call.frame())
+                        .parts()
+                        .iterator();
                 placeholders
                     .parts()
                     .forEach(part -> results.add(new Assignment((Column) part, parts.next())));
@@ -171,6 +194,13 @@ final class WindowFunctionAnalyzer {
         base.partitionBy(),
         addsOrder ? window.orderBy() : base.orderBy(),
         window.frame().or(base::frame));
+  }
+
+  /** Without an ORDER BY all rows are peers, and have the same rank and the same RANGE. */
+  private static boolean dependsOnOrder(String function, WindowSpecification window) {
+    return needsWindow(function)
+        ? !function.endsWith("rank") && !function.equals("cume_dist")
+        : window.frame().filter(frame -> frame.unit() == WindowFrame.Unit.ROWS).isPresent();
   }
 
   private static WindowFrame frame(

@@ -2,7 +2,6 @@ package io.stowage.sql.bind;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.Value;
@@ -69,17 +68,12 @@ public final class ColumnActionBinder {
       case ColumnAction.SetDefault set ->
           change(set.column(), field -> withDefault(field, set.value()));
       case ColumnAction.DropNotNull drop ->
-          change(
-              drop.column(),
-              field ->
-                  field.withRules(
-                      new FieldConstraints(
-                          false, field.rules().length(), field.rules().fallback())));
+          change(drop.column(), field -> field.withRules(field.rules().withRequired(false)));
     }
   }
 
   private void add(ColumnAction.AddColumn add) {
-    Field field = add.definition().withName(unusedName(add.column()));
+    Field field = add.definition().field().withName(unusedName(add.column()));
     Value initial = field.rules().fallback();
     if (initial instanceof Value.Text(String text)
         && text.codePoints().count() > field.rules().length().orElse(Integer.MAX_VALUE)) {
@@ -95,9 +89,8 @@ public final class ColumnActionBinder {
   }
 
   private static Field withDefault(Field field, Optional<UntypedConstant> written) {
-    Value value = written.map(constant -> constant.as(field.type())).orElse(Value.NULL);
-    return field.withRules(
-        new FieldConstraints(field.rules().required(), field.rules().length(), value));
+    Value value = written.map(constant -> constant.assignedTo(field)).orElse(Value.NULL);
+    return field.withRules(field.rules().withFallback(value));
   }
 
   private void change(SqlToken name, UnaryOperator<Field> change) {

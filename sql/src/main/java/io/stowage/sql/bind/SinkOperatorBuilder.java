@@ -15,18 +15,27 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.OpenScaleDecimals;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,7 +45,7 @@ import java.util.stream.Stream;
  * Adds the root operator to a query's plan: a Result that sends the rows to the client, or a Write
  * that stores them in a table with its layout.
  */
-record SinkOperatorBuilder(ClusterShape cluster) {
+record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
   /**
    * Sends the rows to the client. There is no INTERVAL column type, so an interval is sent as text.
    */
@@ -47,13 +56,41 @@ record SinkOperatorBuilder(ClusterShape cluster) {
             field ->
                 field instanceof BoundExpression.Interval
                     ? TypeCoercion.to(field, DataType.TEXT)
-                    : field.value());
-    return query.rootedIn(new ResultSink(fields(query.names(), columns), columns, query.order()));
+                    : PaddedText.shown(field).value());
+    List<Field> fields = new ArrayList<>(fields(query.names(), columns));
+    for (int i = 0; storesTypeDetails && i < fields.size(); i++) {
+      if (query.fields().get(i).detail() instanceof TypeDetail.OpenScale) {
+        fields.set(i, fields.get(i).withRules(ofOpenScale(query.fields().get(i))));
+      }
+    }
+    return query.rootedIn(new ResultSink(fields, columns, query.resultOrder()));
   }
 
   LogicalQuery create(SqlStatement.CreateTableAs create, AnalyzedQuery query) {
-    List<Column> columns = columns(query);
-    List<Field> fields = fields(names(create.columns(), query.names()), columns);
+    List<String> names = names(create.columns(), query.names());
+    List<Field> fields =
+        create.declared().isEmpty()
+            ? IntStream.range(0, names.size())
+                .mapToObj(i -> tableField(names.get(i), query.fields().get(i)))
+                .toList()
+            : create.declared();
+    // A wider type keeps the order, so the table can be sorted by its own column.
+    Map<Expr, Column> stored = new HashMap<>();
+    List<Column> columns = new ArrayList<>();
+    for (Field field : fields) {
+      BoundExpression value = query.fields().get(columns.size());
+      columns.add(
+          query
+              .plan()
+              .column(TypeCoercion.assign(value, field), query.names().get(columns.size())));
+      stored.putIfAbsent(value.value(), columns.getLast());
+    }
+    List<SortKey> order =
+        query.order().stream()
+            .map(
+                key ->
+                    new SortKey(stored.getOrDefault(key.column(), key.column()), key.direction()))
+            .toList();
     LayoutBinder binder = new LayoutBinder(fields, cluster);
     Optional<TablePartitioning> spread = create.layout().partitioning().map(binder::spread);
     List<SortField> sortedBy = binder.order(create.layout().sortedBy());
@@ -61,12 +98,38 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     LogicalWrite declared =
         new LogicalWrite(create.table(), fields, columns, spread, sortedBy, List.of())
             .withSubpartitioning(binder.subpartitioning(create.layout()));
-    return query.rootedIn(query.order().isEmpty() ? declared : ordered(declared, query.order()));
+    return query.rootedIn(order.isEmpty() ? declared : ordered(declared, order));
+  }
+
+  /**
+   * As in PostgreSQL, a DECIMAL that the query computes becomes a NUMERIC without a scale, which
+   * later writes must not round.
+   */
+  private Field tableField(String name, BoundExpression value) {
+    DataType type = value.value().type();
+    if (storesTypeDetails && value.detail() instanceof TypeDetail.Padded(OptionalInt length)) {
+      return new Field(
+          name, type, new FieldConstraints(false, length, Value.NULL, true, OptionalInt.empty()));
+    }
+    return storesTypeDetails
+            && type.kind() == DataType.Kind.DECIMAL
+            && value.detail() != TypeDetail.Simple.DECLARED_SCALE
+        ? new Field(name, OpenScaleDecimals.columnFor(type), ofOpenScale(value))
+        : new Field(name, type);
+  }
+
+  private static FieldConstraints ofOpenScale(BoundExpression number) {
+    return new FieldConstraints(
+        false,
+        OptionalInt.empty(),
+        Value.NULL,
+        false,
+        OptionalInt.of(TypeDetail.fewestPlaces(number)));
   }
 
   /** Writes the rows as a table that has the URL for its name. One task writes a single file. */
   LogicalQuery export(SqlStatement.CopyToLocation copy, AnalyzedQuery query) {
-    List<Column> columns = columns(query);
+    List<Column> columns = columns(query, field -> exported(copy, query, field));
     List<Field> fields = fields(names(List.of(), query.names()), columns);
     Optional<TablePartitioning> spread =
         copy.isSingleFile()
@@ -81,6 +144,22 @@ record SinkOperatorBuilder(ClusterShape cluster) {
           "a single file can be ordered only by columns that it has; select them, or write a folder");
     }
     return query.rootedIn(query.order().isEmpty() ? write : ordered(write, query.order()));
+  }
+
+  /**
+   * A CSV file shows values as COPY TO STDOUT does. But a single file must have its sort keys as
+   * they are.
+   */
+  private static Expr exported(
+      SqlStatement.CopyToLocation copy, AnalyzedQuery query, BoundExpression field) {
+    if (copy.options().format() != CopyOptions.Format.CSV
+        || (copy.isSingleFile()
+            && query.order().stream().anyMatch(key -> key.column().equals(field.value())))) {
+      return field.value();
+    }
+    return field.detail() instanceof TypeDetail.OpenScale
+        ? TypeCoercion.to(field, DataType.TEXT)
+        : PaddedText.shown(field).value();
   }
 
   /**

@@ -30,6 +30,7 @@ import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.TypeDetail;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,8 +46,11 @@ import java.util.stream.IntStream;
  *
  * @param now what CURRENT_DATE and now() give
  * @param user what CURRENT_USER gives
+ * @param storesTypeDetails whether the cluster's version lets a field say that it is a CHAR(n), or
+ *     a DECIMAL without a scale
  */
-public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant now, String user) {
+public record StatementBinder(
+    TableLookup tables, ClusterShape cluster, Instant now, String user, boolean storesTypeDetails) {
   private static final String WARM_UP =
       """
       WITH t AS (SELECT i % 7 AS k, avg(i * 1.5) AS v FROM generate_series(1, 9) g(i) GROUP BY 1)
@@ -57,7 +61,16 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       """;
 
   public StatementBinder(TableLookup tables, ClusterShape cluster, Instant now) {
-    this(tables, cluster, now, BuiltInUsers.ADMIN);
+    this(tables, cluster, now, BuiltInUsers.ADMIN, true);
+  }
+
+  /** Declared fields, as the cluster can store them. */
+  public List<Field> storable(List<Field> fields) {
+    return storesTypeDetails
+        ? fields
+        : fields.stream()
+            .map(field -> field.withRules(field.rules().withoutTypeDetails()))
+            .toList();
   }
 
   /** Loads and initializes the parser and the binder, which would otherwise delay the first job. */
@@ -140,13 +153,14 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
   /** The plan as it is before normalization. */
   LogicalQuery plan(SqlStatement.Planned statement, List<BoundExpression> parameters) {
     BindingEnvironment environment = new BindingEnvironment(tables, parameters, now, user);
-    SinkOperatorBuilder roots = new SinkOperatorBuilder(cluster);
+    SinkOperatorBuilder roots = new SinkOperatorBuilder(cluster, storesTypeDetails);
     return switch (statement) {
       case SqlStatement.Select select ->
           analyze(select.query(), environment, List.of(), roots::result);
       case SqlStatement.CopyOut copy ->
           analyze(copy.query(), environment, List.of(), roots::result);
-      case SqlStatement.WriteToIceberg iceberg -> plan(iceberg.write(), parameters);
+      case SqlStatement.WriteToIceberg iceberg ->
+          new StatementBinder(tables, cluster, now, user, false).plan(iceberg.write(), parameters);
       case SqlStatement.CopyToLocation copy ->
           analyze(copy.query(), environment, List.of(), query -> roots.export(copy, query));
       case SqlStatement.CreateTableAs create ->
@@ -209,7 +223,13 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
   private static BoundExpression term(ParameterValue parameter) {
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) -> BoundExpression.Untyped.of(text);
-      case ParameterValue.Typed(Literal literal) -> BoundExpression.of(literal);
+      // Drivers declare their strings as VARCHAR.
+      case ParameterValue.Typed(Literal literal) ->
+          BoundExpression.of(literal)
+              .with(
+                  literal.type().equals(DataType.TEXT)
+                      ? TypeDetail.Simple.VARCHAR
+                      : TypeDetail.Simple.NONE);
       case ParameterValue.TypedArray(PgType type, String text) ->
           ArrayTyping.cast(BoundExpression.text(text), type);
     };

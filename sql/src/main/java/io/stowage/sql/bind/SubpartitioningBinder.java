@@ -13,6 +13,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
@@ -34,7 +35,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
   private static final int MOST_TOKENS = 200;
   private static final Set<String> SESSION_VALUES =
       SqlToken.words(
-          "now transaction_timestamp statement_timestamp current_date current_timestamp localtimestamp current_user session_user");
+          "now transaction_timestamp statement_timestamp current_date current_timestamp localtimestamp current_user session_user current_role current_schema");
   private static final Set<String> BEFORE_TYPE_NAME = SqlToken.words(":: as");
 
   /** The last token only marks the end of the expression. */
@@ -84,7 +85,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
     tokens.addAll(
         List.of(
             end.synthetic(SqlToken.Kind.WORD, "from"),
-            end.synthetic(SqlToken.Kind.WORD, TABLE),
+            end.synthetic(SqlToken.Kind.WORD, TABLE).under(NameResolution.PUBLIC),
             end));
     Table table =
         new Table(

@@ -29,7 +29,8 @@ record ColumnScope(
       return new VisibleColumn(table, name, value, reads, true);
     }
 
-    InterpretedExpression read(InterpreterContext context) {
+    InterpretedExpression read(InterpreterContext context, SqlToken at) {
+      context.columnReads().add(new GroupingCheck.ColumnRead(this, at));
       context.noteReads(reads);
       return value;
     }

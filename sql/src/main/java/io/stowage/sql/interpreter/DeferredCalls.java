@@ -28,6 +28,7 @@ final class DeferredCalls {
 
   private final InterpreterContext context;
   private final List<RowVariable> variables;
+  private final GroupingCheck grouping;
   private final Map<RowVariable, InterpretedAggregate> aggregates = new LinkedHashMap<>();
   private final Map<RowVariable, Ranking> rankings = new LinkedHashMap<>();
   private final Map<RowVariable, Supplier<List<Value>>> sets = new LinkedHashMap<>();
@@ -47,6 +48,11 @@ final class DeferredCalls {
   DeferredCalls(InterpreterContext context, List<RowVariable> from) {
     this.context = context;
     this.variables = new ArrayList<>(from);
+    this.grouping = new GroupingCheck(context, from);
+  }
+
+  GroupingCheck grouping() {
+    return grouping;
   }
 
   static boolean takes(ExpressionSyntax.FunctionCall call) {

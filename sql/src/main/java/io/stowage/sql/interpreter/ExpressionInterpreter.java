@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +36,11 @@ record ExpressionInterpreter(
 
   InterpretedExpression compile(ExpressionSyntax expression) {
     RowSizeAndCancellationGuard.checkCancelled();
-    return expression.token().locateErrors(() -> compileNode(expression));
+    Supplier<InterpretedExpression> compilation =
+        () -> expression.token().locateErrors(() -> compileNode(expression));
+    return deferred
+        .map(calls -> calls.grouping().compile(expression, compilation))
+        .orElseGet(compilation);
   }
 
   List<InterpretedExpression> compile(List<ExpressionSyntax> expressions) {
@@ -75,7 +80,7 @@ record ExpressionInterpreter(
     SqlToken token = expression.token();
     return switch (expression) {
       case ExpressionSyntax.Constant _ -> constant(token);
-      case ExpressionSyntax.ColumnName column -> scope.resolve(column.parts()).read(context);
+      case ExpressionSyntax.ColumnName column -> scope.resolve(column.parts()).read(context, token);
       case ExpressionSyntax.Operation operation ->
           operation(operation.function(), compile(operation.operands()));
       case ExpressionSyntax.FunctionCall call -> call(call);
@@ -252,10 +257,27 @@ record ExpressionInterpreter(
 
   private InterpretedExpression anyOfList(ExpressionSyntax.AnyOfList any) {
     List<InterpretedExpression> left = row(any.left());
+    List<List<InterpretedExpression>> candidates =
+        any.candidates().stream().map(this::row).toList();
+    // As in a job, several constants beside a REAL are REALs.
+    boolean areReals =
+        left.size() == 1
+            && left.getFirst().type().is(PgBaseType.FLOAT4)
+            && candidates.stream()
+                    .flatMap(List::stream)
+                    .filter(InterpretedExpression::isConstant)
+                    .count()
+                > 1;
     return operation(
         "or",
-        any.candidates().stream()
-            .map(candidate -> predicates().compare(any.operator(), left, row(candidate)))
+        candidates.stream()
+            .map(
+                candidate ->
+                    areReals && candidate.size() == 1 && candidate.getFirst().isConstant()
+                        ? List.of(
+                            types().unify(List.of(left.getFirst(), candidate.getFirst())).getLast())
+                        : candidate)
+            .map(candidate -> predicates().compare(any.operator(), left, candidate))
             .toList());
   }
 

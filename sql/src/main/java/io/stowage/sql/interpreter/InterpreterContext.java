@@ -29,6 +29,7 @@ final class InterpreterContext {
   private final BindingEnvironment session;
   private final List<InterpretedExpression> parameters;
   private final List<RowVariable> references = new ArrayList<>();
+  private final List<GroupingCheck.ColumnRead> columnReads = new ArrayList<>();
   private int variables;
   private long steps;
   private long bytes;
@@ -89,6 +90,10 @@ final class InterpreterContext {
       throw token.error(SqlState.UNDEFINED_PARAMETER, "there is no parameter " + token);
     }
     return parameters.get(number - 1);
+  }
+
+  List<GroupingCheck.ColumnRead> columnReads() {
+    return columnReads;
   }
 
   RowVariable newVariable() {

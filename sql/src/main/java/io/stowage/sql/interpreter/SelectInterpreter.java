@@ -44,10 +44,19 @@ final class SelectInterpreter {
 
   /** Columns that are quoted strings or NULL keep their unknown type, which a UNION may decide. */
   VirtualTable compile(List<OrderByItem> orderBy) {
+    select.groupBy().ifPresent(groupBy -> groupBy.keys().forEach(key -> noteKey(key.value())));
+    deferred.grouping().start();
     select.items().forEach(this::addOutput);
     List<InterpretedExpression> sortKeys = orderBy.stream().map(item -> key(item.key())).toList();
     List<InterpretedExpression> distinctOn = select.distinctOn().stream().map(this::key).toList();
-    RowLoop loop = deferred.rankedAndExpanded(grouped(filtered()));
+    List<InterpretedExpression> having = select.having().stream().map(ofOutput::condition).toList();
+    boolean isGrouped =
+        select.groupBy().isPresent() || deferred.hasAggregates() || !having.isEmpty();
+    if (isGrouped) {
+      deferred.grouping().check();
+    }
+    RowLoop loop =
+        deferred.rankedAndExpanded(isGrouped ? grouped(filtered()).filter(having) : filtered());
 
     int width = outputs.size();
     List<InterpretedExpression> all =
@@ -94,7 +103,7 @@ final class SelectInterpreter {
         }
         for (VisibleColumn column : columns) {
           names.add(column.name());
-          outputs.add(column.read(context));
+          outputs.add(column.read(context, all.token()));
         }
       }
     }
@@ -107,19 +116,57 @@ final class SelectInterpreter {
         .orElseGet(() -> RowLoop.ONCE.filter(JoinCondition.tests(where)));
   }
 
+  /**
+   * Tells the check of the output what a key stands for, which may be an item of the select list.
+   */
+  private void noteKey(ExpressionSyntax key) {
+    List<VisibleColumn> inputs =
+        key instanceof ExpressionSyntax.ColumnName column
+            ? ofRows.scope().matching(column.parts())
+            : List.of();
+    inputs.forEach(deferred.grouping()::addKey);
+    if (!inputs.isEmpty()) {
+      return;
+    }
+    boolean isPosition = key instanceof ExpressionSyntax.Constant;
+    if (!isPosition && !(key instanceof ExpressionSyntax.ColumnName)) {
+      deferred.grouping().addKey(key);
+      return;
+    }
+    int position = 0;
+    for (SelectItem item : select.items()) {
+      if (item instanceof SelectItem.OneColumn one) {
+        position++;
+        if (key.token()
+            .value()
+            .equals(isPosition ? Integer.toString(position) : OutputColumnNames.of(one))) {
+          if (one.value() instanceof ExpressionSyntax.ColumnName column) {
+            ofRows.scope().matching(column.parts()).forEach(deferred.grouping()::addKey);
+          } else {
+            deferred.grouping().addKey(one.value());
+          }
+        }
+      } else {
+        for (VisibleColumn column :
+            ofRows.scope().all(((SelectItem.AllColumns) item).qualifier())) {
+          if (key.token().value().equals(Integer.toString(++position))) {
+            deferred.grouping().addKey(column);
+          }
+        }
+      }
+    }
+  }
+
   private RowLoop grouped(RowLoop rows) {
-    List<InterpretedExpression> having = select.having().stream().map(ofOutput::condition).toList();
     if (select.groupBy().isEmpty()) {
-      boolean isOneGroup = deferred.hasAggregates() || !having.isEmpty();
-      return isOneGroup ? deferred.grouped(rows, List.of()).filter(having) : rows;
+      return deferred.grouped(rows, List.of());
     }
     GroupByClause groupBy = select.groupBy().get();
     if (groupBy.sets().size() > 1) {
       throw select.token().unsupported("a query of the catalogs with grouping sets");
     }
-    return deferred
-        .grouped(rows, groupBy.keys().stream().map(key -> groupingKey(key.value())).toList())
-        .filter(having);
+    return deferred.grouped(
+        rows, groupBy.keys().stream().map(key -> groupingKey(key.value())).toList());
   }
 
   /** Unlike in ORDER BY, a column of FROM comes before an output of the same name. */

@@ -9,14 +9,19 @@ import java.util.Set;
  * A type as it was written.
  *
  * @param bare whether it is a DECIMAL without precision, which a cast fits to its argument
- * @param length the most characters that a VARCHAR(n) holds
+ * @param length the most characters that a VARCHAR(n) or CHAR(n) holds
+ * @param padded whether it is a CHAR(n)
  */
-public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
+public record ParsedTypeName(DataType type, boolean bare, OptionalInt length, boolean padded) {
   /** What a DECIMAL without precision is where no value says otherwise. */
-  public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 10);
+  public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 16);
 
   private static final String KNOWN =
       "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, TEXT, BYTEA, UUID, DATE, TIMESTAMP and TIMESTAMPTZ";
+
+  public ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
+    this(type, bare, length, false);
+  }
 
   public static ParsedTypeName of(DataType type) {
     return new ParsedTypeName(type, false, OptionalInt.empty());
@@ -32,9 +37,12 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
       case "bigint", "int8" -> of(DataType.BIGINT);
       case "double", "float", "float8" -> real(tokens);
       case "decimal", "numeric", "dec" -> decimal(tokens);
-      case "text", "varchar", "bpchar" -> text(tokens, OptionalInt.empty());
+      case "text", "varchar" -> text(tokens, OptionalInt.empty(), false);
+      case "bpchar" -> text(tokens, OptionalInt.empty(), true);
       case "char", "character" ->
-          text(tokens, tokens.accept("varying") ? OptionalInt.empty() : OptionalInt.of(1));
+          tokens.accept("varying")
+              ? text(tokens, OptionalInt.empty(), false)
+              : text(tokens, OptionalInt.of(1), true);
       case "date" -> of(DataType.DATE);
       case "timestamp" -> timestamp(tokens, DataType.TIMESTAMP);
       case "timestamptz" -> timestamp(tokens, DataType.TIMESTAMPTZ);
@@ -81,13 +89,13 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
     return of(DataType.decimal(precision, scale));
   }
 
-  private static ParsedTypeName text(TokenCursor tokens, OptionalInt usualLength) {
+  private static ParsedTypeName text(TokenCursor tokens, OptionalInt usualLength, boolean padded) {
     if (!tokens.accept("(")) {
-      return new ParsedTypeName(DataType.TEXT, false, usualLength);
+      return new ParsedTypeName(DataType.TEXT, false, usualLength, padded);
     }
     int length = tokens.integer("a length", 1, Integer.MAX_VALUE);
     tokens.expect(")");
-    return new ParsedTypeName(DataType.TEXT, false, OptionalInt.of(length));
+    return new ParsedTypeName(DataType.TEXT, false, OptionalInt.of(length), padded);
   }
 
   private static ParsedTypeName timestamp(TokenCursor tokens, DataType usual) {

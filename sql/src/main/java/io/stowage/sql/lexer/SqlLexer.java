@@ -192,6 +192,10 @@ final class SqlLexer {
       } else if (peek(0) == '\'') {
         text.append(source.charAt(next++));
       } else if (take(CONTINUATION).isEmpty()) {
+        if (escapes
+            && text.codePoints().anyMatch(code -> Character.getType(code) == Character.SURROGATE)) {
+          throw error("invalid Unicode surrogate pair");
+        }
         return token(Kind.STRING, text.toString());
       }
     }

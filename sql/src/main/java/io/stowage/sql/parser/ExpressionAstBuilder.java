@@ -410,7 +410,17 @@ record ExpressionAstBuilder(
     if (interval.to != null) {
       throw unit.unsupported("this form of INTERVAL", "write it as in '1 year 2 months 03:00'");
     }
-    return (unit.value().contains("second") ? amount : amount.replaceFirst("(\\d)\\.\\d*$", "$1"))
+    // After any longer text, the unit would decide how its numbers are read, and cut off the rest.
+    boolean isDaysAndHours = unit.is("hour") && amount.matches("\\s*[+-]?\\d+\\s+[+-]?\\d+\\s*");
+    if (!isDaysAndHours && !amount.matches("\\s*[+-]?\\s*\\d*\\.?\\d*\\s*")) {
+      throw unit.unsupported(
+          "a unit after anything but a number", "write it as in '1 year 2 months 03:00'");
+    }
+    return (unit.value().contains("second")
+            ? amount
+            : amount
+                .replaceFirst("\\.\\d*\\s*$", "")
+                .replaceFirst("^[\\s+-]*$", amount.contains(".") ? "0" : ""))
         + " "
         + unit.value();
   }

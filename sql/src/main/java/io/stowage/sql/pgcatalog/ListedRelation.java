@@ -3,9 +3,9 @@ package io.stowage.sql.pgcatalog;
 import com.google.common.collect.Lists;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
-import io.stowage.sql.pgtype.PgValues;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +37,9 @@ public record ListedRelation(
           field.name(),
           type,
           field.rules().required(),
-          PgValues.text(type, field.rules().fallback()).map(text -> asSql(type, text)));
+          Optional.of(field.rules().fallback())
+              .filter(value -> !value.equals(Value.NULL))
+              .map(value -> asSql(type, field.format(value))));
     }
 
     /** Writes a constant as PostgreSQL would. */

@@ -328,7 +328,7 @@ final class PgCatalogFunctions {
 
   private static void anyArguments(String name, PgBaseType result, Function<Call, ?> body) {
     for (int count = 0; count <= MOST_ARGUMENTS; count++) {
-      define(name, result, Collections.nCopies(count, UNKNOWN), body);
+      add(name, result.type(), Collections.nCopies(count, UNKNOWN), body);
     }
   }
 

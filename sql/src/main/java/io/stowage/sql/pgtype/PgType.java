@@ -30,12 +30,16 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
 
   /** The type of a table's column, as it was declared. */
   public static PgType of(Field field) {
-    return of(new ParsedTypeName(field.type(), false, field.rules().length()));
+    return of(
+        new ParsedTypeName(field.type(), false, field.rules().length(), field.rules().padded()));
   }
 
   public static PgType of(ParsedTypeName name) {
     if (name.length().isPresent()) {
-      return new PgType(PgBaseType.VARCHAR, false, name.length().getAsInt() + MODIFIER_OFFSET);
+      return new PgType(
+          name.padded() ? PgBaseType.BPCHAR : PgBaseType.VARCHAR,
+          false,
+          name.length().getAsInt() + MODIFIER_OFFSET);
     }
     return name.bare() ? PgBaseType.NUMERIC.type() : of(name.type());
   }
@@ -116,7 +120,10 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   /** The target of a cast to this type, which must not be an array. */
   public ParsedTypeName castTarget() {
     return new ParsedTypeName(
-        dataType(), base == PgBaseType.NUMERIC && !hasModifier(), characterLength());
+        dataType(),
+        base == PgBaseType.NUMERIC && !hasModifier(),
+        characterLength(),
+        base == PgBaseType.BPCHAR);
   }
 
   /** The n of a VARCHAR(n). */

@@ -18,6 +18,7 @@ import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -76,6 +77,7 @@ public final class OrderedSetAggregatePlanner {
                 filter.map(f -> ConditionalFunctionResolver.when(f, value)).orElse(value),
                 descending);
     BoundExpression sorted = arguments.get(position);
+    IntervalArithmetic.requireOrdered(sorted);
     return switch (name) {
       case "mode" ->
           IntervalArithmetic.unified(
@@ -84,13 +86,10 @@ public final class OrderedSetAggregatePlanner {
           IntervalArithmetic.unified(
               List.of(sorted), values -> over.apply(values.getFirst()).discrete(fraction));
       default ->
-          sorted instanceof BoundExpression.Interval
-              ? IntervalArithmetic.unified(
-                  List.of(sorted),
-                  values ->
-                      TypeCoercion.to(
-                          over.apply(values.getFirst()).continuous(fraction), DataType.BIGINT))
-              : BoundExpression.of(over.apply(call("+", sorted).value()).continuous(fraction));
+          continuous(
+              sorted instanceof BoundExpression.Interval ? sorted : call("+", sorted),
+              over,
+              fraction);
     };
   }
 
@@ -115,22 +114,42 @@ public final class OrderedSetAggregatePlanner {
         .value();
   }
 
-  private Expr continuous(BoundExpression fraction) {
+  private static BoundExpression continuous(
+      BoundExpression sorted,
+      Function<Expr, OrderedSetAggregatePlanner> over,
+      BoundExpression fraction) {
+    List<Expr> neighbours = new ArrayList<>();
+    BoundExpression lower =
+        IntervalArithmetic.unified(
+            List.of(sorted),
+            values -> {
+              neighbours.addAll(over.apply(values.getFirst()).neighbours(fraction));
+              return neighbours.getFirst();
+            });
+    BoundExpression upper = IntervalArithmetic.unified(List.of(sorted), _ -> neighbours.get(1));
+    if (!(sorted instanceof BoundExpression.Interval)) {
+      lower = BoundExpression.of(TypeCoercion.to(lower, DataType.DOUBLE));
+      upper = BoundExpression.of(TypeCoercion.to(upper, DataType.DOUBLE));
+    }
+    BoundExpression share = BoundExpression.of(neighbours.getLast());
+    return call(
+        "case",
+        call("=", share, whole(0)),
+        lower,
+        call("+", lower, call("*", share, call("-", upper, lower))));
+  }
+
+  /**
+   * The values before and after the fraction's position, and how far that is from the first to the
+   * second.
+   */
+  private List<Expr> neighbours(BoundExpression fraction) {
     BoundExpression position = call("*", fraction, call("-", count(grouping.onlySet()), whole(1)));
     BoundExpression index = call("-", number(List.of(order)), whole(1));
-    BoundExpression lower =
-        BoundExpression.of(TypeCoercion.to(at(index, call("floor", position)), DataType.DOUBLE));
-    BoundExpression upper =
-        BoundExpression.of(TypeCoercion.to(at(index, call("ceil", position)), DataType.DOUBLE));
-    BoundExpression share =
-        BoundExpression.of(
-            grouping.accumulator().min(call("-", position, call("floor", position)).value()));
-    return call(
-            "case",
-            call("=", share, whole(0)),
-            lower,
-            call("+", lower, call("*", share, call("-", upper, lower))))
-        .value();
+    return List.of(
+        at(index, call("floor", position)).value(),
+        at(index, call("ceil", position)).value(),
+        grouping.accumulator().min(call("-", position, call("floor", position)).value()));
   }
 
   private Expr mode() {

@@ -18,9 +18,11 @@ import io.stowage.model.type.DataType;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -30,8 +32,9 @@ import java.util.stream.Stream;
 public record SetOperationPlanner(ColumnIdAllocator ids) {
   public RelationPlan union(List<RelationPlan> inputs, boolean all) {
     LogicalPlan plan = unionAll(inputs);
-    return RelationPlan.of(
-        all ? plan : LogicalPlan.of(Aggregate.of(plan.columns(), List.of()), plan));
+    return new RelationPlan(
+        all ? plan : LogicalPlan.of(Aggregate.of(plan.columns(), List.of()), plan),
+        fields(plan.columns(), inputs.stream().map(RelationPlan::fields).toList()));
   }
 
   /** Plans INTERSECT if {@code wanted} is true, and otherwise EXCEPT. */
@@ -44,7 +47,20 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
     LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, tagged);
     List<Expr> conditions =
         all ? matchDuplicates(plan, keys, isRight, wanted) : group(plan, keys, isRight, wanted);
-    return plan.filter(conditions).select(keys.stream().map(BoundExpression::of).toList());
+    return plan.filter(conditions).select(fields(keys, List.of(left.fields(), right.fields())));
+  }
+
+  /** The columns in which these lists of terms come together. */
+  static List<BoundExpression> fields(List<Column> columns, List<List<BoundExpression>> inputs) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            i ->
+                BoundExpression.of(columns.get(i))
+                    .with(
+                        TypeDetail.common(
+                            inputs.stream().map(input -> input.get(i)).toList(),
+                            columns.get(i).type())))
+        .toList();
   }
 
   private static List<Expr> group(

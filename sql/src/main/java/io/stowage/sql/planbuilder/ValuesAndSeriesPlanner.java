@@ -48,7 +48,8 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
             .mapToObj(
                 row -> columns.stream().map(column -> ((Literal) column.get(row)).value()).toList())
             .toList();
-    return RelationPlan.of(LogicalPlan.of(new Values(names, values)));
+    return new RelationPlan(
+        LogicalPlan.of(new Values(names, values)), SetOperationPlanner.fields(names, rows));
   }
 
   public RelationPlan series(String name, List<BoundExpression> arguments) {
@@ -76,7 +77,10 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
   }
 
   private RelationPlan times(String name, List<BoundExpression> arguments) {
-    boolean ofInstants = arguments.stream().anyMatch(term -> term.is(DataType.Kind.TIMESTAMPTZ));
+    // PostgreSQL prefers a TIMESTAMPTZ unless a TIMESTAMP is given.
+    boolean ofInstants =
+        arguments.stream().anyMatch(term -> term.is(DataType.Kind.TIMESTAMPTZ))
+            || arguments.stream().noneMatch(term -> term.is(DataType.Kind.TIMESTAMP));
     Field bound = new Field(BOUND, ofInstants ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP);
     BoundExpression first = BoundExpression.of(TypeCoercion.assign(arguments.getFirst(), bound));
     BoundExpression last = BoundExpression.of(TypeCoercion.assign(arguments.get(1), bound));
@@ -88,7 +92,8 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
         BoundExpression.of(
             IntervalArithmetic.length(ScalarFunctionResolver.call("-", last, first)));
     long count = count(OptionalLong.of(0), LiteralTyping.whole(distance, bound.name()), stride);
-    if ((step.hasMonths() || (ofInstants && step.hasDays())) && count > 0) {
+    if ((step.hasMonths() || (step.hasDays() && IntervalArithmetic.hasUnevenDays(bound.type())))
+        && count > 0) {
       return calendar(name, first, last, step, stride.orElse(0) > 0 ? "<=" : ">=");
     }
     return steps(name, first, step, count);
@@ -145,7 +150,7 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
   private static boolean isExact(BoundExpression term) {
     return term instanceof BoundExpression.Untyped
         || term.is(DataType.Kind.DECIMAL)
-        || (term instanceof BoundExpression.Typed(Expr expr) && expr.type().isInteger());
+        || (term instanceof BoundExpression.Typed(Expr expr, _) && expr.type().isInteger());
   }
 
   private static boolean isTime(BoundExpression term) {

@@ -83,6 +83,11 @@ public final class WindowPlanner {
           SqlState.FEATURE_NOT_SUPPORTED, "RANGE with an offset cannot be ordered by " + key);
     }
     boolean isTime = key.isDateOrTime();
+    if (IntervalArithmetic.hasUnevenDays(key) && IntervalArithmetic.require(distance).hasDays()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a RANGE of days over a TIMESTAMPTZ is not supported in a zone whose clocks change; write hours, or order by a TIMESTAMP");
+    }
     BoundExpression amount =
         isTime
             ? BoundExpression.of(IntervalArithmetic.micros(IntervalArithmetic.require(distance)))

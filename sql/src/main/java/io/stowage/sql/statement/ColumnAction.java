@@ -1,6 +1,5 @@
 package io.stowage.sql.statement;
 
-import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.SqlToken;
 import java.util.Optional;
 
@@ -10,7 +9,7 @@ public sealed interface ColumnAction {
   SqlToken column();
 
   /** ADD COLUMN. */
-  record AddColumn(SqlToken column, Field definition, boolean ifNotExists)
+  record AddColumn(SqlToken column, ColumnDefinition definition, boolean ifNotExists)
       implements ColumnAction {}
 
   /** DROP COLUMN. */

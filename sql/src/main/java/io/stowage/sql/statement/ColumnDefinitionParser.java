@@ -1,11 +1,9 @@
 package io.stowage.sql.statement;
 
-import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
-import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -20,23 +18,22 @@ final class ColumnDefinitionParser {
 
   private ColumnDefinitionParser() {}
 
-  static Field parse(TokenCursor tokens, Supplier<SqlToken> newName) {
+  static ColumnDefinition parse(TokenCursor tokens, Supplier<SqlToken> newName) {
     skipOrRefuseConstraint(tokens);
     String name = newName.get().value();
     ParsedTypeName type = ParsedTypeName.parse(tokens);
     boolean required = false;
-    Value fallback = Value.NULL;
+    Optional<UntypedConstant> fallback = Optional.empty();
     while (true) {
       skipOrRefuseConstraint(tokens);
       if (tokens.accept("not", "null")) {
         required = true;
       } else if (tokens.accept("default")) {
-        fallback = fallback(tokens).as(type.type());
+        fallback = Optional.of(fallback(tokens));
       } else if (tokens.accept("collate")) {
         ParsedTypeName.skipCollation(tokens);
       } else if (!tokens.accept("null")) {
-        return new Field(
-            name, type.type(), new FieldConstraints(required, type.length(), fallback));
+        return new ColumnDefinition(name, type, required, fallback);
       }
     }
   }

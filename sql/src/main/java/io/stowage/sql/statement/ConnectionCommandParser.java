@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Reads the statements about prepared statements and cursors.
@@ -151,7 +152,13 @@ record ConnectionCommandParser(
       throw on.syntaxError();
     }
     LazilyParsedQuery keys = StatementParser.selectFrom(table, columns);
-    return new ConnectionCommand.IgnoredIndex(new SqlStatement.Select("", keys));
+    // Under a search path, a statement is parsed again from its text.
+    String text =
+        "SELECT %s FROM %s"
+            .formatted(
+                columns.stream().map(SqlToken::toString).collect(Collectors.joining(", ")),
+                new LazilyParsedQuery(table).text());
+    return new ConnectionCommand.IgnoredIndex(new SqlStatement.Select(text, keys));
   }
 
   private SqlToken indexColumn() {

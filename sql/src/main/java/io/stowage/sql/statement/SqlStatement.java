@@ -50,21 +50,34 @@ public sealed interface SqlStatement {
 
   /** CREATE TABLE with columns. */
   record CreateTable(
-      String text, String table, IfExists ifExists, List<Field> fields, LayoutClauses layout)
-      implements SqlStatement {}
+      String text,
+      String table,
+      IfExists ifExists,
+      List<ColumnDefinition> columns,
+      LayoutClauses layout)
+      implements SqlStatement {
+    /** Their defaults are read in the current zone. */
+    public List<Field> fields() {
+      return columns.stream().map(ColumnDefinition::field).toList();
+    }
+  }
 
   /** CREATE TABLE ... FROM STDIN, which creates a table and fills it as COPY would, in one step. */
   record CreateTableFrom(String text, CreateTable definition, CopyOptions options)
       implements SqlStatement {}
 
-  /** CREATE TABLE ... AS, in which {@code columns} rename the query's first columns. */
+  /**
+   * CREATE TABLE ... AS, in which {@code columns} rename the query's first columns. The table has
+   * the {@code declared} fields, if there are any.
+   */
   record CreateTableAs(
       String text,
       String table,
       IfExists ifExists,
       List<SqlToken> columns,
       LayoutClauses layout,
-      LazilyParsedQuery query)
+      LazilyParsedQuery query,
+      List<Field> declared)
       implements Planned {}
 
   /** INSERT; without {@code columns}, into the table's first ones. */

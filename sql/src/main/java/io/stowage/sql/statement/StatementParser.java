@@ -151,7 +151,7 @@ public final class StatementParser {
             .orElseGet(() -> TargetNameParser.created(tokens, temporary));
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
-      List<Field> fields =
+      List<ColumnDefinition> fields =
           tokens.list(() -> ColumnDefinitionParser.parse(tokens, () -> newName(taken)));
       Field.requireFewEnough(fields);
       var definition = new SqlStatement.CreateTable(text, table, ifExists, fields, layout());
@@ -164,7 +164,8 @@ public final class StatementParser {
     List<SqlToken> columns = columns();
     LayoutClauses layout = layout();
     tokens.expect("as");
-    return new SqlStatement.CreateTableAs(text, table, ifExists, columns, layout, queryWithData());
+    return new SqlStatement.CreateTableAs(
+        text, table, ifExists, columns, layout, queryWithData(), List.of());
   }
 
   /** UNLOGGED only allows a table to be less durable, and is ignored. */

@@ -1,21 +1,30 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
-/** A value in a bound or a DEFAULT, to be read as its column's type; NULL has no text. */
-public record UntypedConstant(SqlToken token, Optional<String> text) {
-  /** A type before or after the value is allowed, but the column's type decides. */
+/**
+ * A value in a bound or a DEFAULT, whose column is not known yet; NULL has no text. {@code casts}
+ * are the types written before and after it.
+ */
+public record UntypedConstant(SqlToken token, Optional<String> text, List<ParsedTypeName> casts) {
   static UntypedConstant parse(TokenCursor tokens) {
     SqlToken first = tokens.peek();
     if (tokens.accept("null")) {
-      return new UntypedConstant(first, Optional.empty());
+      return new UntypedConstant(first, Optional.empty(), List.of());
     }
+    List<ParsedTypeName> casts = new ArrayList<>();
     String text;
     if (first.is("-") || first.is("+")) {
       text = tokens.take().value() + tokens.take(SqlToken.Kind.NUMBER, "a number").value();
@@ -23,18 +32,46 @@ public record UntypedConstant(SqlToken token, Optional<String> text) {
       text = tokens.take().value();
     } else {
       if (first.isName()) {
-        ParsedTypeName.parse(tokens);
+        casts.add(ParsedTypeName.parse(tokens));
       }
       text = tokens.take(SqlToken.Kind.STRING, "a constant").value();
     }
     if (tokens.accept("::")) {
-      ParsedTypeName.parse(tokens);
+      casts.add(ParsedTypeName.parse(tokens));
     }
-    return new UntypedConstant(first, Optional.of(text));
+    return new UntypedConstant(first, Optional.of(text), List.copyOf(casts));
   }
 
+  /**
+   * As the value of a key. Unless it has a type of its own, its spelling is read as the key's type.
+   */
   public Value as(DataType type) {
     return token.locateErrors(
-        () -> text.map(written -> ValueTextFormat.parse(type, written)).orElse(Value.NULL));
+        () ->
+            valueOf(
+                casts.isEmpty() ? BoundExpression.Untyped.of(text) : term(),
+                new Field("the key", type)));
+  }
+
+  /** As the DEFAULT of a field. */
+  public Value assignedTo(Field field) {
+    return token.locateErrors(() -> valueOf(term(), field));
+  }
+
+  private static Value valueOf(BoundExpression term, Field field) {
+    return LiteralTyping.require(TypeCoercion.assign(term, field), field.name()).value();
+  }
+
+  private BoundExpression term() {
+    BoundExpression term = BoundExpression.Untyped.of(text);
+    if (token.is("true") || token.is("false")) {
+      term = BoundExpression.of(token.is("true") ? Literal.TRUE : Literal.FALSE);
+    } else if (token.kind() == SqlToken.Kind.NUMBER || token.kind() == SqlToken.Kind.SYMBOL) {
+      term = BoundExpression.of(LiteralTyping.number(text.orElseThrow().replaceFirst("^\\+", "")));
+    }
+    for (ParsedTypeName type : casts) {
+      term = TypeCoercion.cast(term, type);
+    }
+    return term;
   }
 }

@@ -191,9 +191,12 @@ public final class SubqueryPlaceholders {
     return ids;
   }
 
-  private Column call(LogicalPlan plan, Answer answer, Map<Column, Expr> tested, DataType type) {
+  private Column call(LogicalPlan written, Answer answer, Map<Column, Expr> tested, DataType type) {
+    SignedZeros zeros = new SignedZeros(this, freeColumns(written));
+    LogicalPlan plan = zeros.restore(written);
     Map<Column, Expr> arguments = new LinkedHashMap<>(tested);
     freeColumns(plan).forEach(column -> arguments.put(column, column));
+    zeros.signs().forEach(sign -> arguments.put(sign.column(), sign.value()));
     ParameterizedSubquery subquery =
         new ParameterizedSubquery(plan, List.copyOf(arguments.keySet()), answer, risk(plan));
     return placeholder(new SubqueryCall(subquery, List.copyOf(arguments.values())), type);

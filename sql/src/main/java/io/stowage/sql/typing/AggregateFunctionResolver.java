@@ -5,18 +5,22 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Resolves SQL's aggregate functions, and expresses them through the few that the engine computes.
@@ -108,16 +112,14 @@ public final class AggregateFunctionResolver {
     }
     if (a.get(0) instanceof BoundExpression.Interval interval
         && Set.of("count", "sum", "avg", "min", "max").contains(name)) {
-      Expr result =
-          apply(name, List.of(BoundExpression.of(IntervalArithmetic.micros(interval))), into)
-              .value();
-      return name.equals("count")
-          ? BoundExpression.of(result)
-          : BoundExpression.Interval.ofMicros(TypeCoercion.to(result, DataType.BIGINT));
+      return ofIntervals(name, interval, into);
     }
-    return BoundExpression.of(
+    if (name.equals("min") || name.equals("max")) {
+      JsonFunctionSignatures.refuseOrderOf(arguments);
+    }
+    Expr result =
         switch (name) {
-          case "count" -> into.count(Optional.of(a.get(0).value()));
+          case "count" -> into.count(Optional.of(IntervalArithmetic.groupable(a.get(0))));
           case "sum" -> into.sum(a.number(0));
           case "avg" -> average(a.get(0).is(Kind.REAL) ? a.real(0) : a.number(0), into);
           case "min", "any_value" -> into.min(a.get(0).value());
@@ -127,7 +129,43 @@ public final class AggregateFunctionResolver {
           case "bit_and" -> bitwise(AggregateFunction.BIT_AND, a.integer(0), into);
           case "bit_or" -> bitwise(AggregateFunction.BIT_OR, a.integer(0), into);
           default -> varianceOrStddev(a, into);
-        });
+        };
+    if (!Set.of("sum", "min", "max", "any_value").contains(name)) {
+      return a.areExact() && result.type().equals(DataType.DOUBLE)
+          ? BoundExpression.of(result).with(TypeDetail.Simple.APPROXIMATE_NUMERIC)
+          : a.approximateResult(result);
+    }
+    return a.get(0).detail() instanceof TypeDetail.Padded padded
+        ? BoundExpression.of(result).with(padded)
+        : a.decimalResult(result, Math::max);
+  }
+
+  private static BoundExpression ofIntervals(
+      String name, BoundExpression.Interval interval, Accumulator into) {
+    Optional<Expr> micros = Optional.of(IntervalArithmetic.micros(interval));
+    return switch (name) {
+      case "count" -> BoundExpression.of(into.count(micros));
+      case "min" ->
+          IntervalArithmetic.unified(List.of(interval), values -> into.min(values.getFirst()));
+      case "max" ->
+          IntervalArithmetic.unified(List.of(interval), values -> into.max(values.getFirst()));
+      case "sum" -> total(interval, into);
+      default ->
+          IntervalArithmetic.scaled(
+              total(interval, into), ScalarFunction.DIVIDE, into.count(micros));
+    };
+  }
+
+  private static BoundExpression.Interval total(
+      BoundExpression.Interval interval, Accumulator into) {
+    UnaryOperator<Expr> sum = part -> TypeCoercion.to(into.sum(part), DataType.BIGINT);
+    Expr days =
+        interval.hasDays()
+            ? sum.apply(
+                ConditionalFunctionResolver.when(
+                    ConditionalFunctionResolver.isNotNull(interval.micros()), interval.days()))
+            : interval.days();
+    return new BoundExpression.Interval(interval.months(), sum.apply(interval.micros()), days);
   }
 
   /** An argument for {@code string_agg}, after its value and delimiter, that orders the values. */
@@ -141,6 +179,21 @@ public final class AggregateFunctionResolver {
     Value ofNull = Value.Binary.of((byte) (direction.nullsFirst() ? 0 : 2));
     return BoundExpression.of(
         ConditionalFunctionResolver.coalesce(key, new Literal(ofNull, DataType.BYTEA)));
+  }
+
+  /**
+   * The arguments of a call, with the order of its input for a {@code string_agg} that has none of
+   * its own.
+   */
+  public static List<BoundExpression> inOrder(
+      String name, List<BoundExpression> arguments, List<SortKey> order) {
+    return name.equals(STRING_AGG) && arguments.size() == 2
+        ? Stream.concat(
+                arguments.stream(),
+                order.stream()
+                    .map(key -> sortKey(BoundExpression.of(key.column()), key.direction())))
+            .toList()
+        : arguments;
   }
 
   /** A NULL value is left out, and a NULL delimiter is empty. */
@@ -188,9 +241,35 @@ public final class AggregateFunctionResolver {
   private static Expr varianceOrStddev(FunctionArguments a, Accumulator into) {
     AggregateFunction function =
         a.function().endsWith("_pop") ? AggregateFunction.VAR_POP : AggregateFunction.VAR_SAMP;
-    Expr variance = into.add(function, Optional.of(a.real(0)), DataType.DOUBLE);
+    Expr variance =
+        a.get(0).is(Kind.DECIMAL) || a.get(0).is(Kind.BIGINT)
+            ? varianceOfExact(function, a.decimal(0), into)
+            : into.add(function, Optional.of(a.real(0)), DataType.DOUBLE);
     return a.function().startsWith("stddev")
         ? FunctionCall.of(ScalarFunction.SQRT, DataType.DOUBLE, variance)
         : variance;
+  }
+
+  /** A DOUBLE would round the values, so they are counted in units of their last place. */
+  private static Expr varianceOfExact(AggregateFunction function, Expr decimal, Accumulator into) {
+    DataType type = decimal.type();
+    int places = Math.min(type.scale(), DataType.MAX_PRECISION - 1);
+    DataType whole = DataType.decimal(type.precision(), 0);
+    Expr units =
+        type.scale() == 0
+            ? decimal
+            : FunctionCall.of(
+                ScalarFunction.MULTIPLY,
+                whole,
+                decimal,
+                new Literal(
+                    new Value.Exact(BigDecimal.TEN.pow(places)), DataType.decimal(places + 1, 0)));
+    Expr variance = into.add(function, Optional.of(units), DataType.DOUBLE);
+    return type.scale() == 0
+        ? variance
+        : ArithmeticOperatorResolver.numbers(
+            ScalarFunction.DIVIDE,
+            variance,
+            LiteralTyping.real(Double.parseDouble("1e" + 2 * places)));
   }
 }

@@ -12,11 +12,11 @@ final class ArithmeticOperatorResolver {
   private ArithmeticOperatorResolver() {}
 
   static void define(FunctionRegistry table) {
-    table.term("+", 1, 2, a -> a.size() == 1 ? BoundExpression.of(a.number(0)) : add(a));
+    table.term("+", 1, 2, a -> a.size() == 1 ? a.decimalResult(a.number(0), Math::max) : add(a));
     table.term("-", 1, 2, a -> a.size() == 1 ? negate(a) : subtract(a));
     table.term("*", 2, 2, ArithmeticOperatorResolver::multiply);
     table.term("/", 2, 2, ArithmeticOperatorResolver::divide);
-    table.expr("%", 2, 2, a -> numbers(ScalarFunction.MODULO, a));
+    table.term("%", 2, 2, a -> numbers(ScalarFunction.MODULO, a));
     table.alias("mod", "%");
     table.expr("&", 2, 2, a -> bits(ScalarFunction.BIT_AND, a));
     table.expr("|", 2, 2, a -> bits(ScalarFunction.BIT_OR, a));
@@ -52,12 +52,17 @@ final class ArithmeticOperatorResolver {
     return FunctionCall.of(function, type, TypeCoercion.to(left, a), TypeCoercion.to(right, b));
   }
 
-  private static Expr numbers(ScalarFunction function, FunctionArguments arguments) {
+  private static BoundExpression numbers(ScalarFunction function, FunctionArguments arguments) {
     List<Expr> pair = arguments.pair();
     if (!pair.stream().map(Expr::type).allMatch(TypeCoercion::isNumber)) {
       throw arguments.mismatch();
     }
-    return numbers(function, pair.getFirst(), pair.getLast());
+    Expr result = numbers(function, pair.getFirst(), pair.getLast());
+    return switch (function) {
+      case DIVIDE -> arguments.approximateResult(result);
+      case MULTIPLY -> arguments.decimalResult(result, Integer::sum);
+      default -> arguments.decimalResult(result, Math::max);
+    };
   }
 
   private static BoundExpression add(FunctionArguments a) {
@@ -74,7 +79,7 @@ final class ArithmeticOperatorResolver {
       return BoundExpression.of(IntervalArithmetic.after(a.moment(1 - time), interval));
     }
     if (!isTime(a.get(time))) {
-      return BoundExpression.of(numbers(ScalarFunction.ADD, a));
+      return numbers(ScalarFunction.ADD, a);
     }
     if (a.get(time).is(Kind.DATE) && !(other instanceof BoundExpression.Interval)) {
       return BoundExpression.of(
@@ -93,7 +98,7 @@ final class ArithmeticOperatorResolver {
               "-", List.of(a.get(0), interval.map(ArithmeticOperatorResolver::negate))));
     }
     if (!isTime(a.get(0)) && !isTime(a.get(1))) {
-      return BoundExpression.of(numbers(ScalarFunction.SUBTRACT, a));
+      return numbers(ScalarFunction.SUBTRACT, a);
     }
     List<Expr> pair = a.pair();
     if (pair.stream().allMatch(side -> side.type().kind() == Kind.DATE)) {
@@ -114,19 +119,19 @@ final class ArithmeticOperatorResolver {
         return IntervalArithmetic.scaled(interval, ScalarFunction.MULTIPLY, a.number(1 - side));
       }
     }
-    return BoundExpression.of(numbers(ScalarFunction.MULTIPLY, a));
+    return numbers(ScalarFunction.MULTIPLY, a);
   }
 
   private static BoundExpression divide(FunctionArguments a) {
     return a.get(0) instanceof BoundExpression.Interval interval
         ? IntervalArithmetic.scaled(interval, ScalarFunction.DIVIDE, a.real(1))
-        : BoundExpression.of(numbers(ScalarFunction.DIVIDE, a));
+        : numbers(ScalarFunction.DIVIDE, a);
   }
 
   private static BoundExpression negate(FunctionArguments a) {
     return a.get(0) instanceof BoundExpression.Interval interval
         ? interval.map(ArithmeticOperatorResolver::negate)
-        : BoundExpression.of(negate(a.number(0)));
+        : a.decimalResult(negate(a.number(0)), Math::max);
   }
 
   static Expr negate(Expr number) {

@@ -30,9 +30,9 @@ public final class ArrayTyping {
     return switch (array) {
       case BoundExpression.ArrayElements known -> known.elements();
       case BoundExpression.Untyped untyped -> parse(untyped);
-      case BoundExpression.Typed(Literal(Value.Text(String text), DataType _)) ->
+      case BoundExpression.Typed(Literal(Value.Text(String text), DataType _), _) ->
           parse(BoundExpression.Untyped.of(Optional.of(text)));
-      case BoundExpression.Typed(Literal(Value.Null _, DataType _)) ->
+      case BoundExpression.Typed(Literal(Value.Null _, DataType _), _) ->
           List.of(BoundExpression.Untyped.NULL);
       case BoundExpression.Typed _, BoundExpression.Interval _ ->
           throw new StowageException(
@@ -46,9 +46,7 @@ public final class ArrayTyping {
   public static BoundExpression cast(BoundExpression array, PgType type) {
     ParsedTypeName target = type.element().castTarget();
     return new BoundExpression.ArrayElements(
-        elements(array).stream()
-            .map(element -> BoundExpression.of(TypeCoercion.explicit(element, target)))
-            .toList());
+        elements(array).stream().map(element -> TypeCoercion.cast(element, target)).toList());
   }
 
   private static List<BoundExpression> parse(BoundExpression.Untyped array) {

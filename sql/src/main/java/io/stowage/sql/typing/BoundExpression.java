@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 public sealed interface BoundExpression {
 
   /** A value of one of our types. */
-  record Typed(Expr expr) implements BoundExpression {}
+  record Typed(Expr expr, TypeDetail detail) implements BoundExpression {}
 
   /**
    * A quoted string, a parameter, or NULL if there is no text. Its context decides its type.
@@ -59,29 +60,31 @@ public sealed interface BoundExpression {
   /**
    * An INTERVAL, as BIGINTs.
    *
-   * @param micros all but the months, with 24 hours for a day
-   * @param days how many days of the calendar are among those. It matters only for adding to a
-   *     TIMESTAMPTZ in a zone whose clocks change, and is zero in sessions with any other.
+   * @param micros all but the months, with 24 hours for a day. The interval is NULL where this is,
+   *     whatever the other parts are.
+   * @param days how many days of the calendar are among those. They are shown apart from the hours,
+   *     and keep the time on the clock when they are added to a TIMESTAMPTZ.
    */
   record Interval(Expr months, Expr micros, Expr days) implements BoundExpression {
     static final Literal ZERO = Literal.bigint(0);
-
-    public Interval(Expr months, Expr micros) {
-      this(months, micros, ZERO);
-    }
 
     public boolean hasDays() {
       return !days.equals(ZERO);
     }
 
-    Interval withDays(Expr count) {
-      return SqlTimeZone.current().rules().isFixedOffset()
-          ? this
-          : new Interval(months, micros, count);
+    /** The microseconds beside the days, which may be more than 24 hours. */
+    Expr time() {
+      return hasDays()
+          ? ArithmeticOperatorResolver.numbers(
+              ScalarFunction.SUBTRACT,
+              micros,
+              ArithmeticOperatorResolver.numbers(
+                  ScalarFunction.MULTIPLY, days, Literal.bigint(IntervalArithmetic.DAY)))
+          : micros;
     }
 
     static Interval ofMicros(Expr micros) {
-      return new Interval(ZERO, micros);
+      return new Interval(ZERO, micros, ZERO);
     }
 
     public boolean hasMonths() {
@@ -93,11 +96,24 @@ public sealed interface BoundExpression {
   record ArrayElements(List<BoundExpression> elements) implements BoundExpression {}
 
   static BoundExpression of(Expr expr) {
-    return new Typed(expr);
+    return new Typed(expr, TypeDetail.Simple.NONE);
+  }
+
+  /** An expression that has the values of a table's field. */
+  static BoundExpression of(Expr expr, Field field) {
+    return new Typed(expr, TypeDetail.of(field));
+  }
+
+  default TypeDetail detail() {
+    return TypeDetail.Simple.NONE;
+  }
+
+  default BoundExpression with(TypeDetail other) {
+    return this instanceof Typed typed ? new Typed(typed.expr(), other) : this;
   }
 
   static BoundExpression defaultOf(Field field) {
-    return of(new Literal(field.rules().fallback(), field.type()));
+    return of(new Literal(field.rules().fallback(), field.type()), field);
   }
 
   static BoundExpression text(String text) {
@@ -126,7 +142,7 @@ public sealed interface BoundExpression {
   /** This term with the expressions that it is made of replaced. */
   default BoundExpression map(UnaryOperator<Expr> change) {
     return switch (this) {
-      case Typed(Expr expr) -> of(change.apply(expr));
+      case Typed(Expr expr, TypeDetail detail) -> new Typed(change.apply(expr), detail);
       case Untyped untyped -> untyped;
       case ArrayElements array ->
           new ArrayElements(array.elements().stream().map(element -> element.map(change)).toList());
@@ -164,7 +180,7 @@ public sealed interface BoundExpression {
   }
 
   default boolean is(DataType.Kind kind) {
-    return this instanceof Typed(Expr expr) && expr.type().kind() == kind;
+    return this instanceof Typed(Expr expr, _) && expr.type().kind() == kind;
   }
 
   default String typeName() {

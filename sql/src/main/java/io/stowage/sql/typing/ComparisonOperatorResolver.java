@@ -50,7 +50,17 @@ public final class ComparisonOperatorResolver {
       return FunctionCall.predicate(
           function, IntervalArithmetic.length(left), IntervalArithmetic.length(right));
     }
-    FunctionArguments arguments = new FunctionArguments(operator, List.of(left, right));
+    if (JsonFunctionSignatures.isJsonb(left) || JsonFunctionSignatures.isJsonb(right)) {
+      if (Set.of("<", "<=", ">", ">=").contains(operator)) {
+        JsonFunctionSignatures.refuseOrderOf(List.of(left, right));
+      }
+      return FunctionCall.predicate(
+          function, JsonFunctionSignatures.key(left), JsonFunctionSignatures.key(right));
+    }
+    FunctionArguments arguments =
+        new FunctionArguments(
+            operator,
+            List.of(PaddedText.comparedWith(left, right), PaddedText.comparedWith(right, left)));
     List<Expr> pair = arguments.pair();
     Expr b = exactlyAs(pair.getLast(), pair.getFirst().type());
     Expr a = exactlyAs(pair.getFirst(), b.type());

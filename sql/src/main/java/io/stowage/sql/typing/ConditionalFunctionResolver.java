@@ -72,6 +72,9 @@ public final class ConditionalFunctionResolver {
   }
 
   private static BoundExpression oneOf(ScalarFunction function, FunctionArguments arguments) {
+    if (function != ScalarFunction.COALESCE) {
+      JsonFunctionSignatures.refuseOrderOf(arguments.terms());
+    }
     return IntervalArithmetic.unified(
         arguments.terms(),
         values ->
@@ -97,21 +100,24 @@ public final class ConditionalFunctionResolver {
           List<Expr> all = IntStream.rangeClosed(0, last).mapToObj(argument).toList();
           return new FunctionCall(ScalarFunction.CASE, all, values.getFirst().type());
         };
-    if (results.stream()
-        .noneMatch(
-            result ->
-                result instanceof BoundExpression.Interval interval && interval.hasMonths())) {
+    if (results.stream().noneMatch(BoundExpression.Interval.class::isInstance)) {
       return IntervalArithmetic.unified(results, pick);
     }
     // The choice does not depend on the values, so it can be made for each part on its own.
     List<BoundExpression.Interval> spans =
         results.stream().map(IntervalArithmetic::require).toList();
     Expr micros = pick.apply(spans.stream().map(BoundExpression.Interval::micros).toList());
+    Function<Function<BoundExpression.Interval, Expr>, Expr> chosen =
+        part -> {
+          List<Expr> parts = spans.stream().map(part).toList();
+          return parts.stream().allMatch(BoundExpression.Interval.ZERO::equals)
+              ? BoundExpression.Interval.ZERO
+              : pick.apply(parts);
+        };
     return new BoundExpression.Interval(
-        when(
-            isNotNull(micros),
-            pick.apply(spans.stream().map(BoundExpression.Interval::months).toList())),
-        micros);
+        chosen.apply(BoundExpression.Interval::months),
+        micros,
+        chosen.apply(BoundExpression.Interval::days));
   }
 
   private static BoundExpression nullIf(FunctionArguments arguments) {
@@ -120,13 +126,17 @@ public final class ConditionalFunctionResolver {
     BoundExpression equal =
         BoundExpression.of(ComparisonOperatorResolver.compare("=", value, other));
     // The result is the value as it was compared, so n / nullif(m, 0.0) keeps its fraction.
-    if (other.is(DataType.Kind.DOUBLE)) {
+    if ((other.is(DataType.Kind.DOUBLE) || other.is(DataType.Kind.REAL))
+        && value instanceof BoundExpression.Typed
+        && !value.is(DataType.Kind.REAL)) {
       value = BoundExpression.of(TypeCoercion.to(value, DataType.DOUBLE));
     } else if (other.is(DataType.Kind.DECIMAL)
-        && value instanceof BoundExpression.Typed(Expr number)) {
-      value = BoundExpression.of(TypeCoercion.to(number, DecimalTypeRules.typeOf(number)));
+        && value instanceof BoundExpression.Typed(Expr number, _)) {
+      value =
+          BoundExpression.of(TypeCoercion.to(number, DecimalTypeRules.typeOf(number)))
+              .with(value.detail());
     } else if (value instanceof BoundExpression.Untyped
-        && other instanceof BoundExpression.Typed(Expr typed)) {
+        && other instanceof BoundExpression.Typed(Expr typed, _)) {
       value = BoundExpression.of(TypeCoercion.typedLike(value, typed.type()));
     }
     return choose(

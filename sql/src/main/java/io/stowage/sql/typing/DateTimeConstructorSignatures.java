@@ -22,8 +22,18 @@ final class DateTimeConstructorSignatures {
   private static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS");
 
   private static final List<String> IF_MISSING = List.of("0001", "01", "01", "00", "00", "00");
+
+  /** What each field may be if another follows it directly, and otherwise. */
+  private static final List<String> FULL_DIGITS =
+      List.of("\\d{4}", "\\d\\d", "\\d\\d", "[01]\\d|2[0-3]", "\\d\\d", "[0-5]\\d");
+
+  private static final List<String> DIGITS =
+      List.of("\\d{4}", "\\d\\d?", "\\d\\d?", "[01]?\\d|2[0-3]", "\\d\\d?", "[0-5]?\\d");
   private static final Pattern FIELD =
-      Pattern.compile("\\G(%s)([-/.:, ]*)".formatted(String.join("|", FIELDS)));
+      Pattern.compile(
+          "\\G(%s|%s)([-/.:, ]*)"
+              .formatted(
+                  String.join("|", FIELDS), String.join("|", FIELDS).toLowerCase(Locale.ROOT)));
 
   private DateTimeConstructorSignatures() {}
 
@@ -68,37 +78,56 @@ final class DateTimeConstructorSignatures {
         BoundExpression.Interval.ofMicros(TypeCoercion.to(micros, DataType.BIGINT)));
   }
 
-  /** Rearranges the fields into the form that a cast reads. Text that does not fit fails there. */
+  /**
+   * Rearranges the fields into the form that a cast reads. The text may end after any field. One
+   * that does not fit the pattern is turned into a text that no cast reads.
+   */
   private static Expr fromText(FunctionArguments a) {
-    String pattern = a.constantText(1).toUpperCase(Locale.ROOT);
+    String pattern = a.constantText(1);
+    BoundExpression input = BoundExpression.of(a.text(0));
     StringBuilder regex = new StringBuilder("^ *");
     List<String> parts = new ArrayList<>(IF_MISSING);
+    List<BoundExpression> branches = new ArrayList<>();
     Matcher field = FIELD.matcher(pattern);
     int end = 0;
-    for (int group = 1; group <= FIELDS.size() && field.find(); group++) {
+    for (int group = 1; field.find(); group++) {
+      int position = FIELDS.indexOf(field.group(1).toUpperCase(Locale.ROOT));
+      if (!parts.set(position, "\\" + group).equals(IF_MISSING.get(position))) {
+        break;
+      }
       end = field.end();
-      boolean apart = !field.group(2).isEmpty();
+      String separators = field.group(2);
+      boolean isLast = end == pattern.length();
+      regex
+          .append("(")
+          .append((separators.isEmpty() && !isLast ? FULL_DIGITS : DIGITS).get(position))
+          .append(")");
+      if (parts.getFirst().startsWith("\\")) {
+        BoundExpression upToHere = text(regex + (isLast ? "(?:\\D.*)?$" : " *$"));
+        branches.addAll(
+            0,
+            List.of(
+                call("~", input, upToHere),
+                call(
+                    "regexp_replace",
+                    input,
+                    upToHere,
+                    text("%s-%s-%s %s:%s:%s".formatted(parts.toArray())))));
+      }
       regex.append(
-          field.group(1).equals("YYYY")
-              ? "(\\d{4})"
-              : apart || end == pattern.length() ? "(\\d\\d?)" : "(\\d\\d)");
-      regex.append(apart ? "\\D+" : "");
-      parts.set(FIELDS.indexOf(field.group(1)), "\\" + group);
+          separators.isEmpty()
+              ? ""
+              : "(?: +| *[[:punct:]]{1,%d} *)".formatted(Math.min(separators.length(), 9)));
     }
-    if (end < pattern.length() || !parts.getFirst().startsWith("\\")) {
+    if (end < pattern.length() || branches.isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "%s takes a pattern of punctuation and %s, with the year"
+          "%s takes a pattern of punctuation and %s, each at most once, with the year"
               .formatted(a.function(), String.join(", ", FIELDS)));
     }
-    String iso = "%s-%s-%s %s:%s:%s".formatted(parts.toArray());
-    return TypeCoercion.to(
-        call(
-            "regexp_replace",
-            BoundExpression.of(a.text(0)),
-            text(regex + "(?:\\D.*)?$"),
-            text(iso)),
-        DataType.TIMESTAMP);
+    branches.add(
+        call("||", input, text(" (which does not fit the pattern %s)".formatted(pattern))));
+    return TypeCoercion.to(ScalarFunctionResolver.apply("case", branches), DataType.TIMESTAMP);
   }
 
   private static BoundExpression bin(FunctionArguments a) {
@@ -111,7 +140,12 @@ final class DateTimeConstructorSignatures {
       throw new StowageException(
           SqlState.DATETIME_FIELD_OVERFLOW, "the stride of date_bin must be greater than zero");
     }
-    List<Expr> moments = a.moments(1, 2);
+    // PostgreSQL prefers a TIMESTAMPTZ unless a TIMESTAMP is given.
+    boolean isLocal = a.get(1).is(DataType.Kind.TIMESTAMP) || a.get(2).is(DataType.Kind.TIMESTAMP);
+    List<Expr> moments =
+        a.moments(1, 2).stream()
+            .map(moment -> isLocal ? moment : TypeCoercion.to(moment, DataType.TIMESTAMPTZ))
+            .toList();
     BoundExpression moment = BoundExpression.of(moments.getFirst());
     BoundExpression distance = between(BoundExpression.of(moments.getLast()), moment);
     BoundExpression excess = call("%", call("+", call("%", distance, stride), stride), stride);
@@ -146,15 +180,19 @@ final class DateTimeConstructorSignatures {
             BoundExpression.Untyped.NULL);
     return call(
         "*",
-        new BoundExpression.Interval(TypeCoercion.to(months, DataType.BIGINT), micros.value()),
+        new BoundExpression.Interval(
+            TypeCoercion.to(months, DataType.BIGINT),
+            micros.value(),
+            call("/", micros, whole(IntervalArithmetic.DAY)).value()),
         sign);
   }
 
   private static BoundExpression monthOf(BoundExpression moment) {
-    return call(
-        "+",
-        call("*", call("extract", text("year"), moment), whole(12)),
-        call("extract", text("month"), moment));
+    BoundExpression year = call("extract", text("year"), moment);
+    // There is no year 0.
+    BoundExpression counted =
+        call("case", call("<", year, whole(0)), call("+", year, whole(1)), year);
+    return call("+", call("*", counted, whole(12)), call("extract", text("month"), moment));
   }
 
   private static BoundExpression between(BoundExpression from, BoundExpression to) {

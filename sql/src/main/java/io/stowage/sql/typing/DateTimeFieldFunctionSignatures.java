@@ -2,6 +2,7 @@ package io.stowage.sql.typing;
 
 import static io.stowage.model.type.DataType.TIMESTAMP;
 
+import io.stowage.columns.time.TimestampFormatter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
@@ -43,16 +44,18 @@ final class DateTimeFieldFunctionSignatures {
     table.expr("date_part", 2, 2, a -> TypeCoercion.to(extract(a), DataType.DOUBLE));
     table.expr("date_trunc", 2, 3, DateTimeFieldFunctionSignatures::truncate);
 
-    table.expr(
-        "to_char",
-        2,
-        2,
-        a ->
-            FunctionCall.of(
-                ScalarFunction.TO_CHAR,
-                DataType.TEXT,
-                a.timestamp(0),
-                Literal.text(a.constantText(1))));
+    table.expr("to_char", 2, 2, DateTimeFieldFunctionSignatures::toChar);
+  }
+
+  /** The pattern is checked now, so that it cannot fail for a row. */
+  private static Expr toChar(FunctionArguments a) {
+    String pattern = a.constantText(1);
+    var _ = new TimestampFormatter(pattern);
+    return FunctionCall.of(
+        ScalarFunction.TO_CHAR,
+        DataType.TEXT,
+        a.timestamp(0),
+        pattern.isEmpty() ? Literal.nullOf(DataType.TEXT) : Literal.text(pattern));
   }
 
   /** A DECIMAL, as in PostgreSQL: {@code extract(month from d) / 4} keeps its fraction. */
@@ -69,7 +72,8 @@ final class DateTimeFieldFunctionSignatures {
       return TypeCoercion.to(units, DataType.decimal(11, field.equals("millisecond") ? 3 : 0));
     }
     if (a.get(1) instanceof BoundExpression.Interval interval) {
-      return fromInterval(field, interval.months(), interval.micros());
+      return ConditionalFunctionResolver.when(
+          ConditionalFunctionResolver.isNotNull(interval.micros()), fromInterval(field, interval));
     }
     boolean isInstant = a.get(1).is(DataType.Kind.TIMESTAMPTZ);
     if (isInstant && field.startsWith("timezone")) {
@@ -80,8 +84,7 @@ final class DateTimeFieldFunctionSignatures {
           ? units(offset, IntervalArithmetic.SECOND)
           : fromInterval(
               field.substring("timezone".length()).replaceFirst("^_(hour|minute)$", "$1"),
-              BoundExpression.Interval.ZERO,
-              offset);
+              BoundExpression.Interval.ofMicros(offset));
     }
     if (!TRUNCATIONS.contains(field) && !OTHER_FIELDS.contains(field)) {
       throw unknown(field);
@@ -93,10 +96,27 @@ final class DateTimeFieldFunctionSignatures {
             fractional ? SECONDS : DataType.BIGINT,
             Literal.text(field),
             isInstant && field.equals("epoch") ? a.moment(1) : a.time(1));
+    if (field.equals("julian") && !a.get(1).is(DataType.Kind.DATE)) {
+      Expr sinceMidnight =
+          FunctionCall.of(
+              ScalarFunction.DIFFERENCE,
+              DataType.BIGINT,
+              a.time(1),
+              TypeCoercion.to(TypeCoercion.to(a.time(1), DataType.DATE), TIMESTAMP));
+      Expr fraction =
+          ArithmeticOperatorResolver.numbers(
+              ScalarFunction.DIVIDE,
+              TypeCoercion.to(sinceMidnight, DataType.decimal(11, 0)),
+              Literal.bigint(IntervalArithmetic.DAY));
+      return ArithmeticOperatorResolver.numbers(
+          ScalarFunction.ADD, TypeCoercion.to(call, WHOLE_FIELD), fraction);
+    }
     return fractional ? call : TypeCoercion.to(call, WHOLE_FIELD);
   }
 
-  private static Expr fromInterval(String field, Expr months, Expr micros) {
+  private static Expr fromInterval(String field, BoundExpression.Interval interval) {
+    Expr months = interval.months();
+    Expr micros = interval.micros();
     return switch (field) {
       case "epoch" ->
           seconds(
@@ -106,10 +126,15 @@ final class DateTimeFieldFunctionSignatures {
                       ScalarFunction.ADD, microsOf(months), micros));
       case "year" -> units(months, 12);
       case "month" -> units(within(months, 12), 1);
-      case "day" -> units(micros, IntervalArithmetic.DAY);
-      case "hour" -> units(within(micros, IntervalArithmetic.DAY), IntervalArithmetic.HOUR);
-      case "minute" -> units(within(micros, IntervalArithmetic.HOUR), IntervalArithmetic.MINUTE);
-      case "second" -> seconds(within(micros, IntervalArithmetic.MINUTE));
+      case "day" -> units(interval.days(), 1);
+      case "hour" ->
+          TypeCoercion.to(
+              ArithmeticOperatorResolver.numbers(
+                  ScalarFunction.DIVIDE, interval.time(), Literal.bigint(IntervalArithmetic.HOUR)),
+              DataType.decimal(10, 0));
+      case "minute" ->
+          units(within(interval.time(), IntervalArithmetic.HOUR), IntervalArithmetic.MINUTE);
+      case "second" -> seconds(within(interval.time(), IntervalArithmetic.MINUTE));
       default -> throw unknown(field);
     };
   }
@@ -148,7 +173,9 @@ final class DateTimeFieldFunctionSignatures {
       throw unknown(field);
     }
     String name = PER_SECOND.containsKey(field) ? field + "s" : field;
-    return a.size() == 3 || a.get(1).is(DataType.Kind.TIMESTAMPTZ)
+    return a.size() == 3
+            || a.get(1).is(DataType.Kind.TIMESTAMPTZ)
+            || a.get(1).is(DataType.Kind.DATE)
         ? TimeZoneFunctionSignatures.truncate(name, a)
         : FunctionCall.of(ScalarFunction.DATE_TRUNC, TIMESTAMP, Literal.text(name), a.timestamp(1));
   }

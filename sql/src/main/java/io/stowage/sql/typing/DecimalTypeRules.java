@@ -15,7 +15,7 @@ final class DecimalTypeRules {
   private static final int USUAL_PLACES = 16;
 
   /** Products are exact up to this scale, even where that could leave too few whole digits. */
-  private static final int EXACT_PLACES = 24;
+  static final int EXACT_PLACES = 24;
 
   private DecimalTypeRules() {}
 
@@ -48,6 +48,11 @@ final class DecimalTypeRules {
   static DataType quotient(DataType a, DataType b) {
     int whole = whole(a) + b.scale();
     return of(whole, Math.max(a.scale(), Math.clamp(MAX - whole, FEWEST_PLACES, USUAL_PLACES)));
+  }
+
+  /** All 38 digits, with as many places as a quotient of this type would have. */
+  static DataType widest(DataType type) {
+    return DataType.decimal(MAX, quotient(type, DataType.decimal(1, 0)).scale());
   }
 
   /** With one more whole digit, for 9.9 rounds to 10. */

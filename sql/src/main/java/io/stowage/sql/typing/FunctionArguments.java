@@ -8,6 +8,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.Value;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -33,6 +34,13 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
         fitting(index, DataType.TEXT, type -> type.kind() == Kind.TEXT), DataType.TEXT);
   }
 
+  /** A text in which the trailing spaces of a CHAR(n) count. */
+  Expr paddedText(int index) {
+    return get(index).detail() instanceof TypeDetail.Padded
+        ? PaddedText.shown(get(index)).value()
+        : text(index);
+  }
+
   Expr textOr(int index, String fallback) {
     return index < size() ? text(index) : Literal.text(fallback);
   }
@@ -49,6 +57,11 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
    * An integer argument. A DECIMAL of scale 0 is accepted too, since EXTRACT and SUM return those.
    */
   Expr integer(int index) {
+    if (get(index).detail().equals(new TypeDetail.OpenScale(0)) && get(index).is(Kind.DECIMAL)) {
+      return TypeCoercion.to(
+          OpenScaleDecimals.exactly(get(index), DataType.decimal(DataType.MAX_PRECISION, 0)),
+          DataType.BIGINT);
+    }
     Expr whole = fitting(index, DataType.INTEGER, FunctionArguments::isWhole);
     return whole.type().isInteger() ? whole : TypeCoercion.to(whole, DataType.BIGINT);
   }
@@ -102,6 +115,55 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
     return List.of(TypeCoercion.typedLike(get(0), type), TypeCoercion.typedLike(get(1), type));
   }
 
+  /**
+   * A number that is computed from the arguments. If one of them has an open scale, so has the
+   * result.
+   */
+  BoundExpression decimalResult(Expr number, IntBinaryOperator places) {
+    return number.type().kind() == Kind.DECIMAL
+        ? BoundExpression.of(number).with(TypeDetail.openScale(terms, places))
+        : approximateResult(number);
+  }
+
+  /**
+   * A number that is computed from the arguments, and that would be a NUMERIC in PostgreSQL if
+   * {@link #areNumeric}.
+   */
+  BoundExpression approximateResult(Expr number) {
+    return BoundExpression.of(number)
+        .with(
+            number.type().equals(DataType.DOUBLE) && areNumeric()
+                ? TypeDetail.Simple.APPROXIMATE_NUMERIC
+                : TypeDetail.Simple.NONE);
+  }
+
+  /**
+   * Whether PostgreSQL would take the arguments as NUMERICs: one is, and none is a floating-point
+   * number.
+   */
+  boolean areNumeric() {
+    Predicate<BoundExpression> isNumeric =
+        term -> term.is(Kind.DECIMAL) || term.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC;
+    return terms.stream().anyMatch(isNumeric)
+        && terms.stream()
+            .filter(isNumeric.negate())
+            .noneMatch(term -> term.is(Kind.DOUBLE) || term.is(Kind.REAL));
+  }
+
+  /** Whether all arguments are integers or DECIMALs. */
+  boolean areExact() {
+    return terms.stream()
+        .allMatch(
+            term ->
+                term instanceof BoundExpression.Typed(Expr expr, _)
+                    && (expr.type().isInteger() || term.is(Kind.DECIMAL)));
+  }
+
+  /** An argument that is an integer or a DECIMAL, as a DECIMAL. */
+  Expr decimal(int index) {
+    return TypeCoercion.to(number(index), DecimalTypeRules.typeOf(number(index)));
+  }
+
   StowageException mismatch() {
     List<String> types = terms.stream().map(BoundExpression::typeName).toList();
     boolean isOperator = size() == 2 && !Character.isLetter(function.charAt(0));
@@ -116,7 +178,7 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
   private Expr fitting(int index, DataType ifUntyped, Predicate<DataType> fits) {
     return switch (get(index)) {
       case BoundExpression.Untyped untyped -> untyped.as(ifUntyped);
-      case BoundExpression.Typed(Expr expr) when fits.test(expr.type()) -> expr;
+      case BoundExpression.Typed(Expr expr, _) when fits.test(expr.type()) -> expr;
       case BoundExpression.Typed _, BoundExpression.Interval _, BoundExpression.ArrayElements _ ->
           throw mismatch();
     };

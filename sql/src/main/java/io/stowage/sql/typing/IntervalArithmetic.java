@@ -16,8 +16,8 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * Operations on INTERVALs. There is no such column type, so an interval is represented by two
- * expressions: its months and its microseconds.
+ * Operations on INTERVALs. There is no such column type, so an interval is represented by three
+ * expressions: its months, its microseconds and its days.
  */
 public final class IntervalArithmetic {
   static final long SECOND = 1_000_000;
@@ -27,6 +27,14 @@ public final class IntervalArithmetic {
 
   static final Literal EPOCH = new Literal(new Value.Whole(0), DataType.TIMESTAMP);
 
+  /**
+   * In a {@linkplain #packed packed} interval, a day counts for so little that no number of them
+   * outweighs a microsecond.
+   */
+  private static final Literal PACKED_DAY = LiteralTyping.number("0.0000000001");
+
+  private static final Literal DAYS_PER_PACKED_UNIT = Literal.bigint(10_000_000_000L);
+
   private IntervalArithmetic() {}
 
   /** The term as an INTERVAL, if it is one or is text that has no type yet. */
@@ -34,11 +42,11 @@ public final class IntervalArithmetic {
     return switch (term) {
       case Interval interval -> Optional.of(interval);
       case BoundExpression.Untyped untyped -> of(BoundExpression.of(untyped.value()));
-      case BoundExpression.Typed(Literal(Value.Text(String text), DataType _)) ->
+      case BoundExpression.Typed(Literal(Value.Text(String text), DataType _), _) ->
           Optional.of(IntervalParser.parse(text));
-      case BoundExpression.Typed(Literal(Value.Null _, DataType _)) ->
+      case BoundExpression.Typed(Literal(Value.Null _, DataType _), _) ->
           Optional.of(Interval.ofMicros(Literal.nullOf(DataType.BIGINT)));
-      case BoundExpression.Typed(Expr expr) -> counted(expr);
+      case BoundExpression.Typed(Expr expr, _) -> counted(expr);
       case BoundExpression.ArrayElements _ -> Optional.empty();
     };
   }
@@ -80,25 +88,69 @@ public final class IntervalArithmetic {
 
   /** A value that sorts and groups as the term does. */
   public static Expr sortable(BoundExpression term) {
-    return term instanceof Interval ? length(term) : term.value();
+    requireOrdered(term);
+    return distinguishable(term);
   }
 
-  /** A value that groups as the term does, and from which the term can be read again. */
+  public static void requireOrdered(BoundExpression term) {
+    JsonFunctionSignatures.refuseOrderOf(List.of(term));
+  }
+
+  /** A value that is equal where the term is. */
+  public static Expr distinguishable(BoundExpression term) {
+    return term instanceof Interval ? length(term) : groupable(term);
+  }
+
+  /**
+   * A value that groups as the term does. Any part of the term that differs from it may be taken
+   * from any row of a group.
+   */
   public static Expr groupable(BoundExpression term) {
+    if (JsonFunctionSignatures.isJsonb(term)) {
+      return JsonFunctionSignatures.key(term);
+    }
     return term instanceof Interval interval ? micros(interval) : term.value();
   }
 
   /**
    * Converts the expressions to a common type, and combines them with {@code pick}. Intervals are
-   * passed as their microseconds.
+   * passed as numbers that sort as they do.
    */
   public static BoundExpression unified(
       List<BoundExpression> terms, Function<List<Expr>, Expr> pick) {
     if (terms.stream().noneMatch(Interval.class::isInstance)) {
-      return BoundExpression.of(pick.apply(TypeCoercion.unify(terms)));
+      Expr picked = pick.apply(TypeCoercion.unify(terms));
+      return BoundExpression.of(picked).with(TypeDetail.common(terms, picked.type()));
     }
-    return Interval.ofMicros(
-        pick.apply(terms.stream().map(term -> micros(require(term))).toList()));
+    List<Interval> intervals = terms.stream().map(IntervalArithmetic::require).toList();
+    if (intervals.stream().noneMatch(Interval::hasDays)) {
+      return Interval.ofMicros(
+          pick.apply(intervals.stream().map(IntervalArithmetic::micros).toList()));
+    }
+    Expr picked = pick.apply(intervals.stream().map(IntervalArithmetic::packed).toList());
+    Expr micros = TypeCoercion.to(picked, DataType.BIGINT);
+    Expr days =
+        product(
+            ArithmeticOperatorResolver.numbers(ScalarFunction.SUBTRACT, picked, micros),
+            DAYS_PER_PACKED_UNIT);
+    return new Interval(Interval.ZERO, micros, TypeCoercion.to(days, DataType.BIGINT));
+  }
+
+  /** One number, with the microseconds before the point and the days after it. */
+  private static Expr packed(Interval interval) {
+    return TypeCoercion.to(
+        ArithmeticOperatorResolver.numbers(
+            ScalarFunction.ADD, micros(interval), product(interval.days(), PACKED_DAY)),
+        DataType.decimal(29, 10));
+  }
+
+  private static Expr product(Expr a, Expr b) {
+    return ArithmeticOperatorResolver.numbers(ScalarFunction.MULTIPLY, a, b);
+  }
+
+  /** Whether a day of the calendar may have other than 24 hours for a value of this type. */
+  public static boolean hasUnevenDays(DataType type) {
+    return type.equals(DataType.TIMESTAMPTZ) && !SqlTimeZone.current().rules().isFixedOffset();
   }
 
   /** The microseconds of an INTERVAL that has no months. */
@@ -115,19 +167,17 @@ public final class IntervalArithmetic {
    * The time between two moments, whose whole days count as days of the calendar, as in PostgreSQL.
    */
   static Interval ofDifference(Expr micros) {
-    return Interval.ofMicros(micros)
-        .withDays(
-            ArithmeticOperatorResolver.numbers(ScalarFunction.DIVIDE, micros, Literal.bigint(DAY)));
+    return new Interval(
+        Interval.ZERO,
+        micros,
+        ArithmeticOperatorResolver.numbers(ScalarFunction.DIVIDE, micros, Literal.bigint(DAY)));
   }
 
   /** A TIMESTAMP or a TIMESTAMPTZ, later by an interval. */
   static Expr after(Expr timestamp, Interval interval) {
     if (timestamp.type().equals(DataType.TIMESTAMPTZ)
         && !SqlTimeZone.current().isUtc()
-        && (interval.hasMonths() || interval.hasDays())) {
-      Expr ofDays =
-          ArithmeticOperatorResolver.numbers(
-              ScalarFunction.MULTIPLY, interval.days(), Literal.bigint(-DAY));
+        && (interval.hasMonths() || (interval.hasDays() && hasUnevenDays(timestamp.type())))) {
       return after(
           FunctionCall.of(
               ScalarFunction.ADD_IN_ZONE,
@@ -136,7 +186,7 @@ public final class IntervalArithmetic {
               interval.months(),
               interval.days(),
               TimeZoneFunctionSignatures.sessionZone()),
-          Interval.ofMicros(sum(interval.micros(), ofDays)));
+          Interval.ofMicros(interval.time()));
     }
     Expr result = timestamp;
     if (interval.hasMonths()) {
@@ -157,17 +207,19 @@ public final class IntervalArithmetic {
   static BoundExpression scaled(Interval interval, ScalarFunction function, Expr factor) {
     boolean whole = factor.type().scale() == 0 && !factor.type().isFloatingPoint();
     UnaryOperator<Expr> scale = part -> ArithmeticOperatorResolver.numbers(function, part, factor);
-    Interval scaled =
-        (Interval)
-            (whole ? interval : Interval.ofMicros(micros(interval)))
-                .map(part -> TypeCoercion.to(scale.apply(part), DataType.BIGINT));
-    return whole || !interval.hasDays()
-        ? scaled
-        : scaled.withDays(
-            TypeCoercion.to(
+    if (whole && function == ScalarFunction.MULTIPLY) {
+      return interval.map(part -> TypeCoercion.to(scale.apply(part), DataType.BIGINT));
+    }
+    // A fraction of a day becomes hours.
+    Expr days =
+        interval.hasDays()
+            ? TypeCoercion.to(
                 ScalarFunctionResolver.call(
                     "trunc", BoundExpression.of(scale.apply(interval.days()))),
-                DataType.BIGINT));
+                DataType.BIGINT)
+            : Interval.ZERO;
+    return new Interval(
+        Interval.ZERO, TypeCoercion.to(scale.apply(micros(interval)), DataType.BIGINT), days);
   }
 
   private static Expr sum(Expr a, Expr b) {

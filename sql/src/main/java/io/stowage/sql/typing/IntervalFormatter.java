@@ -14,10 +14,11 @@ final class IntervalFormatter {
 
   static Expr text(BoundExpression.Interval interval) {
     BoundExpression months = BoundExpression.of(interval.months());
-    BoundExpression micros = BoundExpression.of(interval.micros());
-    BoundExpression days = call("/", micros, whole(IntervalArithmetic.DAY));
-    BoundExpression time = call("%", micros, whole(IntervalArithmetic.DAY));
+    BoundExpression days = BoundExpression.of(interval.days());
+    BoundExpression time = BoundExpression.of(interval.time());
     BoundExpression afterMinus = call("<", months, whole(0));
+    BoundExpression timeAfterMinus =
+        call("or", call("<", days, whole(0)), call("and", afterMinus, isZero(days)));
     BoundExpression showsTime =
         call("or", call("<>", time, whole(0)), call("and", isZero(months), isZero(days)));
     BoundExpression parts =
@@ -27,7 +28,7 @@ final class IntervalFormatter {
             count(call("/", months, whole(12)), "year", NOTHING),
             count(call("%", months, whole(12)), "mon", NOTHING),
             count(days, "day", afterMinus),
-            call("case", showsTime, clock(time, call("and", afterMinus, isZero(days))), NOTHING));
+            call("case", showsTime, clock(time, timeAfterMinus), NOTHING));
     return ConditionalFunctionResolver.when(
         ConditionalFunctionResolver.isNotNull(interval.micros()), parts.value());
   }
@@ -59,18 +60,25 @@ final class IntervalFormatter {
             afterMinus,
             BoundExpression.text("+"),
             BoundExpression.text(""));
-    Expr moment =
+    BoundExpression hours = call("/", call("abs", micros), whole(IntervalArithmetic.HOUR));
+    Expr rest =
         IntervalArithmetic.after(
             IntervalArithmetic.EPOCH,
-            BoundExpression.Interval.ofMicros(call("abs", micros).value()));
+            BoundExpression.Interval.ofMicros(
+                call("%", call("abs", micros), whole(IntervalArithmetic.HOUR)).value()));
     return call(
         "||",
         sign,
         call(
-            "split_part",
-            BoundExpression.of(TypeCoercion.to(moment, DataType.TEXT)),
-            BoundExpression.text(" "),
-            whole(2)));
+            "case",
+            call("<", hours, whole(10)),
+            BoundExpression.text("0"),
+            BoundExpression.text("")),
+        hours,
+        call(
+            "substr",
+            BoundExpression.of(TypeCoercion.to(rest, DataType.TEXT)),
+            whole("1970-01-01 00:".length())));
   }
 
   private static BoundExpression isZero(BoundExpression count) {

@@ -3,102 +3,215 @@ package io.stowage.sql.typing;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
+import io.stowage.sql.lexer.SqlToken;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Reads an INTERVAL such as {@code 1 year 2.5 days 03:00}, or with {@code ago} its opposite. */
+/**
+ * Reads an INTERVAL such as {@code 1 year 2.5 days 03:00}, or with {@code ago} its opposite, and
+ * the standard's forms {@code 1-6} and {@code 1 12:00:00}. As in PostgreSQL, no unit may be given
+ * twice.
+ */
 final class IntervalParser {
   private static final Pattern PART =
       Pattern.compile(
-          "\\s*([+-]?)\\s*(?:(\\d{1,9}):(\\d\\d?)(?::(\\d\\d?(?:\\.\\d{1,9})?))?"
-              + "|(\\d{1,19}\\.?\\d{0,19}|\\.\\d{1,19})\\s*([a-z]*))\\s*");
+"""
+\\s* (?<sign>[+-]?) \\s*
+(?: (?<first>\\d{1,9}) : (?<second>\\d\\d?) (?: : (?<third>\\d\\d?) )? (?<fraction>\\.\\d{1,9})? (?=\\s|$)
+  | (?<years>\\d{1,9}) - (?<months>\\d\\d?) (?=\\s|$)
+  | (?<amount>\\d{1,19}+(?:\\.\\d{0,19}+)?+|\\.\\d{1,19}+) (?: \\s* (?<unit>[a-z]++) (?![-.]) | (?=\\s|$) )
+) \\s*
+""",
+          Pattern.COMMENTS);
 
+  private enum Unit {
+    CENTURY("century centuries"),
+    DECADE("decade decades"),
+    YEAR("y yr yrs year years"),
+    MONTH("mon mons month months"),
+    WEEK("w week weeks"),
+    DAY("d day days"),
+    HOUR("h hr hrs hour hours"),
+    MINUTE("m min mins minute minutes"),
+    SECOND("s sec secs second seconds"),
+    MILLISECOND("ms millisecond milliseconds"),
+    MICROSECOND("us microsecond microseconds");
+
+    private final String names;
+
+    Unit(String names) {
+      this.names = names;
+    }
+
+    static Optional<Unit> named(String name) {
+      return Stream.of(values())
+          .filter(unit -> SqlToken.words(unit.names).contains(name))
+          .findAny();
+    }
+  }
+
+  private final String text;
+  private final Set<Unit> given = EnumSet.noneOf(Unit.class);
   private BigDecimal months = BigDecimal.ZERO;
   private BigDecimal micros = BigDecimal.ZERO;
-  private long days;
+  private BigDecimal days = BigDecimal.ZERO;
 
-  private IntervalParser() {}
+  private IntervalParser(String text) {
+    this.text = text;
+  }
 
   static BoundExpression.Interval parse(String text) {
     String lower = text.strip().toLowerCase(Locale.ROOT);
     boolean ago = lower.endsWith(" ago");
-    String parts = ago ? lower.substring(0, lower.length() - " ago".length()) : lower;
-    IntervalParser sum = new IntervalParser();
-    Matcher part = PART.matcher(parts);
+    String rest = ago ? lower.substring(0, lower.length() - " ago".length()) : lower;
+    IntervalParser sum = new IntervalParser(text);
+    List<MatchResult> parts = new ArrayList<>();
+    Matcher part = PART.matcher(rest);
     do {
-      if (!part.lookingAt() || !sum.add(part, part.group(1).equals("-") != ago ? -1 : 1)) {
-        throw new StowageException(
-            SqlState.INVALID_DATETIME_FORMAT, "\"%s\" is not an INTERVAL".formatted(text));
+      if (!part.lookingAt() || parts.size() == Unit.values().length) {
+        throw sum.invalid();
       }
-      part.region(part.end(), parts.length());
-    } while (part.regionStart() < parts.length());
-    return sum.toInterval(text);
+      parts.add(part.toMatchResult());
+      part.region(part.end(), rest.length());
+    } while (part.regionStart() < rest.length());
+    for (int i = 0; i < parts.size(); i++) {
+      sum.add(
+          parts.get(i),
+          parts.get(i).group("sign").equals("-") != ago ? -1 : 1,
+          parts.subList(i + 1, parts.size()));
+    }
+    return sum.toInterval();
   }
 
-  private boolean add(Matcher part, int sign) {
-    if (part.group(2) != null) {
-      addMicros(part.group(2), sign * IntervalArithmetic.HOUR);
-      addMicros(part.group(3), sign * IntervalArithmetic.MINUTE);
-      addMicros(part.group(4) == null ? "0" : part.group(4), sign * IntervalArithmetic.SECOND);
-      return true;
+  private void add(MatchResult part, int sign, List<MatchResult> following) {
+    if (part.group("first") != null) {
+      addTime(part, sign);
+    } else if (part.group("years") != null) {
+      int extra = below(12, part.group("months"));
+      add(Unit.MONTH, Long.toString(12 * Long.parseLong(part.group("years")) + extra), sign);
+    } else {
+      add(
+          part.group("unit") == null ? impliedUnit(following) : unitOf(part),
+          part.group("amount"),
+          sign);
     }
-    String amount = part.group(5);
-    switch (part.group(6)) {
-      case "century", "centuries" -> addYears(amount, sign * 100L);
-      case "decade", "decades" -> addYears(amount, sign * 10L);
-      case "y", "yr", "yrs", "year", "years" -> addYears(amount, sign);
-      case "mon", "mons", "month", "months" -> addMonths(amount, sign);
-      case "w", "week", "weeks" -> addDays(amount, sign * 7L);
-      case "d", "day", "days" -> addDays(amount, sign);
-      case "h", "hr", "hrs", "hour", "hours" -> addMicros(amount, sign * IntervalArithmetic.HOUR);
-      case "m", "min", "mins", "minute", "minutes" ->
-          addMicros(amount, sign * IntervalArithmetic.MINUTE);
-      case "", "s", "sec", "secs", "second", "seconds" ->
-          addMicros(amount, sign * IntervalArithmetic.SECOND);
-      case "ms", "millisecond", "milliseconds" -> addMicros(amount, sign * 1000L);
-      case "us", "microsecond", "microseconds" -> addMicros(amount, sign);
-      default -> {
-        return false;
+  }
+
+  /** A number without a unit is seconds at the end, and days before a time or hours. */
+  private Unit impliedUnit(List<MatchResult> following) {
+    if (following.isEmpty()) {
+      return Unit.SECOND;
+    }
+    MatchResult next = following.getFirst();
+    if (next.group("first") != null || (next.group("unit") != null && unitOf(next) == Unit.HOUR)) {
+      return Unit.DAY;
+    }
+    throw invalid();
+  }
+
+  private Unit unitOf(MatchResult part) {
+    return Unit.named(part.group("unit")).orElseThrow(this::invalid);
+  }
+
+  /** Two numbers are hours and minutes, or minutes and seconds if there is a fraction. */
+  private void addTime(MatchResult part, int sign) {
+    String fraction = Objects.requireNonNullElse(part.group("fraction"), "");
+    List<String> numbers =
+        part.group("third") == null && !fraction.isEmpty()
+            ? List.of("0", part.group("first"), part.group("second"))
+            : List.of(
+                part.group("first"),
+                part.group("second"),
+                Objects.requireNonNullElse(part.group("third"), "0"));
+    add(Unit.HOUR, numbers.getFirst(), sign);
+    add(Unit.MINUTE, Integer.toString(below(60, numbers.get(1))), sign);
+    add(Unit.SECOND, below(61, numbers.getLast()) + fraction, sign);
+    take(Unit.MILLISECOND);
+    take(Unit.MICROSECOND);
+  }
+
+  private void add(Unit unit, String digits, int sign) {
+    take(unit);
+    BigDecimal amount = times(new BigDecimal(digits), sign);
+    switch (unit) {
+      case CENTURY -> addYears(times(amount, 100));
+      case DECADE -> addYears(times(amount, 10));
+      case YEAR -> addYears(amount);
+      case MONTH -> {
+        BigDecimal whole = amount.setScale(0, RoundingMode.DOWN);
+        months = months.add(whole);
+        addDays(times(amount.subtract(whole), 30));
       }
+      case WEEK -> addDays(times(amount, 7));
+      case DAY -> addDays(amount);
+      case HOUR -> addMicros(amount, IntervalArithmetic.HOUR);
+      case MINUTE -> addMicros(amount, IntervalArithmetic.MINUTE);
+      case SECOND -> addMicros(amount, IntervalArithmetic.SECOND);
+      case MILLISECOND -> addMicros(amount, 1000);
+      case MICROSECOND -> addMicros(amount, 1);
     }
-    return true;
+  }
+
+  private void take(Unit unit) {
+    if (!given.add(unit)) {
+      throw invalid();
+    }
   }
 
   /** A fraction of a year is rounded to months. */
-  private void addYears(String amount, long unit) {
-    months =
-        months.add(
-            new BigDecimal(amount)
-                .multiply(BigDecimal.valueOf(12 * unit))
-                .setScale(0, RoundingMode.HALF_EVEN));
+  private void addYears(BigDecimal amount) {
+    months = months.add(times(amount, 12).setScale(0, RoundingMode.HALF_EVEN));
   }
 
-  private void addMonths(String amount, long unit) {
-    months = months.add(new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)));
+  private void addDays(BigDecimal amount) {
+    days = days.add(amount.setScale(0, RoundingMode.DOWN));
+    addMicros(amount, IntervalArithmetic.DAY);
   }
 
-  private void addDays(String amount, long unit) {
-    days += new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)).longValue();
-    addMicros(amount, unit * IntervalArithmetic.DAY);
+  private void addMicros(BigDecimal amount, long unit) {
+    micros = micros.add(times(amount, unit).setScale(0, RoundingMode.HALF_DOWN));
   }
 
-  private void addMicros(String amount, long unit) {
-    micros = micros.add(new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)));
+  private static BigDecimal times(BigDecimal amount, long factor) {
+    return amount.multiply(BigDecimal.valueOf(factor));
   }
 
-  private BoundExpression.Interval toInterval(String text) {
-    addDays(months.remainder(BigDecimal.ONE).toPlainString(), 30);
+  private int below(int limit, String digits) {
+    int number = Integer.parseInt(digits);
+    if (number >= limit) {
+      throw outOfRange(SqlState.INTERVAL_FIELD_OVERFLOW);
+    }
+    return number;
+  }
+
+  private BoundExpression.Interval toInterval() {
     try {
       return new BoundExpression.Interval(
-              Literal.bigint(months.toBigInteger().intValueExact()),
-              Literal.bigint(micros.setScale(0, RoundingMode.HALF_EVEN).longValueExact()))
-          .withDays(Literal.bigint(days));
-    } catch (ArithmeticException e) {
-      throw new StowageException(
-          SqlState.DATETIME_FIELD_OVERFLOW, "INTERVAL \"%s\" is out of range".formatted(text), e);
+          Literal.bigint(months.intValueExact()),
+          Literal.bigint(micros.longValueExact()),
+          Literal.bigint(days.intValueExact()));
+    } catch (ArithmeticException _) {
+      throw outOfRange(SqlState.DATETIME_FIELD_OVERFLOW);
     }
+  }
+
+  private StowageException invalid() {
+    return new StowageException(
+        SqlState.INVALID_DATETIME_FORMAT, "\"%s\" is not an INTERVAL".formatted(text));
+  }
+
+  private StowageException outOfRange(SqlState state) {
+    return new StowageException(state, "INTERVAL \"%s\" is out of range".formatted(text));
   }
 }

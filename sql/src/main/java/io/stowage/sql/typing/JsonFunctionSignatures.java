@@ -1,11 +1,14 @@
 package io.stowage.sql.typing;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.pgtype.PgArrayText;
+import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -23,7 +26,13 @@ final class JsonFunctionSignatures {
 
   static void define(FunctionRegistry table) {
     table.expr("::json", 1, 1, a -> call(ScalarFunction.JSON_CHECK, a.text(0)));
-    table.expr("::jsonb", 1, 1, a -> call(ScalarFunction.JSON_NORMALIZE, unchecked(a.text(0))));
+    table.term(
+        "::jsonb",
+        1,
+        1,
+        a ->
+            BoundExpression.of(call(ScalarFunction.JSON_NORMALIZE, unchecked(a.text(0))))
+                .with(TypeDetail.Simple.JSONB));
     defineExtraction(table, "->", "->>", 2, JsonFunctionSignatures::fieldOrElement);
     defineExtraction(table, "#>", "#>>", 2, a -> path(a.text(0), arrayElements(a)));
     for (String name : List.of("json_extract_path", "jsonb_extract_path")) {
@@ -44,13 +53,46 @@ final class JsonFunctionSignatures {
     table.alias("jsonb_array_length", "json_array_length");
   }
 
+  static boolean isJsonb(BoundExpression term) {
+    return term.detail() == TypeDetail.Simple.JSONB;
+  }
+
+  /** A text that is the same for equal values of jsonb. */
+  static Expr key(BoundExpression term) {
+    Expr json = TypeCoercion.to(term, DataType.TEXT);
+    return ExpressionSimplifier.value(
+        call(
+            ScalarFunction.JSON_KEY,
+            json instanceof FunctionCall whole && whole.function() == ScalarFunction.JSON_NORMALIZE
+                ? whole.argument(0)
+                : json));
+  }
+
+  /** Throws if any term is a jsonb, which is held as its text but is not ordered like that. */
+  static void refuseOrderOf(List<BoundExpression> terms) {
+    if (terms.stream().anyMatch(JsonFunctionSignatures::isJsonb)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the order of jsonb is not supported; take the value with ->>, and cast it");
+    }
+  }
+
   private static void defineExtraction(
       FunctionRegistry table,
       String asJson,
       String asText,
       int most,
       Function<FunctionArguments, Expr> extract) {
-    table.expr(asJson, 2, most, extract);
+    table.term(
+        asJson,
+        2,
+        most,
+        a ->
+            BoundExpression.of(extract.apply(a))
+                .with(
+                    isJsonb(a.get(0)) || asJson.startsWith("jsonb")
+                        ? TypeDetail.Simple.JSONB
+                        : TypeDetail.Simple.NONE));
     table.expr(asText, 2, most, a -> call(ScalarFunction.JSON_TEXT, extract.apply(a)));
   }
 
@@ -62,7 +104,7 @@ final class JsonFunctionSignatures {
   }
 
   private static Expr fieldOrElement(FunctionArguments a) {
-    return a.get(1) instanceof BoundExpression.Typed(Expr index) && index.type().isInteger()
+    return a.get(1) instanceof BoundExpression.Typed(Expr index, _) && index.type().isInteger()
         ? part(ScalarFunction.JSON_ELEMENT, a.text(0), index)
         : part(ScalarFunction.JSON_FIELD, a.text(0), a.text(1));
   }

@@ -18,16 +18,30 @@ import java.util.OptionalLong;
 
 /** Gives numeric literals their types, and evaluates the arguments that must be constant. */
 public final class LiteralTyping {
+  private static final int DIGITS_OF_DOUBLE = 17;
+
   private LiteralTyping() {}
 
-  /** The narrowest of INTEGER, BIGINT and DECIMAL that holds a number; failing that, DOUBLE. */
+  /**
+   * The narrowest of INTEGER, BIGINT and DECIMAL that holds a number. Beyond those it is a DOUBLE,
+   * if that has enough digits.
+   */
   public static Literal number(String text) {
     if (text.matches("-?\\d{1,19}") && new BigInteger(text).bitLength() < Long.SIZE) {
       long value = Long.parseLong(text);
       return value == (int) value ? integer((int) value) : Literal.bigint(value);
     }
     DataType type = decimalType(text).orElse(DataType.DOUBLE);
-    return new Literal(ValueTextFormat.parse(type, text), type);
+    Value value = ValueTextFormat.parse(type, text);
+    if (value instanceof Value.Real(double real)
+        && real != 0
+        && new BigDecimal(text).stripTrailingZeros().precision() > DIGITS_OF_DOUBLE) {
+      throw new StowageException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "this number has more than the %d digits of a DECIMAL; shorten it, or quote it and cast it to DOUBLE"
+              .formatted(DataType.MAX_PRECISION));
+    }
+    return new Literal(value, type);
   }
 
   /** The narrowest DECIMAL that holds a number exactly, if one does. */
@@ -36,6 +50,10 @@ public final class LiteralTyping {
       return Optional.empty();
     }
     BigDecimal number = new BigDecimal(text.strip());
+    return narrowest(number).or(() -> narrowest(number.stripTrailingZeros()));
+  }
+
+  private static Optional<DataType> narrowest(BigDecimal number) {
     int scale = Math.max(number.scale(), 0);
     int precision = Math.max(number.precision() - number.scale(), 0) + scale;
     return precision > DataType.MAX_PRECISION

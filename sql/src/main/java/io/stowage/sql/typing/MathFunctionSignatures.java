@@ -2,13 +2,19 @@ package io.stowage.sql.typing;
 
 import static io.stowage.model.type.DataType.DOUBLE;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.Value;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 
 /** Declares the SQL functions for rounding, powers, logarithms and trigonometry. */
 final class MathFunctionSignatures {
@@ -17,15 +23,38 @@ final class MathFunctionSignatures {
   static void define(FunctionRegistry table) {
     EnumSet.range(ScalarFunction.SQRT, ScalarFunction.ATAN)
         .forEach(f -> table.plain(f, "D", DOUBLE));
-    table.plain(ScalarFunction.POWER, "DD", DOUBLE);
+    for (ScalarFunction function :
+        List.of(ScalarFunction.EXP, ScalarFunction.LN, ScalarFunction.LOG10)) {
+      table.term(
+          FunctionRegistry.nameOf(function),
+          1,
+          1,
+          a -> a.approximateResult(FunctionCall.of(function, DOUBLE, a.real(0))));
+    }
+    table.term(
+        "sqrt",
+        1,
+        1,
+        a ->
+            a.approximateResult(
+                FunctionCall.of(
+                    ScalarFunction.SQRT,
+                    DOUBLE,
+                    a.get(0).is(Kind.DECIMAL) ? a.number(0) : a.real(0))));
+    table.term("power", 2, 2, MathFunctionSignatures::power);
     table.plain(ScalarFunction.ATAN2, "DD", DOUBLE);
     table.alias("pow", "power");
-    table.expr("log", 1, 2, MathFunctionSignatures::log);
+    table.term("log", 1, 2, MathFunctionSignatures::log);
     table.expr("pi", 0, 0, _ -> LiteralTyping.real(Math.PI));
     table.expr("radians", 1, 1, a -> perDegree(ScalarFunction.MULTIPLY, a));
     table.expr("degrees", 1, 1, a -> perDegree(ScalarFunction.DIVIDE, a));
-    table.expr(
-        "abs", 1, 1, a -> FunctionCall.of(ScalarFunction.ABS, a.number(0).type(), a.number(0)));
+    table.term(
+        "abs",
+        1,
+        1,
+        a ->
+            a.decimalResult(
+                FunctionCall.of(ScalarFunction.ABS, a.number(0).type(), a.number(0)), Math::max));
     table.expr("sign", 1, 1, a -> whole(ScalarFunction.SIGN, a));
     table.expr("ceil", 1, 1, a -> whole(ScalarFunction.CEIL, a));
     table.expr("floor", 1, 1, a -> whole(ScalarFunction.FLOOR, a));
@@ -36,13 +65,42 @@ final class MathFunctionSignatures {
     table.expr("trunc", 1, 2, a -> round(ScalarFunction.TRUNC, a));
   }
 
-  private static Expr log(FunctionArguments a) {
-    return a.size() == 1
-        ? FunctionCall.of(ScalarFunction.LOG10, DOUBLE, a.real(0))
-        : ArithmeticOperatorResolver.numbers(
-            ScalarFunction.DIVIDE,
-            FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(1)),
-            FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(0)));
+  /** A small whole power of a DECIMAL is exact. */
+  private static BoundExpression power(FunctionArguments a) {
+    if (!a.areExact() || !a.areNumeric()) {
+      return a.approximateResult(
+          FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.real(0), a.real(1)));
+    }
+    DataType base = a.decimal(0).type();
+    if (a.number(1) instanceof Literal(Value.Whole(long exponent), _)
+        && 0 < exponent
+        && exponent <= DecimalTypeRules.EXACT_PLACES / base.precision()) {
+      return BoundExpression.of(
+          Collections.nCopies((int) exponent, a.decimal(0)).stream()
+              .reduce((x, y) -> ArithmeticOperatorResolver.numbers(ScalarFunction.MULTIPLY, x, y))
+              .orElseThrow());
+    }
+    return a.approximateResult(
+        FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.decimal(0), a.decimal(1)));
+  }
+
+  private static BoundExpression log(FunctionArguments a) {
+    if (a.size() == 1) {
+      return ScalarFunctionResolver.call("log10", a.get(0));
+    }
+    Expr result =
+        a.areExact()
+            ? FunctionCall.of(ScalarFunction.LOG, DOUBLE, a.decimal(0), a.decimal(1))
+            : ArithmeticOperatorResolver.numbers(
+                ScalarFunction.DIVIDE,
+                FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(1)),
+                FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(0)));
+    return BoundExpression.of(result).with(TypeDetail.Simple.APPROXIMATE_NUMERIC);
+  }
+
+  /** Only with a number of places does ROUND of a DOUBLE not go to the even neighbour. */
+  static Expr roundedAwayFromZero(Expr real) {
+    return FunctionCall.of(ScalarFunction.ROUND, DOUBLE, real, LiteralTyping.integer(0));
   }
 
   private static Expr perDegree(ScalarFunction function, FunctionArguments a) {
@@ -58,11 +116,15 @@ final class MathFunctionSignatures {
   }
 
   private static Expr round(ScalarFunction function, FunctionArguments a) {
-    if (a.size() == 1) {
-      return whole(function, a);
+    Expr places = a.size() == 1 ? LiteralTyping.integer(0) : a.integer(1);
+    Expr number =
+        function == ScalarFunction.ROUND && places instanceof Literal(Value.Whole(long count), _)
+            ? OpenScaleDecimals.beforeRounding(a.number(0), count)
+            : a.number(0);
+    if (a.size() == 1 && a.get(0).detail() != TypeDetail.Simple.APPROXIMATE_NUMERIC) {
+      return whole(
+          function, new FunctionArguments(a.function(), List.of(BoundExpression.of(number))));
     }
-    Expr number = a.number(0);
-    Expr places = a.integer(1);
     if (number.type().isFloatingPoint()) {
       return FunctionCall.of(function, DOUBLE, a.real(0), places);
     }
@@ -87,6 +149,18 @@ final class MathFunctionSignatures {
   /** Bucket 0 is before the first bound, and the one after the last from the second bound on. */
   private static Expr bucket(FunctionArguments a) {
     BoundExpression count = BoundExpression.of(a.integer(3));
+    for (int i = 0; i < a.size(); i++) {
+      boolean isInvalid =
+          a.get(i) instanceof BoundExpression.Typed(Literal(Value value, _), _)
+              && (value instanceof Value.Real(double real)
+                  ? Double.isNaN(real) || (i > 0 && Double.isInfinite(real))
+                  : i == 3 && ScalarFunctionResolver.holds("<=", count, BoundExpression.whole(0)));
+      if (isInvalid) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "width_bucket needs numbers, finite bounds and a count above zero");
+      }
+    }
     BoundExpression offset =
         ScalarFunctionResolver.call(
             "*", ScalarFunctionResolver.call("-", a.get(0), a.get(1)), count);

@@ -4,6 +4,7 @@ import static io.stowage.model.type.DataType.BOOLEAN;
 import static io.stowage.model.type.DataType.INTEGER;
 import static io.stowage.model.type.DataType.TEXT;
 
+import io.stowage.columns.text.RegexMatcher;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
@@ -15,12 +16,11 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Declares the SQL functions and operators on text, including LIKE and regular expressions. */
 final class TextFunctionSignatures {
-  private static final Pattern HAS_GROUP = Pattern.compile("(?<!\\\\)\\((?!\\?)");
+
   private static final Literal EMPTY = Literal.text("");
 
   private TextFunctionSignatures() {}
@@ -46,7 +46,7 @@ final class TextFunctionSignatures {
         a ->
             ScalarFunctionResolver.call(
                 "*",
-                ScalarFunctionResolver.call("octet_length", a.get(0)),
+                ScalarFunctionResolver.call("octet_length", a.get(0).with(TypeDetail.Simple.NONE)),
                 BoundExpression.of(LiteralTyping.integer(8))));
     for (ScalarFunction trim : EnumSet.range(ScalarFunction.LTRIM, ScalarFunction.BTRIM)) {
       table.expr(
@@ -69,7 +69,11 @@ final class TextFunctionSignatures {
     table.plain(ScalarFunction.LENGTH, "T", INTEGER);
     table.alias("char_length", "length");
     table.alias("character_length", "length");
-    table.plain(ScalarFunction.OCTET_LENGTH, "T", INTEGER);
+    table.expr(
+        "octet_length",
+        1,
+        1,
+        a -> FunctionCall.of(ScalarFunction.OCTET_LENGTH, INTEGER, a.paddedText(0)));
     table.plain(ScalarFunction.ASCII, "T", INTEGER);
     table.plain(ScalarFunction.STRPOS, "TT", INTEGER);
     table.plain(ScalarFunction.STARTS_WITH, "TT", BOOLEAN);
@@ -86,15 +90,14 @@ final class TextFunctionSignatures {
     table.plain(ScalarFunction.TRANSLATE, "TTT", TEXT);
     table.plain(ScalarFunction.SPLIT_PART, "TTI", TEXT);
     table.expr("version", 0, 0, _ -> Literal.text("PostgreSQL 16.0 (Stowage)"));
-    table.expr("current_schema", 0, 0, _ -> Literal.text("public"));
+
     table.expr("current_database", 0, 0, _ -> Literal.text("stowage"));
     table.alias("current_catalog", "current_database");
   }
 
   private static void definePatterns(FunctionRegistry table) {
     table.expr("like", 2, 3, a -> like(a, text -> text));
-    table.expr(
-        "ilike", 2, 3, a -> like(a, text -> FunctionCall.of(ScalarFunction.LOWER, TEXT, text)));
+    table.expr("ilike", 2, 3, TextFunctionSignatures::likeInAnyCase);
     table.expr("regexp_like", 2, 3, a -> matches(a, ""));
     table.alias("~~", "like");
     table.alias("~~*", "ilike");
@@ -133,6 +136,15 @@ final class TextFunctionSignatures {
   }
 
   private static Expr join(FunctionArguments a) {
+    if (a.terms().stream().limit(2).anyMatch(JsonFunctionSignatures::isJsonb)
+        && a.terms().stream()
+            .limit(2)
+            .allMatch(
+                t -> JsonFunctionSignatures.isJsonb(t) || t instanceof BoundExpression.Untyped)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "|| of jsonb is not supported; to join texts, cast it to TEXT");
+    }
     if (a.terms().stream()
         .limit(2)
         .noneMatch(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.TEXT))) {
@@ -149,7 +161,7 @@ final class TextFunctionSignatures {
    * whole word.
    */
   private static Expr asText(BoundExpression term) {
-    Expr text = TypeCoercion.to(term, TEXT);
+    Expr text = TypeCoercion.to(PaddedText.shown(term), TEXT);
     return term.is(DataType.Kind.BOOLEAN)
         ? FunctionCall.of(ScalarFunction.LEFT, TEXT, text, LiteralTyping.integer(1))
         : text;
@@ -188,7 +200,7 @@ final class TextFunctionSignatures {
             && a.get(1) instanceof BoundExpression.Untyped untyped
             && untyped.text().isPresent();
     return isPattern
-        ? firstMatch(a, HAS_GROUP.matcher(a.constantText(1)).find() ? 1 : 0)
+        ? firstMatch(a, new RegexMatcher(a.constantText(1), "").hasGroups() ? 1 : 0)
         : FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1));
   }
 
@@ -228,14 +240,27 @@ final class TextFunctionSignatures {
   private static Expr like(FunctionArguments a, UnaryOperator<Expr> folding) {
     return FunctionCall.predicate(
         ScalarFunction.LIKE,
-        folding.apply(a.text(0)),
+        folding.apply(a.paddedText(0)),
         folding.apply(a.text(1)),
-        folding.apply(a.textOr(2, "\\")));
+        a.textOr(2, "\\"));
+  }
+
+  private static Expr likeInAnyCase(FunctionArguments a) {
+    // Folding the pattern would make an escape of a letter in the other case.
+    if (a.size() == 3 && a.constantText(2).matches("[a-zA-Z]")) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "ILIKE with a letter for its ESCAPE is not supported; use another character");
+    }
+    return like(a, text -> FunctionCall.of(ScalarFunction.LOWER, TEXT, text));
   }
 
   private static Expr matches(FunctionArguments a, String flags) {
     return FunctionCall.predicate(
-        ScalarFunction.REGEXP_LIKE, a.text(0), a.text(1), a.textOr(2, flags));
+        ScalarFunction.REGEXP_LIKE,
+        a.function().startsWith("regexp") ? a.text(0) : a.paddedText(0),
+        a.text(1),
+        a.textOr(2, flags));
   }
 
   private static Expr firstMatch(FunctionArguments a, int group) {

@@ -9,6 +9,7 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.List;
@@ -22,27 +23,43 @@ public final class TypeCoercion {
   private TypeCoercion() {}
 
   public static Expr explicit(BoundExpression term, ParsedTypeName name) {
-    DataType type = name.bare() ? fittingDecimal(term) : name.type();
-    if (term instanceof BoundExpression.Typed(Expr expr) && !isCastable(expr.type(), type)) {
+    return cast(term, name).value();
+  }
+
+  /** An explicit cast. */
+  public static BoundExpression cast(BoundExpression term, ParsedTypeName name) {
+    DataType type = name.type();
+    if (term instanceof BoundExpression.Typed(Expr expr, _) && !isCastable(expr.type(), type)) {
       throw new StowageException(
           SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(expr.type(), type));
     }
+    if (name.bare()) {
+      return OpenScaleDecimals.cast(term);
+    }
     Expr cast = to(term, type);
-    return name.length().isEmpty()
-        ? cast
-        : FunctionCall.of(
-            ScalarFunction.LEFT, type, cast, LiteralTyping.integer(name.length().getAsInt()));
+    if (name.length().isPresent()) {
+      cast =
+          FunctionCall.of(
+              ScalarFunction.LEFT, type, cast, LiteralTyping.integer(name.length().getAsInt()));
+    }
+    return new BoundExpression.Typed(
+        name.padded() ? PaddedText.trimmed(BoundExpression.of(cast)) : cast, TypeDetail.of(name));
   }
 
   /** As when a value is stored in a field. */
   public static Expr assign(BoundExpression term, Field field) {
-    if (term instanceof BoundExpression.Typed(Expr expr)
+    if (term instanceof BoundExpression.Typed(Expr expr, _)
         && !isAssignable(expr.type(), field.type())) {
       throw mismatch(
           "\"%s\" is of type %s but the value is of type %s; cast it"
               .formatted(field.name(), field.type(), expr.type()));
     }
-    return to(term, field.type());
+    if (field.rules().padded()) {
+      return PaddedText.trimmed(term);
+    }
+    return field.rules().fewestPlaces().isPresent()
+        ? OpenScaleDecimals.exactly(term, field.type())
+        : to(term, field.type());
   }
 
   public static Expr condition(BoundExpression term) {
@@ -64,12 +81,19 @@ public final class TypeCoercion {
       case BoundExpression.Untyped untyped -> untyped.as(type);
       case BoundExpression.Interval interval when type.equals(DataType.TEXT) ->
           IntervalFormatter.text(interval);
+      case BoundExpression.Typed(Expr number, TypeDetail detail)
+          when detail == TypeDetail.Simple.APPROXIMATE_NUMERIC && type.isInteger() ->
+          to(MathFunctionSignatures.roundedAwayFromZero(number), type);
+      case BoundExpression.Typed(_, TypeDetail.OpenScale _) when type.equals(DataType.TEXT) ->
+          OpenScaleDecimals.text(term);
       case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ ->
           to(term.value(), type);
     };
   }
 
-  public static Expr to(Expr expr, DataType type) {
+  public static Expr to(Expr value, DataType type) {
+    Expr expr =
+        type.kind() == Kind.DECIMAL ? OpenScaleDecimals.beforeRounding(value, type.scale()) : value;
     if (expr.type().equals(type)) {
       return expr;
     }
@@ -83,8 +107,12 @@ public final class TypeCoercion {
    */
   static Expr typedLike(BoundExpression term, DataType neighbour) {
     if (term instanceof BoundExpression.Untyped untyped) {
-      Optional<DataType> own = untyped.text().flatMap(LiteralTyping::decimalType);
-      return untyped.as(neighbour.kind() == Kind.DECIMAL ? own.orElse(neighbour) : neighbour);
+      if (neighbour.kind() != Kind.DECIMAL) {
+        return untyped.as(neighbour);
+      }
+      DataType type = untyped.text().flatMap(LiteralTyping::decimalType).orElse(neighbour);
+      untyped.text().ifPresent(text -> ValueTextFormat.parseExactly(type, text));
+      return untyped.as(type);
     }
     return term.value();
   }
@@ -152,10 +180,36 @@ public final class TypeCoercion {
     return type;
   }
 
-  private static DataType fittingDecimal(BoundExpression term) {
-    Expr expr = typedLike(term, ParsedTypeName.BARE_DECIMAL);
-    boolean exact = expr.type().isInteger() || expr.type().kind() == Kind.DECIMAL;
-    return exact ? DecimalTypeRules.typeOf(expr) : DataType.decimal(DataType.MAX_PRECISION, 15);
+  /**
+   * The constants of an IN list, which take one type together with the value that is sought if
+   * there are two or more. So a REAL can be in {@code (0.1, 0.2)}, although it equals neither.
+   */
+  public static List<BoundExpression> inList(BoundExpression sought, List<BoundExpression> list) {
+    List<BoundExpression> constants = list.stream().filter(BoundExpression::isConstant).toList();
+    if (constants.size() < 2 || !(sought instanceof BoundExpression.Typed(Expr value, _))) {
+      return list;
+    }
+    Expr widest = value;
+    for (BoundExpression constant : constants) {
+      if (constant instanceof BoundExpression.Typed(Expr expr, _)) {
+        widest = Literal.nullOf(common(widest, expr).orElse(widest.type()));
+      }
+    }
+    DataType type = widest.type();
+    return list.stream()
+        .map(
+            term ->
+                switch (term) {
+                  case BoundExpression.Untyped _ when type.kind() != value.type().kind() ->
+                      BoundExpression.of(typedLike(term, type));
+                  case BoundExpression.Typed(Expr expr, _)
+                      when term.isConstant()
+                          && type.equals(DataType.REAL)
+                          && isNumber(expr.type()) ->
+                      BoundExpression.of(to(expr, type));
+                  default -> term;
+                })
+        .toList();
   }
 
   private static boolean isAssignable(DataType from, DataType to) {

@@ -7,7 +7,6 @@ import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.Value;
-import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.cases.GoldenCaseFile;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -80,10 +79,7 @@ class SqlCaseFilesTest {
       text.add(
           IntStream.range(0, row.size())
               .mapToObj(
-                  i ->
-                      row.get(i).equals(Value.NULL)
-                          ? "NULL"
-                          : ValueTextFormat.format(fields.get(i).type(), row.get(i)))
+                  i -> row.get(i).equals(Value.NULL) ? "NULL" : fields.get(i).format(row.get(i)))
               .collect(Collectors.joining(" | ")));
     }
     return text.toString();

@@ -21,8 +21,9 @@ final class ReferenceNumericFunctions {
       throw new StowageException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
     int places = values.size() > 1 ? (int) real(values.getLast()) : 0;
-    if (values.getFirst() instanceof Value.Real(double first)) {
-      return new Value.Real(ofReals(function, first, real(values.getLast()), places));
+    if (values.getFirst() instanceof Value.Real || call.type().equals(DataType.DOUBLE)) {
+      return new Value.Real(
+          ofReals(function, real(values.getFirst()), real(values.getLast()), places));
     }
     return fit(
         ofExacts(call, exact(values.getFirst()), exact(values.getLast()), places), call.type());
@@ -103,6 +104,7 @@ final class ReferenceNumericFunctions {
       case EXP -> Math.exp(a);
       case LN -> Math.log(requiring(a, a <= 0, SqlState.INVALID_ARGUMENT_FOR_LOGARITHM));
       case LOG10 -> Math.log10(requiring(a, a <= 0, SqlState.INVALID_ARGUMENT_FOR_LOGARITHM));
+      case LOG -> Math.log(b) / Math.log(a);
       case SIN -> Math.sin(a);
       case COS -> Math.cos(a);
       case TAN -> Math.tan(a);

@@ -10,6 +10,8 @@ import io.stowage.model.layout.KeyHash;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -77,6 +79,12 @@ final class RowExpressionInterpreter {
       case GREATEST -> present(values.stream()).max(Value::compare).orElse(Value.NULL);
       case LEAST -> present(values.stream()).min(Value::compare).orElse(Value.NULL);
       case CAST -> cast(first, call.argument(0).type(), call.type());
+      case EXACT_CAST ->
+          ValueTextFormat.parseExactly(
+              call.type(),
+              first instanceof Value.Real(double real) && Double.isFinite(real)
+                  ? new BigDecimal(real, new MathContext(15)).toString()
+                  : ValueTextFormat.format(call.argument(0).type(), first));
       case ONLY_ROW -> onlyRow(first, last);
       case KEY_HASH -> new Value.Whole(KeyHash.of(values));
       case ADD_DAYS, ADD_MONTHS, ADD_MICROS, DIFFERENCE, EXTRACT, DATE_TRUNC, MAKE_DATE, TO_CHAR ->

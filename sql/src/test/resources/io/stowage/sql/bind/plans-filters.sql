@@ -54,7 +54,7 @@ Result [k, v, sum]
 # Nothing passes a limit.
 SELECT * FROM (SELECT k FROM a ORDER BY k LIMIT 3) l WHERE k > 1
 ----
-Result [k]
+Result [k] by [k]
   Filter k > 1
     Limit 3 by [k]
       Scan a [k]

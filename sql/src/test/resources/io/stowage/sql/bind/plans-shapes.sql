@@ -62,8 +62,8 @@ Result [rank, lead]
 # Stacked limits merge.
 SELECT k + 1 AS next FROM (SELECT k FROM a ORDER BY v LIMIT 10 OFFSET 2) l LIMIT 20 OFFSET 3
 ----
-Result [next]
-  Project [next := k + 1]
+Result [next] by [v]
+  Project [v, next := k + 1]
     Limit 7 offset 5 by [v]
       Scan a [k, v]
 

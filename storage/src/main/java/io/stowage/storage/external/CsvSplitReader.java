@@ -110,10 +110,10 @@ final class CsvSplitReader implements FileColumnReader {
                   .formatted(column.type(), SqlIdentifiers.quote(column.name()))));
     }
     try {
-      return DelimitedTextReader.parse(cells, position, width, column.type());
+      return DelimitedTextReader.parse(cells, position, width, column.field());
     } catch (StowageException e) {
       for (int cell = position; cell < cells.rows() * width; cell += width) {
-        DelimitedTextReader.check(lines, cells, cell, column.type());
+        DelimitedTextReader.check(lines, cells, cell, column.field());
       }
       throw e;
     }

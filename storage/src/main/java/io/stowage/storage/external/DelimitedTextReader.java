@@ -73,16 +73,16 @@ public final class DelimitedTextReader implements ExternalRowReader {
   private Batch parse(UnparsedCells cells) {
     List<Vector> columns = new ArrayList<>();
     for (int c = 0; c < fields.size(); c++) {
-      columns.add(parse(cells, c, fields.size(), fields.get(c).type()));
+      columns.add(parse(cells, c, fields.size(), fields.get(c)));
     }
     return Batch.of(cells.rows(), columns);
   }
 
   /** Parses one column of rows that have {@code width} cells each. Its errors name no place. */
-  static Vector parse(UnparsedCells cells, int column, int width, DataType type) {
-    return type.equals(DataType.TEXT)
+  static Vector parse(UnparsedCells cells, int column, int width, Field field) {
+    return field.type().equals(DataType.TEXT)
         ? texts(cells, column, width)
-        : values(cells, column, width, type);
+        : values(cells, column, width, field);
   }
 
   private static Vector texts(UnparsedCells cells, int column, int width) {
@@ -101,7 +101,8 @@ public final class DelimitedTextReader implements ExternalRowReader {
     return Utf8Validator.checked(texts.build());
   }
 
-  private static Vector values(UnparsedCells cells, int column, int width, DataType type) {
+  private static Vector values(UnparsedCells cells, int column, int width, Field field) {
+    DataType type = field.type();
     VectorBuilder values = VectorBuilder.of(type, cells.rows());
     for (int cell = column; cell < cells.rows() * width; cell += width) {
       if (cells.isNull(cell)) {
@@ -110,7 +111,7 @@ public final class DelimitedTextReader implements ExternalRowReader {
       }
       long usual = FastValueParser.read(type, cells.bytes(), cells.start(cell), cells.end(cell));
       if (usual == FastValueParser.NOT_PARSED) {
-        values.append(value(cells, cell, type));
+        values.append(value(cells, cell, field));
       } else if (values instanceof LongVectorBuilder longs) {
         longs.append(usual);
       } else if (values instanceof Int128VectorBuilder wides) {
@@ -122,23 +123,25 @@ public final class DelimitedTextReader implements ExternalRowReader {
     return values.build();
   }
 
-  private static Value value(UnparsedCells cells, int cell, DataType type) {
+  private static Value value(UnparsedCells cells, int cell, Field field) {
     cells.check(cell);
-    return ValueTextFormat.parse(type, cells.string(cell));
+    return field.rules().fewestPlaces().isPresent()
+        ? ValueTextFormat.parseExactly(field.type(), cells.string(cell))
+        : ValueTextFormat.parse(field.type(), cells.string(cell));
   }
 
   /** Cells are parsed column by column, but the error to report is the first in the input. */
   private void throwFirstError(UnparsedCells cells) {
     for (int cell = 0; cell < cells.rows() * fields.size(); cell++) {
-      check(lines, cells, cell, fields.get(cell % fields.size()).type());
+      check(lines, cells, cell, fields.get(cell % fields.size()));
     }
   }
 
   /** Throws an error with its line and column if a cell is not of this type. */
-  static void check(DelimitedLineReader lines, UnparsedCells cells, int cell, DataType type) {
+  static void check(DelimitedLineReader lines, UnparsedCells cells, int cell, Field field) {
     try {
       if (!cells.isNull(cell)) {
-        value(cells, cell, type);
+        value(cells, cell, field);
       }
     } catch (StowageException e) {
       throw lines.withLocation(cells, cell, e);

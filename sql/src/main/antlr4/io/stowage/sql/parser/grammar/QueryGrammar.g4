@@ -138,9 +138,9 @@ operand
   | operand operator='^' operand                                           # infix
   | operand operator=('*' | '/' | '%') operand                             # infix
   | operand operator=('+' | '-') operand                                   # infix
+  | operator='~' operand                                                   # prefix
   | operand operator=(OPERATOR | '~') operand                              # infix
   | operand 'operator' '(' ('pg_catalog' '.')? operator=~')' ')' operand   # qualifiedInfix
-  | operator='~' operand                                                   # prefix
   ;
 
 primary

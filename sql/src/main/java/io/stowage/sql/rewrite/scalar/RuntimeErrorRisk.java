@@ -51,7 +51,8 @@ public enum RuntimeErrorRisk {
       case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS, CEIL, FLOOR, ROUND, TRUNC, SIN, COS, TAN ->
           OVERFLOW;
       case ADD_DAYS, ADD_MONTHS, ADD_MICROS, DIFFERENCE, LPAD, RPAD, REPEAT -> OVERFLOW;
-      case POWER, SQRT, EXP, LN, LOG10, ASIN, ACOS, CHR, MAKE_DATE, ONLY_ROW -> ERROR;
+      case POWER, SQRT, EXP, LN, LOG10, LOG, ASIN, ACOS, CHR, MAKE_DATE, ONLY_ROW, EXACT_CAST ->
+          ERROR;
       case DIVIDE, MODULO, SPLIT_PART -> isPositive(last) ? NONE : ERROR;
       case SUBSTRING -> call.arguments().size() == 2 || isPositive(last) ? NONE : ERROR;
       case LIKE, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_SUBSTR ->
@@ -65,6 +66,7 @@ public enum RuntimeErrorRisk {
           DECODE,
           JSON_CHECK,
           JSON_NORMALIZE,
+          JSON_KEY,
           JSON_FIELD,
           JSON_ELEMENT,
           JSON_PATH_STEP,

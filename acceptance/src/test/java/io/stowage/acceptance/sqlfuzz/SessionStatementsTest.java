@@ -1,0 +1,149 @@
+package io.stowage.acceptance.sqlfuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
+import io.stowage.gateway.server.PostgresProtocolServer;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/**
+ * Statements whose meaning depends on the session, or that PostgreSQL cannot run in the same words.
+ */
+class SessionStatementsTest {
+  @AutoClose private final InProcessCluster cluster = new InProcessCluster(2);
+  @AutoClose private final PostgresProtocolServer gateway = cluster.listen("secret");
+
+  @AutoClose
+  private final Connection connection =
+      DriverManager.getConnection(
+          "jdbc:postgresql://127.0.0.1:%d/stowage?preferQueryMode=simple".formatted(gateway.port()),
+          "admin",
+          "secret");
+
+  SessionStatementsTest() throws SQLException {}
+
+  @Test
+  void aDefaultIsReadInTheZoneThatItsMessageSets() {
+    run("SET TIME ZONE 'UTC'");
+    run(
+        "SET TIME ZONE 'Europe/Berlin'; CREATE TABLE t (k int, a timestamptz DEFAULT '2024-03-01 12:00'); ALTER TABLE t ADD COLUMN b timestamptz DEFAULT '2024-03-01 12:00'");
+    run("INSERT INTO t (k) VALUES (1)");
+    assertThat(outcome("SELECT a, b FROM t"))
+        .isEqualTo("2024-03-01 12:00:00+01|2024-03-01 12:00:00+01");
+  }
+
+  @Test
+  void aTableThatIsFilledAsItIsMadeKeepsWhatItDeclares() {
+    assertThat(
+            copy(
+                "CREATE TABLE t (a int NOT NULL, b varchar(3) DEFAULT 'x', c char(3)) FROM STDIN (FORMAT csv)",
+                "1,abc,A    \n"))
+        .isEmpty();
+    assertThat(outcome("INSERT INTO t VALUES (NULL, 'a')")).isEqualTo("23502");
+    assertThat(outcome("INSERT INTO t VALUES (2, 'abcdef')")).isEqualTo("22001");
+    run("INSERT INTO t (a, c) VALUES (3, 'A')");
+    assertThat(outcome("SELECT b, c FROM t WHERE c = 'A' ORDER BY a")).isEqualTo("abc|A  , x|A  ");
+  }
+
+  @Test
+  void noWriteRoundsToAScaleThatNobodyWrote() {
+    run("CREATE TABLE declared (n numeric); CREATE TABLE computed AS SELECT 0.0 AS n");
+    String fine = "0.12345678901234567";
+    for (String table : List.of("declared", "computed")) {
+      assertThat(copy("COPY %s FROM STDIN".formatted(table), "0.125\n")).isEmpty();
+      assertThat(copy("COPY %s FROM STDIN".formatted(table), fine + "\n")).isEqualTo("22003");
+      assertThat(outcome("INSERT INTO %s VALUES (%s)".formatted(table, fine))).isEqualTo("22003");
+      assertThat(outcome("INSERT INTO %s VALUES ('%s')".formatted(table, fine))).isEqualTo("22003");
+      assertThat(outcome("UPDATE %s SET n = n * %s".formatted(table, fine))).isEqualTo("22003");
+      assertThat(outcome("SELECT max(n) FROM " + table)).isEqualTo("0.125");
+    }
+    assertThat(outcome("SELECT n / 30000000000000000000 FROM declared")).isEqualTo("22003");
+  }
+
+  @Test
+  void theSearchPathReachesIndexesSubpartitionsAndJobs() {
+    run("CREATE SCHEMA staging");
+    run("SET search_path = staging");
+    run("CREATE TABLE t (k int, day date) SUBPARTITIONED BY (day)");
+    run("CREATE INDEX ON t (k)");
+    run("INSERT INTO t VALUES (1)");
+    run("CREATE VIEW v AS SELECT current_schema() AS name");
+    for (String query :
+        List.of(
+            "SELECT current_schema() FROM t",
+            "SELECT current_schema() FROM staging.t",
+            "SELECT name FROM staging.v")) {
+      assertThat(outcome(query)).isEqualTo("staging");
+    }
+  }
+
+  @Test
+  void aSettingThatWouldHaveNoEffectIsRefused() {
+    assertThat(outcome("SET IntervalStyle = iso_8601")).isEqualTo("22023");
+    assertThat(outcome("SET extra_float_digits = 0")).isEqualTo("22023");
+    run("SET IntervalStyle = postgres; SET extra_float_digits = 3");
+  }
+
+  @Test
+  void aQueryOfTheCatalogsFollowsTheRulesOfAJob() {
+    run("CREATE TABLE a (x int); CREATE TABLE b (y int, z int)");
+    String columns = " FROM information_schema.columns WHERE table_name IN ('a', 'b')";
+    assertThat(outcome("SELECT table_name, count(*)" + columns)).isEqualTo("42803");
+    assertThat(outcome("SELECT table_name" + columns + " GROUP BY upper(table_name)"))
+        .isEqualTo("42803");
+    assertThat(
+            outcome("SELECT count(*)" + columns + " GROUP BY table_schema HAVING table_name = 'a'"))
+        .isEqualTo("42803");
+    assertThat(outcome("SELECT upper(table_name), count(*)" + columns + " GROUP BY 1 ORDER BY 1"))
+        .isEqualTo("A|1, B|2");
+    assertThat(outcome("SELECT relname FROM pg_class WHERE relname = 'a' GROUP BY oid"))
+        .isEqualTo("a");
+    assertThat(outcome("SELECT 0.1::real = 0.1, 0.1::real IN (0.1, 0.2) FROM pg_class LIMIT 1"))
+        .isEqualTo("f|t");
+    assertThat(outcome("SELECT json_build_object('a', NULL)")).isEqualTo("0A000");
+  }
+
+  private void run(String sql) {
+    assertThat(outcome(sql)).as(sql).isEmpty();
+  }
+
+  /** The rows, or the SQLSTATE. */
+  private String outcome(String sql) {
+    try (Statement statement = connection.createStatement()) {
+      StringJoiner rows = new StringJoiner(", ");
+      for (boolean hasRows = statement.execute(sql); hasRows && statement.getResultSet().next(); ) {
+        ResultSet result = statement.getResultSet();
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row.toString());
+      }
+      return rows.toString();
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
+  private String copy(String sql, String lines) {
+    try {
+      connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(lines));
+      return "";
+    } catch (SQLException e) {
+      return e.getSQLState();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

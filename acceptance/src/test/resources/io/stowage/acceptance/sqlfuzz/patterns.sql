@@ -1,0 +1,17 @@
+SELECT substring('call (555) now' FROM '[(][0-9]+[)]'), substring('C:\logs' FROM '\\([a-z]+)'), regexp_substr('what?', 'wh|what[*?]');
+SELECT substring('Mrs. Smith' FROM '^(Mr|Mrs).*'), regexp_replace('12kg', '^([0-9]+)(k|kg)(.*)$', '\2'), regexp_replace('a-b-c', '(.*?)-(.*)', '[\1][\2]');
+SELECT regexp_replace('abc01234xyz', '(.*)(\d+?)(.*)', '[\1][\2][\3]'), regexp_replace('aaa', '(a+)+', '[\1]'), regexp_replace('abab', '(a|ab|b)*', '[\1]');
+SELECT 'É' ~* 'é', 'K' ~* '[^k]', regexp_like(E'a\nb', 'a[^x]b', 'n'), 'a' ~ '[[=a=]]', E'\013' ~ '\s', 'a' ~ '(?i)A', 'a{' ~ 'a{', '-' ~ '[\w-]';
+SELECT 'a' ~ '\pL';
+SELECT 'a' ~ 'a**';
+SELECT 'a' ~ '[z-a]';
+CREATE TABLE moments (at timestamp);
+INSERT INTO moments VALUES ('2024-12-30 15:06:07.091'), ('0005-08-01 00:00:00.000001 BC');
+SELECT to_char(at, 'HH12:MI A.M. p.m. B.C. IYY-IW IY I IDDD Y,YYY TMMonth tmday SS.FF3 FF1 FMMS FMUS RM FMrm CC DDth MonTH DDSP') FROM moments ORDER BY at;
+SELECT to_char(at, 'FXYYYY \"YYYY\" "a\"b" Yyyy FM. \'), to_char(at, '') FROM moments ORDER BY at;
+CREATE TABLE documents (id int, payload text);
+INSERT INTO documents VALUES (1, '{"weight": 10, "to": {"zip": 1}}'), (2, '{"weight": 9}'), (3, '{"weight": 10.0}');
+SELECT payload::jsonb -> 'weight' = '10.00'::jsonb, payload::jsonb -> 'to' = '{"zip":1}', payload::jsonb -> 'weight' IN ('9.0', '1e1') FROM documents ORDER BY id;
+SELECT count(*) FROM (SELECT payload::jsonb -> 'weight' AS weight FROM documents) q GROUP BY weight ORDER BY 1;
+SELECT payload::jsonb -> 'to', count(DISTINCT payload::jsonb -> 'weight') FROM documents GROUP BY 1 ORDER BY 2;
+SELECT count(*) FROM (SELECT DISTINCT payload::jsonb -> 'weight' FROM documents) q;

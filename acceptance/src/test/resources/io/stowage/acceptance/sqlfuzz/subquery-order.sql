@@ -1,0 +1,12 @@
+CREATE TABLE stops /*+ PARTITIONED BY HASH (depot) */ AS SELECT i AS seq, md5(i::text) AS depot FROM generate_series(1, 12) i;
+SELECT string_agg(left(depot, 2), '>') FROM (SELECT depot FROM stops ORDER BY seq) q;
+SELECT seq FROM (SELECT seq FROM stops ORDER BY seq DESC) q LIMIT 2 OFFSET 1;
+SELECT seq FROM (SELECT * FROM (SELECT seq FROM stops ORDER BY depot) q WHERE seq > 2) r;
+SELECT seq, row_number() OVER (), lag(seq) OVER (), rank() OVER (), sum(seq) OVER (), sum(seq) OVER (ROWS 1 PRECEDING), string_agg(seq::text, '') OVER () FROM (SELECT seq FROM stops ORDER BY depot DESC) q ORDER BY 1;
+WITH sorted AS (SELECT seq FROM stops ORDER BY depot) SELECT (SELECT string_agg(seq::text, ',') FROM sorted), (SELECT seq FROM sorted LIMIT 1);
+SELECT seq, (SELECT depot FROM (SELECT depot FROM stops i WHERE i.seq < o.seq ORDER BY i.seq DESC) q LIMIT 1) FROM stops o ORDER BY 1;
+(SELECT seq FROM stops ORDER BY depot) LIMIT 3;
+SELECT count(*), row_number() OVER () FROM (SELECT seq FROM stops ORDER BY depot) q;
+CREATE TEMPORARY VIEW latest AS SELECT depot FROM stops ORDER BY seq DESC;
+CREATE TEMPORARY VIEW shortened AS SELECT left(depot, 3) FROM latest;
+SELECT * FROM shortened LIMIT 2;

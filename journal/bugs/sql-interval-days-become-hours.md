@@ -1,0 +1,12 @@
+# A day became 24 hours in CASE, aggregates and windows
+
+**Scripts.** `sql-interval-days-become-hours`
+
+**How it showed.** Across a change of the clocks, noon plus a chosen `1 day` was 13:00.
+
+**Cause.** Only an interval's microseconds were passed on.
+
+**Fix.** CASE and sums treat each part on its own. What picks one of several intervals gets a DECIMAL with the days after the point. A group takes its
+key's days from any row. A RANGE of days is refused where days differ in length, and so is `sum(DISTINCT)` of days.
+
+**Test.** `intervals.sql` of `ScriptsAgreeWithPostgresTest`.

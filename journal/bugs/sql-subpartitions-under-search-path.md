@@ -1,0 +1,11 @@
+# SUBPARTITIONED BY failed under a search path
+
+**Scripts.** `sql-subpartitions-under-search-path`
+
+**How it showed.** 42P01 for a table "sales.subpartitioned".
+
+**Cause.** A made-up name was resolved by the session's path.
+
+**Fix.** It is resolved in `public`.
+
+**Test.** `SessionStatementsTest`.

@@ -1,0 +1,11 @@
+# A column merged by USING kept one side's type
+
+**Scripts.** `sql-using-keeps-narrow-type`
+
+**How it showed.** `k / 2` truncated after a left join of an INTEGER with a DECIMAL.
+
+**Cause.** The kept side was copied without a cast.
+
+**Fix.** It is cast to the common type, unless both are integers.
+
+**Test.** `numeric.sql` of `ScriptsAgreeWithPostgresTest`.

@@ -1,0 +1,99 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.ParsedTypeName;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntBinaryOperator;
+
+/**
+ * What PostgreSQL's type of an expression says beyond its {@link DataType}. A CHAR(4), a jsonb and
+ * a text are all TEXT in a plan, so the binder writes out how they differ: with a CHAR(4), {@code
+ * code = 'AB '} becomes {@code code = 'AB'}, and {@code SELECT code} becomes {@code SELECT
+ * rpad(code, 4)}.
+ */
+public sealed interface TypeDetail {
+  /** The details that have no size. */
+  enum Simple implements TypeDetail {
+    NONE,
+    /**
+     * A DECIMAL whose scale the user wrote, and to which a table that is made of it may therefore
+     * round.
+     */
+    DECLARED_SCALE,
+    /**
+     * A DOUBLE that is a NUMERIC in PostgreSQL, such as the variance of integers, and so rounds
+     * half away from zero.
+     */
+    APPROXIMATE_NUMERIC,
+    /** Its trailing spaces count, except against a CHAR(n). */
+    VARCHAR,
+    JSONB
+  }
+
+  /**
+   * A DECIMAL whose scale only leaves room for digits. Trailing zeros are shown up to so many
+   * places.
+   */
+  record OpenScale(int fewestPlaces) implements TypeDetail {}
+
+  /** A CHAR(n), held without trailing spaces. */
+  record Padded(OptionalInt length) implements TypeDetail {}
+
+  static TypeDetail of(Field field) {
+    FieldConstraints rules = field.rules();
+    return rules.fewestPlaces().isPresent()
+        ? new OpenScale(rules.fewestPlaces().getAsInt())
+        : of(new ParsedTypeName(field.type(), false, rules.length(), rules.padded()));
+  }
+
+  static TypeDetail of(ParsedTypeName name) {
+    if (name.type().kind() == DataType.Kind.DECIMAL) {
+      return name.bare() ? new OpenScale(0) : Simple.DECLARED_SCALE;
+    }
+    if (name.padded()) {
+      return new Padded(name.length());
+    }
+    return name.length().isPresent() ? Simple.VARCHAR : Simple.NONE;
+  }
+
+  /** That of a value which is one of these, as in a CASE or a UNION. */
+  static TypeDetail common(List<BoundExpression> terms, DataType type) {
+    List<BoundExpression> present =
+        terms.stream().filter(term -> !term.equals(BoundExpression.Untyped.NULL)).toList();
+    List<TypeDetail> details = present.stream().map(BoundExpression::detail).distinct().toList();
+    if (details.size() == 1
+        && present.stream().map(BoundExpression::typeName).distinct().count() == 1) {
+      return details.getFirst();
+    }
+    if (details.contains(Simple.JSONB)) {
+      return Simple.JSONB;
+    }
+    if (!details.isEmpty() && details.stream().allMatch(Padded.class::isInstance)) {
+      return new Padded(OptionalInt.empty());
+    }
+    return type.kind() == DataType.Kind.DECIMAL ? openScale(present, Math::max) : Simple.NONE;
+  }
+
+  /** An open scale if any of the numbers has one, with their places combined. */
+  static TypeDetail openScale(List<BoundExpression> numbers, IntBinaryOperator combined) {
+    return numbers.stream().anyMatch(number -> number.detail() instanceof OpenScale)
+        ? new OpenScale(numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined))
+        : Simple.NONE;
+  }
+
+  /** How many places a number shows at least. */
+  static int fewestPlaces(BoundExpression number) {
+    return switch (number) {
+      case BoundExpression.Typed(Expr expr, OpenScale(int places)) ->
+          Math.min(places, expr.type().scale());
+      case BoundExpression.Typed(Expr expr, _) -> expr.type().scale();
+      case BoundExpression.Untyped untyped ->
+          untyped.text().flatMap(LiteralTyping::decimalType).map(DataType::scale).orElse(0);
+      case BoundExpression.Interval _, BoundExpression.ArrayElements _ -> 0;
+    };
+  }
+}

@@ -4,17 +4,18 @@ import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Splits a task that would scan far more than its share of a table into several, one for each core
- * of its worker. Each reads a portion of the files' row groups, so this is only valid where rows
- * are processed independently.
+ * of its worker. This is only valid where rows are processed independently. The tasks read
+ * consecutive stretches, since the sequence of the files may be the order of the table.
  */
 final class LargeScanSplitter {
   /** Two row groups. */
@@ -52,14 +53,31 @@ final class LargeScanSplitter {
         leaf.node().distribution() instanceof Distribution.Scattered
             ? assignment
             : assignment.preferring(candidate.get());
-    return IntStream.range(0, count)
-        .mapToObj(
-            index ->
-                new AssignedInput.Files(
-                    files.table(),
-                    files.files(),
-                    new TaskInput.Portion(index, count),
-                    files.firstRowIds()))
+    return stretches(files, count).stream()
         .map(stretch -> placed.with(Map.of(leaf.number(), stretch)));
+  }
+
+  /** About {@code count} stretches, each either some whole files or a portion of one large file. */
+  private static List<AssignedInput.Files> stretches(AssignedInput.Files input, int count) {
+    List<DataFile> files = input.files();
+    double share = (double) files.stream().mapToLong(DataFile::rows).sum() / count;
+    IntUnaryOperator portionsOf = file -> (int) Math.round(files.get(file).rows() / share);
+    List<AssignedInput.Files> stretches = new ArrayList<>();
+    for (int from = 0, to = 0; from < files.size(); from = to) {
+      long rows = files.get(to++).rows();
+      while (rows < share && to < files.size() && portionsOf.applyAsInt(to) == 0) {
+        rows += files.get(to++).rows();
+      }
+      int portions = Math.max(1, portionsOf.applyAsInt(from));
+      for (int index = 0; index < portions; index++) {
+        stretches.add(
+            new AssignedInput.Files(
+                input.table(),
+                files.subList(from, to),
+                new TaskInput.Portion(index, portions),
+                input.firstRowIds().isEmpty() ? List.of() : input.firstRowIds().subList(from, to)));
+      }
+    }
+    return stretches;
   }
 }

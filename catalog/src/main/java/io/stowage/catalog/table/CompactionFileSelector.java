@@ -11,10 +11,12 @@ import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,8 +42,9 @@ public final class CompactionFileSelector {
   public record FileMerge(int partition, WorkerId worker, List<DataFile> files) {}
 
   /**
-   * What one job wrote into one partition. Its files are merged all together or not at all, because
-   * their sequence may be all that records the order of a table made with ORDER BY.
+   * What one job wrote into one partition, on the same workers. The files of one task are always in
+   * one run, and are merged all together or not at all, because their sequence may be all that
+   * records the order of a table made with ORDER BY.
    */
   private record Run(List<DataFile> files, long bytes) {
     boolean isWorthPurging(CompactionPolicy policy) {
@@ -73,7 +76,7 @@ public final class CompactionFileSelector {
             manifest.layouts().values().stream()
                 .map(layout -> layout.remainder().contains(file.id()))
                 .toList();
-    return groups(manifest.files().stream().filter(this::canBeReplaced).toList(), coverage).stream()
+    return groups(manifest.files(), coverage).stream()
         .map(files -> select(files, manifest.table().layout().partitioning()))
         .max(Comparator.comparingInt(CompactionFileSelector::fileCount))
         .orElse(List.of());
@@ -162,11 +165,19 @@ public final class CompactionFileSelector {
 
   /** Among workers that hold equally many runs, a file's writer comes before its other holders. */
   private List<Map.Entry<WorkerId, List<Run>>> runsByHolder(List<DataFile> files) {
+    Map<FileId, List<WorkerId>> mergers = new HashMap<>();
+    for (List<DataFile> ofTask :
+        groups(files, file -> List.of(file.id().attempt(), file.id().task()))) {
+      List<WorkerId> able = workersThatCanMerge(ofTask);
+      ofTask.forEach(file -> mergers.put(file.id(), able));
+    }
+    Function<DataFile, List<WorkerId>> mergersOf =
+        file -> Objects.requireNonNull(mergers.get(file.id()));
     Map<WorkerId, List<Run>> byHolder = new LinkedHashMap<>();
     for (List<DataFile> own :
-        groups(files, file -> List.of(file.id().attempt(), Set.copyOf(liveHolders(file))))) {
+        groups(files, file -> List.of(file.id().attempt(), Set.copyOf(mergersOf.apply(file))))) {
       Run run = new Run(own, own.stream().mapToLong(DataFile::size).sum());
-      for (WorkerId holder : liveHolders(own.getFirst())) {
+      for (WorkerId holder : mergersOf.apply(own.getFirst())) {
         byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(run);
       }
     }
@@ -175,8 +186,13 @@ public final class CompactionFileSelector {
         .toList();
   }
 
-  private List<WorkerId> liveHolders(DataFile file) {
-    return file.readers().stream().filter(topology::serves).toList();
+  private List<WorkerId> workersThatCanMerge(List<DataFile> files) {
+    return files.stream().allMatch(this::canBeReplaced)
+        ? files.getFirst().readers().stream()
+            .filter(topology::serves)
+            .filter(worker -> files.stream().allMatch(file -> file.readers().contains(worker)))
+            .toList()
+        : List.of();
   }
 
   static int fileCount(List<FileMerge> merges) {

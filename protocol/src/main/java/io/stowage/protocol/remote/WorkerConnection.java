@@ -63,6 +63,12 @@ final class WorkerConnection {
 
   private static final int MOST_RESENDS = 8;
 
+  /**
+   * A connection that falls silent takes 20 seconds to give up. If a second one does too, the link
+   * counts as cut for that call, whatever pings say: it may be dropping only large packets.
+   */
+  private static final int MOST_SILENT_CONNECTIONS = 2;
+
   private final WorkerId worker;
   private final RpcTransport transport;
   private final WorkerDirectory directory;
@@ -96,16 +102,16 @@ final class WorkerConnection {
     CompletableFuture<R> result = pending.add(new CompletableFuture<>());
     send(
         () -> stub.start(method, request, options.deadline(), decoder),
-        options.idempotent(),
         MOST_RESENDS,
+        options.idempotent() ? MOST_SILENT_CONNECTIONS : 1,
         result);
     return result;
   }
 
   private <R> void send(
       Supplier<CompletableFuture<R>> call,
-      boolean idempotent,
       int resendsLeft,
+      int silencesLeft,
       CompletableFuture<R> result) {
     CompletableFuture<R> answer = call.get();
     var _ = result.whenComplete((_, _) -> answer.cancel(false));
@@ -118,8 +124,9 @@ final class WorkerConnection {
               } else if (resendsLeft > 0
                   && !result.isDone()
                   && failure.getCause() instanceof StalledConnectionException stall
-                  && (idempotent || !stall.wasEstablished())) {
-                send(call, idempotent, resendsLeft - 1, result);
+                  && (silencesLeft > 1 || !stall.wasEstablished())) {
+                send(
+                    call, resendsLeft - 1, silencesLeft - (stall.wasEstablished() ? 1 : 0), result);
               } else {
                 result.completeExceptionally(failure);
               }

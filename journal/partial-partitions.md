@@ -31,8 +31,6 @@ The old code ran first, after a few idle minutes, and the jobs of its first minu
 not confirm that this explains it, so the gain may be overstated. The jobs sent in the minute in which the cut began still had a p99 of 46 s, which is over the target of three times the usual.
 
 ## What is left
-- Both ends of a broken link are blamed, so here up to 48 workers were left out where 8 would have been enough.
-- [The run on 1,000 machines](../docs/scale.md#one-thousand-machines), which did not have the list, met one or two broken links in a hundred. They led to about 160 machines, which the list could
-  just have held; that was not tried. Within one attempt, a worker that one reader cannot reach is lost for all readers, and a job fails when all holders of a file are lost.
-  Reading through a third worker would avoid that.
+- A single broken link no longer puts either end on the list: [rows are forwarded round it](bugs/job-one-broken-link-fails-writes.md). The list holds the workers that nobody
+  reaches, that reach few others, or whose tasks hang. The table above was measured before that.
 - Each coordinator keeps its own list, and no system table shows it.

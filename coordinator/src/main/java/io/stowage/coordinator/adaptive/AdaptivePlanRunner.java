@@ -35,6 +35,7 @@ import io.stowage.protocol.engine.AttemptExecution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Runs the plan of one attempt, in waves. A wave runs every stage whose inputs are ready, and
@@ -236,14 +237,26 @@ public final class AdaptivePlanRunner {
     } else if (last.plan().operator() instanceof TableWrite write) {
       output = new ExecutedPlanOutput.Files(contents(write, last));
     } else {
-      dispatcher.recomputeLostOutputs(List.of(last.id()));
-      List<TaskOutput> outputs =
-          last.taskOutputs().stream()
-              .filter(taskOutput -> taskOutput.measure().rows() > 0)
-              .toList();
-      output = new ExecutedPlanOutput.Rows(((ResultSink) last.plan().operator()).fields(), outputs);
+      output = rows(last);
     }
     return new ExecutedPlan(output, replanner.plan(), budget.measured(), jobMetrics(last));
+  }
+
+  private ExecutedPlanOutput.Rows rows(StageExecution last) throws InterruptedException {
+    dispatcher.recomputeLostOutputs(List.of(last.id()));
+    List<TaskOutput> all = last.taskOutputs();
+    List<Integer> filled =
+        IntStream.range(0, all.size())
+            .filter(task -> all.get(task).measure().rows() > 0)
+            .boxed()
+            .toList();
+    return new ExecutedPlanOutput.Rows(
+        ((ResultSink) last.plan().operator()).fields(),
+        filled.stream().map(all::get).toList(),
+        (position, lost) -> {
+          dispatcher.replaceOutputs(last, filled.get(position), lost.worker());
+          return last.taskOutputs().get(filled.get(position));
+        });
   }
 
   private TableChange.TableContents contents(TableWrite write, StageExecution stage) {

@@ -9,7 +9,14 @@ import java.util.List;
 /** The output of a plan that has run. */
 public sealed interface ExecutedPlanOutput {
   /** A query's result, still on the workers. Its rows are in the order of the task outputs. */
-  record Rows(List<Field> fields, List<TaskOutput> taskOutputs) implements ExecutedPlanOutput {}
+  record Rows(List<Field> fields, List<TaskOutput> taskOutputs, Recovery recovery)
+      implements ExecutedPlanOutput {}
+
+  /** Computes the outputs of a result again, for as long as its attempt is open. */
+  interface Recovery {
+    /** Returns a replacement for the output at this position, which its worker did not deliver. */
+    TaskOutput replace(int position, TaskOutput lost) throws InterruptedException;
+  }
 
   /** Files outside the cluster, in the order of their tasks and not yet published. */
   record ExternalFiles(List<WrittenObject> objects) implements ExecutedPlanOutput {}

@@ -80,6 +80,15 @@ public final class CopyInputLoader {
     this.topologies = topologies;
     ClusterTopology topology = topologies.get();
     this.workers = new ArrayList<>(topology.up().stream().map(RegisteredWorker::id).toList());
+    // A chunk has one holder, which no later step of the attempt could do without.
+    workers.removeAll(
+        execution
+            .clusterLoad()
+            .recentlyUnreachable(
+                id -> topology.worker(id).map(RegisteredWorker::incarnation).orElse(-1L))
+            .stream()
+            .limit(workers.size() / 2)
+            .toList());
     this.partitions = Math.clamp(spool.chunks(), 1, topology.placement().slices());
     this.mostKilobytes =
         topology.up().stream().mapToLong(worker -> worker.spec().memory()).sum()

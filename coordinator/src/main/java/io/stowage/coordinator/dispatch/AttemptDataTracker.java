@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import com.google.common.collect.Lists;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -7,6 +8,7 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.coordinator.external.ExternalData;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.DataLocations;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.layout.TablePartitioning;
@@ -29,11 +31,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
  * Tracks where one attempt's data is: the replicas of its pinned files, the outputs of its finished
- * tasks, and the workers and replicas that have failed during it.
+ * tasks, and the workers, links and replicas that have failed during it.
  */
 public final class AttemptDataTracker implements DataLocations {
   /** An attempt avoids at most one worker in this many. */
@@ -49,6 +52,7 @@ public final class AttemptDataTracker implements DataLocations {
   private final Set<WorkerId> avoided = new HashSet<>();
   private final Set<FileReplica> damaged = new LinkedHashSet<>();
   private final Set<WorkerId> usable = new HashSet<>();
+  private final BrokenLinks links = new BrokenLinks(this::usableWorkers);
   private ClusterTopology topology;
 
   /** One worker's copy of a file. */
@@ -138,6 +142,36 @@ public final class AttemptDataTracker implements DataLocations {
   @Override
   public List<TaskOutput> taskOutputs(int stageId) {
     return stage(stageId).taskOutputs();
+  }
+
+  /** The outputs of each stage, with a forwarded copy wherever that serves the reader better. */
+  IntFunction<List<TaskOutput>> outputsFor(WorkerId reader) {
+    return stageId ->
+        Lists.transform(
+            stage(stageId).runs(), run -> run.outputFor(reader, this).orElseGet(run::output));
+  }
+
+  /** The tasks whose outputs an input reads. */
+  List<TaskExecution> producersOf(AssignedInput input) {
+    return switch (input) {
+      case AssignedInput.AllSenders(int stageId) -> stage(stageId).runs();
+      case AssignedInput.LocalOutputs(int stageId, List<Integer> outputs) ->
+          Lists.transform(outputs, stage(stageId).runs()::get);
+      case AssignedInput.AlignedOutputs(int stageId, List<Integer> outputs) ->
+          Lists.transform(outputs, stage(stageId).runs()::get);
+      case AssignedInput.SomeSenders(int stageId, List<Integer> outputs, boolean _) ->
+          Lists.transform(outputs, stage(stageId).runs()::get);
+      case AssignedInput.Files _, AssignedInput.External _, AssignedInput.GeneratedRange _ ->
+          List.of();
+    };
+  }
+
+  BrokenLinks links() {
+    return links;
+  }
+
+  List<WorkerId> usableWorkers() {
+    return topology.workers().keySet().stream().filter(this::isUsable).toList();
   }
 
   public StageExecution stage(int id) {

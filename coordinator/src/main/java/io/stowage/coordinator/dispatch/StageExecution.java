@@ -3,9 +3,13 @@ package io.stowage.coordinator.dispatch;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
@@ -132,6 +136,35 @@ public final class StageExecution {
               node, new AssignedInput.SomeSenders(relayId, relays.readBy().get(i), false));
     }
     return new StageExecution(relayId, relays.plan(), Optional.empty(), relays.assignments());
+  }
+
+  /** A stage whose tasks each fetch one of this stage's outputs, and keep it as their own. */
+  StageExecution forwarding(List<TaskRouter.Forward> forwards, int forwardingId) {
+    List<Column> own = plan.columns();
+    List<Column> columns =
+        IntStream.range(0, own.size())
+            .mapToObj(i -> new Column(i + 1, own.get(i).name(), own.get(i).type()))
+            .toList();
+    DeliveredProperties any = new DeliveredProperties(Distribution.SCATTERED, List.of());
+    PhysicalPlan scan =
+        new PhysicalPlan(MaterializedScan.whole(id, columns), List.of(), any, DataSize.ZERO);
+    return new StageExecution(
+        forwardingId,
+        new PhysicalPlan(
+            new Exchange(new ExchangeKind.Gather()), List.of(scan), any, DataSize.ZERO),
+        Optional.empty(),
+        forwards.stream()
+            .map(
+                forward ->
+                    new TaskAssignment(
+                        Optional.empty(),
+                        0,
+                        Map.of(
+                            0,
+                            new AssignedInput.SomeSenders(
+                                id, List.of(forward.output().index()), false)),
+                        List.of(forward.target())))
+            .toList());
   }
 
   List<TaskExecution> runs() {

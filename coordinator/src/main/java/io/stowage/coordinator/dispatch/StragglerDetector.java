@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
  * Finds the task batches that have taken so much longer than the others of their stage that a
  * speculative copy is worth starting. Time in which a batch may have been waiting for the network
  * does not count, because a second copy would move the same bytes over the same links.
+ *
+ * <p>It also finds the batches that hang, as on a failing disk, whatever the others of their stage
+ * have done.
  */
 final class StragglerDetector {
   static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
@@ -25,9 +28,17 @@ final class StragglerDetector {
   private static final int ALWAYS_FEW = 4;
   private static final int ENDED_FOR_EACH_STRAGGLER = 20;
 
+  private final long attempt;
   private final Map<StageExecution, List<Long>> durations = new HashMap<>();
   private Map<WorkerTaskBatch, Long> computingNanos = Map.of();
   private OptionalLong sampledAt = OptionalLong.empty();
+
+  /** For how long each batch has now made no progress. */
+  private Map<WorkerTaskBatch, Long> stalledNanos = Map.of();
+
+  StragglerDetector(long attempt) {
+    this.attempt = attempt;
+  }
 
   /** Adds the time since the last sample to the calls that are not waiting for the network. */
   void sample(Collection<WorkerTaskBatch> running, ClusterLoad load, long now) {
@@ -35,13 +46,33 @@ final class StragglerDetector {
       return;
     }
     Map<WorkerTaskBatch, Long> updated = new HashMap<>();
+    Map<WorkerTaskBatch, Long> stalled = new HashMap<>();
     for (WorkerTaskBatch batch : running) {
       long elapsed = Math.min(now - sampledAt.orElse(now), now - batch.startedAt());
       long added = mayWaitForNetwork(batch, load, now) ? 0 : elapsed;
       updated.put(batch, computingNanos.getOrDefault(batch, 0L) + added);
+      if (isStalled(batch, load)) {
+        stalled.put(batch, stalledNanos.getOrDefault(batch, 0L) + elapsed);
+      }
     }
+    stalledNanos = stalled;
     computingNanos = updated;
     sampledAt = OptionalLong.of(now);
+  }
+
+  boolean isHung(WorkerTaskBatch batch) {
+    return stalledNanos.getOrDefault(batch, 0L) >= HUNG.toNanos();
+  }
+
+  /** Tasks that are computed, and whose network is idle, can only be waiting for a disk to sync. */
+  private boolean isStalled(WorkerTaskBatch batch, ClusterLoad load) {
+    return load.activity(batch.worker()).stages().stream()
+        .filter(stage -> stage.attempt() == attempt && stage.stage() == batch.stage().id())
+        .anyMatch(
+            stage ->
+                stage.stalled()
+                    || (stage.computedTasks() == batch.tasks().size()
+                        && !load.networkMayDelay(batch.worker())));
   }
 
   void ended(WorkerTaskBatch batch, long now) {

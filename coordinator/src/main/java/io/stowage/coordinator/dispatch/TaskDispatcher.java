@@ -24,6 +24,7 @@ import io.stowage.protocol.engine.TaskOutcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,10 +32,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,12 +45,13 @@ import java.util.stream.Stream;
 /**
  * Runs the stages of one attempt on the workers. A task that fails because of its worker is run
  * again on another worker that holds its data. A task output that is lost is never waited for: it
- * is recomputed when a later task needs it, and so are its own lost inputs, recursively.
+ * is recomputed when a later task needs it, and so are its own lost inputs, recursively. A broken
+ * link loses nothing: {@link TaskRouter} has outputs forwarded round it.
  */
 public final class TaskDispatcher {
-  private static final int MOST_LAUNCHES = 8;
-
-  /** Stages of relays have ids of their own, apart from the plan's. */
+  /**
+   * Stages of relays, and those that forward outputs, have ids of their own, apart from the plan's.
+   */
   private static final int FIRST_RELAY_ID = 1 << 21;
 
   private final long attempt;
@@ -56,8 +60,12 @@ public final class TaskDispatcher {
   private final DispatchClock clock;
   private final DispatchListener listener;
   private final TaskMessageBuilder messages;
-  private final StragglerDetector stragglers = new StragglerDetector();
+  private final TaskRouter router;
+  private final StragglerDetector stragglers;
   private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
+
+  /** For each task that forwards an output, the task that made the output. */
+  private final Map<TaskExecution, TaskExecution> originals = new HashMap<>();
 
   /** Holds at most one entry for each running call. */
   private final BlockingQueue<WorkerTaskBatch> ended = new LinkedBlockingQueue<>();
@@ -87,6 +95,8 @@ public final class TaskDispatcher {
     this.clock = clock;
     this.listener = listener;
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
+    this.router = new TaskRouter(data);
+    this.stragglers = new StragglerDetector(attempt);
     data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
   }
 
@@ -170,9 +180,24 @@ public final class TaskDispatcher {
         run -> run.isAvailable(data));
   }
 
+  /**
+   * Gives up a worker that did not deliver a finished stage's output, and recomputes the lost
+   * outputs from that position on.
+   */
+  public void replaceOutputs(StageExecution stage, int from, WorkerId holder)
+      throws InterruptedException {
+    data.refresh();
+    giveUp(holder);
+    complete(stage.runs().subList(from, stage.runs().size()), run -> run.isAvailable(data));
+  }
+
   /** Frees a stage's output. If a later stage's output is lost, this one is recomputed too. */
   public void release(StageExecution stage) {
-    execution.release(stage.taskOutputs());
+    execution.release(
+        Stream.concat(
+                stage.taskOutputs().stream(),
+                stage.runs().stream().flatMap(run -> run.copies().stream()))
+            .toList());
     stage.runs().forEach(TaskExecution::release);
   }
 
@@ -213,7 +238,11 @@ public final class TaskDispatcher {
       long progressAt = clock.nanos();
       while (!targets.stream().allMatch(isDone)) {
         if (!nothingNewToStart || running.isEmpty()) {
-          launch(startable(targets.stream().filter(isDone.negate()).toList()), true);
+          List<TaskExecution> wanted = targets.stream().filter(isDone.negate()).toList();
+          if (!launchNeeded(startable(wanted, run -> run.runners() == 0))) {
+            nothingNewToStart = false;
+            continue;
+          }
         }
         Optional<WorkerTaskBatch> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
         stragglers.sample(running, execution.clusterLoad(), clock.nanos());
@@ -223,27 +252,24 @@ public final class TaskDispatcher {
           listener.tasksAdvanced(TaskProgress.of(attempt, wave, running, execution.clusterLoad()));
         }
       }
+      data.links().poorCallers().forEach(this::reportUnreachable);
     } finally {
-      for (WorkerTaskBatch batch : running) {
-        batch.outcomes().cancel(true);
-        batch.tasks().forEach(run -> run.ended(batch.worker()));
-      }
-      running.clear();
+      List.copyOf(running).forEach(this::abandon);
     }
   }
 
   /**
    * The wanted tasks that can start now, plus the earlier tasks that must be run again before the
-   * other wanted ones can start.
+   * other wanted ones can start. Only those that are {@code idle} count.
    */
-  private Set<TaskExecution> startable(List<TaskExecution> wanted) {
+  private Set<TaskExecution> startable(List<TaskExecution> wanted, Predicate<TaskExecution> idle) {
     Set<TaskExecution> startable = new LinkedHashSet<>();
     Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
     Set<TaskExecution> seen = new HashSet<>(wanted);
     Deque<TaskExecution> open = new ArrayDeque<>(wanted);
     while (!open.isEmpty()) {
       TaskExecution run = open.poll();
-      if (run.runners() == 0) {
+      if (idle.test(run)) {
         List<TaskExecution> missing = missingInputs(run, lostOf);
         missing.stream().filter(seen::add).forEach(open::add);
         if (missing.isEmpty()) {
@@ -259,62 +285,117 @@ public final class TaskDispatcher {
     List<TaskExecution> missing = new ArrayList<>();
     for (AssignedInput assignedInput : run.assignment().inputs().values()) {
       missing.addAll(
-          switch (assignedInput) {
-            case AssignedInput.AllSenders(int stageId) ->
-                lostOf.computeIfAbsent(stageId, _ -> lost(data.stage(stageId).runs().stream()));
-            case AssignedInput.LocalOutputs(int stageId, List<Integer> outputs) ->
-                lost(outputs.stream().map(data.stage(stageId).runs()::get));
-            case AssignedInput.AlignedOutputs(int stageId, List<Integer> outputs) ->
-                lost(outputs.stream().map(data.stage(stageId).runs()::get));
-            case AssignedInput.SomeSenders(int stageId, List<Integer> outputs, boolean _) ->
-                lost(outputs.stream().map(data.stage(stageId).runs()::get));
-            case AssignedInput.Files _, AssignedInput.External _, AssignedInput.GeneratedRange _ ->
-                List.<TaskExecution>of();
-          });
+          assignedInput instanceof AssignedInput.AllSenders(int stageId)
+              ? lostOf.computeIfAbsent(stageId, _ -> lost(data.producersOf(assignedInput)))
+              : lost(data.producersOf(assignedInput)));
     }
     return missing;
   }
 
-  private List<TaskExecution> lost(Stream<TaskExecution> runs) {
-    return runs.filter(run -> !run.isAvailable(data)).toList();
+  private List<TaskExecution> lost(List<TaskExecution> runs) {
+    return runs.stream().filter(run -> !run.isAvailable(data)).toList();
   }
 
   /**
-   * Sends one message for each stage, scheme and worker. If no worker can take a task, that is an
-   * error only when the task is {@code needed}; a speculative one is simply skipped.
+   * Starts tasks that the attempt cannot do without. Returns false if it gave up a worker instead,
+   * because no route leads to its outputs.
    */
-  private void launch(Collection<TaskExecution> runs, boolean needed) {
-    record Part(StageExecution stage, Optional<Scheme> cuts) {}
-    TaskPlacement taskPlacement = taskPlacement();
+  private boolean launchNeeded(Set<TaskExecution> runs) {
+    Map<TaskExecution, TaskRouter.Route> routes = routesOf(runs);
+    for (TaskExecution run : runs) {
+      if (!routes.containsKey(run)) {
+        Optional<WorkerId> holder = router.blockingHolder(run).filter(_ -> run.hasLaunchesLeft());
+        if (holder.isEmpty()) {
+          // The next attempt may be able to keep its data off the only worker that had it.
+          run.soleDecliner().ifPresent(this::reportUnreachable);
+          throw lastRefusal;
+        }
+        giveUp(holder.get());
+        return false;
+      }
+    }
+    launch(routes);
+    return true;
+  }
+
+  /** Leaves out the tasks that no worker can take. */
+  private Map<TaskExecution, TaskRouter.Route> routesOf(Collection<TaskExecution> runs) {
     Map<WorkerId, Long> load = new HashMap<>();
-    Map<Part, List<TaskExecution>> parts =
-        runs.stream()
-            .collect(
-                Collectors.groupingBy(
-                    run -> new Part(run.stage(), run.assignment().cuts()),
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    parts.forEach(
-        (part, assignments) -> {
-          Stage stage =
-              messages.stage(part.stage(), part.cuts(), TaskMessageBuilder.exchanges(assignments));
-          Map<WorkerId, List<TaskExecution>> byWorker = new LinkedHashMap<>();
-          for (TaskExecution run : assignments) {
-            Optional<WorkerId> chosen =
-                run.assignment()
-                    .candidateWorkers(data, worker -> load.getOrDefault(worker, 0L))
-                    .filter(run::mayTry)
-                    .findFirst()
-                    .filter(_ -> run.launches() < MOST_LAUNCHES);
-            if (chosen.isPresent()) {
-              load.merge(chosen.get(), 1L, Long::sum);
-              byWorker.computeIfAbsent(chosen.get(), _ -> new ArrayList<>()).add(run);
-            } else if (needed) {
-              throw lastRefusal;
+    Map<TaskExecution, TaskRouter.Route> routes = new LinkedHashMap<>();
+    for (TaskExecution run : runs) {
+      if (run.hasLaunchesLeft()) {
+        router
+            .route(run, worker -> load.getOrDefault(worker, 0L))
+            .ifPresent(
+                route -> {
+                  load.merge(route.worker(), 1L, Long::sum);
+                  routes.put(run, route);
+                });
+      }
+    }
+    return routes;
+  }
+
+  /** Starts the tasks that can read their inputs, and forwards what the others need. */
+  private void launch(Map<TaskExecution, TaskRouter.Route> routes) {
+    Map<TaskExecution, WorkerId> ready = new LinkedHashMap<>();
+    Map<StageExecution, List<TaskRouter.Forward>> forwards = new LinkedHashMap<>();
+    Set<TaskExecution> underWay =
+        running.stream()
+            .flatMap(batch -> batch.tasks().stream())
+            .flatMap(run -> Stream.ofNullable(originals.get(run)))
+            .collect(Collectors.toCollection(HashSet::new));
+    routes.forEach(
+        (run, route) -> {
+          if (route.forwards().isEmpty()) {
+            ready.put(run, route.worker());
+          }
+          for (TaskRouter.Forward forward : route.forwards()) {
+            run.awaitOn(route.worker());
+            if (underWay.add(forward.output())) {
+              forwards
+                  .computeIfAbsent(forward.output().stage(), _ -> new ArrayList<>())
+                  .add(forward);
             }
           }
-          byWorker.forEach((worker, own) -> send(stage, worker, own, taskPlacement));
         });
+    forwards.forEach(
+        (stage, own) -> {
+          for (TaskExecution forwarder : stage.forwarding(own, nextRelayId++).runs()) {
+            originals.put(forwarder, own.get(forwarder.index()).output());
+            ready.put(forwarder, own.get(forwarder.index()).target());
+          }
+        });
+    send(ready);
+  }
+
+  /** Sends one message for each stage, scheme and worker. */
+  private void send(Map<TaskExecution, WorkerId> workers) {
+    record Part(StageExecution stage, Optional<Scheme> cuts) {}
+    TaskPlacement taskPlacement = taskPlacement();
+    groups(workers.keySet(), run -> new Part(run.stage(), run.assignment().cuts()))
+        .forEach(
+            (part, runs) -> {
+              Map<Integer, Integer> exchanges = TaskMessageBuilder.exchanges(runs);
+              Stage common =
+                  messages.stage(part.stage(), part.cuts(), exchanges, data::taskOutputs);
+              groups(runs, run -> Objects.requireNonNull(workers.get(run)))
+                  .forEach(
+                      (worker, own) -> {
+                        Stage stage =
+                            data.links().countFrom(worker) == 0
+                                ? common
+                                : messages.stage(
+                                    part.stage(), part.cuts(), exchanges, data.outputsFor(worker));
+                        send(stage, worker, own, taskPlacement);
+                      });
+            });
+  }
+
+  private static <K> Map<K, List<TaskExecution>> groups(
+      Collection<TaskExecution> runs, Function<TaskExecution, K> key) {
+    return runs.stream()
+        .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()));
   }
 
   private void send(
@@ -342,7 +423,10 @@ public final class TaskDispatcher {
     for (int i = 0; i < outcomes.size(); i++) {
       TaskExecution run = batch.tasks().get(i);
       run.ended(batch.worker());
-      nothingNewToStart &= !run.isReported() && outcomes.get(i) instanceof TaskOutcome.Done;
+      nothingNewToStart &=
+          !run.isReported()
+              && !originals.containsKey(run)
+              && outcomes.get(i) instanceof TaskOutcome.Done;
       switch (outcomes.get(i)) {
         case TaskOutcome.Done(TaskReport report) -> accept(run, report, batch.worker());
         case TaskOutcome.Failed(TaskFault fault) -> handleFault(fault, run, batch.worker());
@@ -352,22 +436,27 @@ public final class TaskDispatcher {
   }
 
   private void accept(TaskExecution run, TaskReport report, WorkerId worker) {
-    if (run.isReported()) {
+    TaskExecution original = originals.get(run);
+    if (run.isReported() || original != null) {
       repeatedBytes += report.counters().shuffledBytes();
     }
-    if (!run.isReported() || (!run.isAvailable(data) && report.files().isEmpty())) {
+    if (original != null) {
+      original.addCopy(report, worker);
+    } else if (!run.isReported() || (!run.isAvailable(data) && report.files().isEmpty())) {
       run.accept(report, worker);
     }
   }
 
   private void handleFault(TaskFault fault, TaskExecution run, WorkerId worker) {
     switch (fault) {
-      case TaskFault.WorkerLost(WorkerId culprit) -> {
-        if (data.markLost(culprit)) {
-          execution.clusterLoad().reportUnreachable(culprit, data.incarnationOf(culprit), attempt);
+      case TaskFault.WorkerLost(WorkerId culprit) when culprit.equals(worker) -> giveUp(worker);
+      case TaskFault.WorkerLost(WorkerId holder) -> {
+        run.metBrokenLink(worker, holder);
+        data.links().add(worker, holder, originals.containsKey(run));
+        listener.tasksRepeated("%s could not fetch rows from %s".formatted(worker, holder));
+        if (data.links().isUnreachable(holder)) {
+          giveUp(holder);
         }
-        listener.tasksRepeated(
-            "%s did not answer, or has lost its task outputs".formatted(culprit));
       }
       case TaskFault.BadReplica(FileId file, String reason) -> {
         data.markDamaged(file, worker);
@@ -376,12 +465,36 @@ public final class TaskDispatcher {
       }
       case TaskFault.Declined(SqlState state, String reason) -> {
         run.declinedBy(worker);
+        refuseCopy(run, worker);
         listener.tasksRepeated("%s declined them: %s".formatted(worker, reason));
         lastRefusal = new WorkersUnavailableException(state, reason);
       }
       case TaskFault.JobError(SqlState state, String message) ->
           throw new StowageException(state, message);
     }
+  }
+
+  /** If the task forwards an output, that output is not sent to this worker again. */
+  private void refuseCopy(TaskExecution run, WorkerId worker) {
+    Optional.ofNullable(originals.get(run)).ifPresent(original -> original.copyRefusedBy(worker));
+  }
+
+  /** The worker is not used again in this attempt, and its outputs are lost. */
+  private void giveUp(WorkerId worker) {
+    if (data.markLost(worker)) {
+      reportUnreachable(worker);
+    }
+    listener.tasksRepeated("%s did not answer, or has lost its task outputs".formatted(worker));
+  }
+
+  private void reportUnreachable(WorkerId worker) {
+    execution.clusterLoad().reportUnreachable(worker, data.incarnationOf(worker), attempt);
+  }
+
+  private void abandon(WorkerTaskBatch batch) {
+    running.remove(batch);
+    batch.outcomes().cancel(true);
+    batch.tasks().forEach(run -> run.ended(batch.worker()));
   }
 
   /**
@@ -392,28 +505,43 @@ public final class TaskDispatcher {
     data.refresh();
     for (WorkerTaskBatch batch : List.copyOf(running)) {
       if (!data.isUsable(batch.worker())) {
-        running.remove(batch);
         listener.tasksRepeated("%s is down, or has restarted".formatted(batch.worker()));
-        batch.outcomes().cancel(true);
-        batch.tasks().forEach(run -> run.ended(batch.worker()));
+        abandon(batch);
+      } else if (stragglers.isHung(batch) && originals.containsKey(batch.tasks().getFirst())) {
+        batch.tasks().forEach(run -> refuseCopy(run, batch.worker()));
+        abandon(batch);
       }
     }
-    Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
     List<WorkerTaskBatch> slow = stragglers.findStragglers(running);
     slow.forEach(
         batch ->
             listener.tasksRepeated(
                 "%s is much slower than the other workers".formatted(batch.worker())));
+    Map<TaskExecution, TaskRouter.Route> routes = routesOf(repeatable(slow));
+    // Mere slowness is not worth moving rows that the plan reads in place.
+    routes.values().removeIf(route -> !route.forwards().isEmpty());
+    launch(routes);
+
+    List<WorkerTaskBatch> hung = running.stream().filter(stragglers::isHung).toList();
+    for (WorkerTaskBatch batch : hung) {
+      listener.tasksRepeated("%s makes no progress".formatted(batch.worker()));
+      reportUnreachable(batch.worker());
+    }
+    List<TaskExecution> stuck = hung.stream().flatMap(batch -> batch.tasks().stream()).toList();
     launch(
-        slow.stream()
-            .flatMap(batch -> batch.tasks().stream())
-            .filter(
-                run ->
-                    run.runners() == 1
-                        && !run.isAvailable(data)
-                        && missingInputs(run, lostOf).isEmpty())
-            .toList(),
-        false);
+        routesOf(
+            startable(
+                stuck.stream().filter(run -> !run.isAvailable(data)).distinct().toList(),
+                run -> run.runners() == Collections.frequency(stuck, run))));
     return false;
+  }
+
+  private List<TaskExecution> repeatable(List<WorkerTaskBatch> batches) {
+    Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
+    return batches.stream()
+        .flatMap(batch -> batch.tasks().stream())
+        .filter(run -> run.runners() == 1 && !originals.containsKey(run))
+        .filter(run -> !run.isAvailable(data) && missingInputs(run, lostOf).isEmpty())
+        .toList();
   }
 }

@@ -8,16 +8,23 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one task assignment across its first run, its retries and its speculative copies.
  */
 final class TaskExecution {
+  private static final int MOST_LAUNCHES = 8;
+
   private final StageExecution stage;
   private final int index;
   private TaskAssignment assignment;
@@ -26,6 +33,15 @@ final class TaskExecution {
   private final Set<WorkerId> running = new HashSet<>();
 
   private final Set<WorkerId> declined = new HashSet<>();
+
+  /** Pairs of a worker that ran it and a worker that the first could not fetch from. */
+  private final Set<List<WorkerId>> brokenLinks = new HashSet<>();
+
+  /** The copies of its output that other workers have fetched, and the workers that could not. */
+  private final List<TaskOutput> copies = new ArrayList<>();
+
+  private final Set<WorkerId> refusedCopies = new HashSet<>();
+  private @Nullable WorkerId awaitedOn;
   private @Nullable TaskReport report;
   private @Nullable TaskOutput output;
   private int launches;
@@ -57,6 +73,15 @@ final class TaskExecution {
     return launches;
   }
 
+  /** A launch that found a broken link does not count, since no later one uses that link. */
+  boolean hasLaunchesLeft() {
+    return launches - brokenLinks.size() < MOST_LAUNCHES;
+  }
+
+  void metBrokenLink(WorkerId reader, WorkerId holder) {
+    brokenLinks.add(List.of(reader, holder));
+  }
+
   int runners() {
     return running.size();
   }
@@ -79,9 +104,43 @@ final class TaskExecution {
         && (output.measure().rows() == 0 || (!released && locations.isUsable(output.worker())));
   }
 
+  /** Its output or a copy that this worker can read, by preference one that it has itself. */
+  Optional<TaskOutput> outputFor(WorkerId reader, AttemptDataTracker data) {
+    return Stream.concat(Stream.of(output()), copies.stream())
+        .filter(it -> data.isUsable(it.worker()) && !data.links().isBroken(reader, it.worker()))
+        .min(Comparator.comparing(it -> !it.worker().equals(reader)));
+  }
+
+  List<TaskOutput> copies() {
+    return copies;
+  }
+
+  boolean mayForwardTo(WorkerId worker) {
+    return !refusedCopies.contains(worker);
+  }
+
+  void copyRefusedBy(WorkerId worker) {
+    refusedCopies.add(worker);
+  }
+
+  /** Accepts the output of the task that forwarded this one's. */
+  void addCopy(TaskReport forwarder, WorkerId worker) {
+    copies.add(new TaskOutput(forwarder.task(), worker, output().interval(), output().measure()));
+  }
+
+  /** The worker for which its inputs are being forwarded. */
+  Optional<WorkerId> awaitedOn() {
+    return Optional.ofNullable(awaitedOn);
+  }
+
+  void awaitOn(WorkerId worker) {
+    awaitedOn = worker;
+  }
+
   /** Its output counts as lost from now on. */
   void release() {
     released = true;
+    copies.clear();
   }
 
   boolean isReleased() {
@@ -101,6 +160,11 @@ final class TaskExecution {
 
   void ended(WorkerId worker) {
     running.remove(worker);
+  }
+
+  /** The one worker that has declined it, unless several have, or none. */
+  Optional<WorkerId> soleDecliner() {
+    return declined.stream().findFirst().filter(_ -> declined.size() == 1);
   }
 
   void declinedBy(WorkerId worker) {

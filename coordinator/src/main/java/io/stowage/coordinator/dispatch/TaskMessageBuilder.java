@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Builds the stage and task messages that workers are sent, from the current locations of the
@@ -41,8 +42,16 @@ final class TaskMessageBuilder {
     this.nextTask = firstTask;
   }
 
-  /** The stage message for the tasks that share this scheme and read these exchanges. */
-  Stage stage(StageExecution run, Optional<Scheme> cuts, Map<Integer, Integer> exchanges) {
+  /**
+   * The stage message for the tasks that share this scheme and read these exchanges.
+   *
+   * @param outputsOfStage where those tasks find the outputs of each stage
+   */
+  Stage stage(
+      StageExecution run,
+      Optional<Scheme> cuts,
+      Map<Integer, Integer> exchanges,
+      IntFunction<List<TaskOutput>> outputsOfStage) {
     Map<String, Stage.FieldsAndLayout> tables = new HashMap<>();
     PhysicalPlan plan = withStoredScans(run.planAsSent(), tables);
     Map<Integer, List<TaskOutput>> senders = new HashMap<>();
@@ -50,7 +59,7 @@ final class TaskMessageBuilder {
         (node, stageId) ->
             senders.put(
                 node,
-                data.taskOutputs(stageId).stream()
+                outputsOfStage.apply(stageId).stream()
                     .filter(output -> output.measure().rows() > 0)
                     .map(TaskOutput::asSender)
                     .toList()));
@@ -78,7 +87,9 @@ final class TaskMessageBuilder {
     Map<Integer, TaskInput> sources = new HashMap<>();
     run.assignment()
         .inputs()
-        .forEach((node, assignedInput) -> sources.put(node, assignedInput.source(data)));
+        .forEach(
+            (node, assignedInput) ->
+                sources.put(node, assignedInput.source(data.outputsFor(worker))));
     Optional<ExternalOutput> external =
         data.externalSink()
             .filter(_ -> run.stage().plan().operator() instanceof TableWrite)

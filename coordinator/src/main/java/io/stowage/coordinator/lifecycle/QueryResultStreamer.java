@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.coordinator.adaptive.ResultPartReader;
 import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
@@ -12,7 +13,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataSize;
-import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
 import java.util.ArrayDeque;
@@ -78,7 +78,7 @@ final class QueryResultStreamer implements ResultRowStream {
     this.parts = parts(answer, attemptContext, format.form()).iterator();
     List<DataSize> sizes =
         answer instanceof StatementRows.OnWorkers onWorkers
-            ? onWorkers.taskOutputs().stream().map(TaskOutput::measure).toList()
+            ? onWorkers.result().taskOutputs().stream().map(TaskOutput::measure).toList()
             : List.of();
     long page = sizes.stream().mapToLong(QueryResultStreamer::pageBytes).max().orElse(0);
     this.partsAhead = Math.clamp(BYTES_AHEAD / Math.max(page, 1), 1, MOST_PARTS_AHEAD);
@@ -104,16 +104,12 @@ final class QueryResultStreamer implements ResultRowStream {
 
   private static List<Supplier<Stream<EncodedResultRows>>> parts(
       StatementRows answer, AttemptContext attemptContext, ResultRowFormat form) {
-    List<DataType> types = answer.fields().stream().map(Field::type).toList();
     return switch (answer) {
       case StatementRows.None _ -> List.of();
       case StatementRows.InMemory own ->
           List.of(() -> RowPageCodec.encode(own.fields(), own.rows(), form));
       case StatementRows.OnWorkers onWorkers ->
-          onWorkers.taskOutputs().stream()
-              .<Supplier<Stream<EncodedResultRows>>>map(
-                  output -> () -> attemptContext.execution().read(output, types, form))
-              .toList();
+          ResultPartReader.partsOf(onWorkers.result(), attemptContext.execution(), form);
     };
   }
 

@@ -6,6 +6,7 @@ import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.adaptive.FinishedStageListener;
+import io.stowage.coordinator.adaptive.ResultPartReader;
 import io.stowage.coordinator.copyin.CopyInputLoader;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
@@ -27,7 +28,6 @@ import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
-import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.protocol.engine.AttemptExecution;
@@ -158,9 +158,8 @@ public final class AttemptContext implements AutoCloseable {
                       0,
                       FinishedStageListener.NONE)
                   .output();
-      List<DataType> types = result.fields().stream().map(Field::type).toList();
-      return result.taskOutputs().stream()
-          .flatMap(output -> own.read(output, types, ResultRowFormat.VALUES))
+      return ResultPartReader.partsOf(result, own, ResultRowFormat.VALUES).stream()
+          .flatMap(Supplier::get)
           .flatMap(page -> RowPageCodec.decode(result.fields(), page).stream())
           .toList();
     }

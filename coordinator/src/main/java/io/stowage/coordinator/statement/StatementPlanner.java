@@ -166,7 +166,7 @@ public final class StatementPlanner {
                     query,
                     (executed, _) ->
                         executed.output() instanceof ExecutedPlanOutput.Rows rows
-                            ? new StatementRows.OnWorkers(rows.fields(), rows.taskOutputs())
+                            ? new StatementRows.OnWorkers(rows)
                             : StatementRows.NONE));
   }
 

@@ -1,6 +1,6 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.stage.TaskOutput;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -27,7 +27,12 @@ public sealed interface StatementRows {
   record InMemory(List<Field> fields, List<List<Value>> rows) implements StatementRows {}
 
   /** Rows that are still on the attempt's workers. */
-  record OnWorkers(List<Field> fields, List<TaskOutput> taskOutputs) implements StatementRows {}
+  record OnWorkers(ExecutedPlanOutput.Rows result) implements StatementRows {
+    @Override
+    public List<Field> fields() {
+      return result.fields();
+    }
+  }
 
   static InMemory plan(String text) {
     return new InMemory(

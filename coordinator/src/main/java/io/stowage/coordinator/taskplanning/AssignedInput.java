@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -81,22 +82,23 @@ public sealed interface AssignedInput {
     return eligibleWorkers(assignedInputs, locations).filter(List::isEmpty).isPresent();
   }
 
-  default TaskInput source(DataLocations locations) {
+  /** What a task is told to read, given where it finds the outputs of each stage. */
+  default TaskInput source(IntFunction<List<TaskOutput>> outputsOfStage) {
     return switch (this) {
       case Files files -> new TaskInput.Files(files.files(), files.stretch(), files.firstRowIds());
       case LocalOutputs(int stageId, List<Integer> outputs) ->
           new TaskInput.TaskOutputs(
-              outputs.stream().map(locations.taskOutputs(stageId)::get).toList());
+              outputs.stream().map(outputsOfStage.apply(stageId)::get).toList());
       case AlignedOutputs(int stageId, List<Integer> outputs) ->
           new TaskInput.TaskOutputs(
-              outputs.stream().map(locations.taskOutputs(stageId)::get).toList());
+              outputs.stream().map(outputsOfStage.apply(stageId)::get).toList());
       case AllSenders _ -> TaskInput.Senders.OF_STAGE;
       case External external -> external.input();
       case SomeSenders(int stageId, List<Integer> outputs, boolean inTransit) ->
           new TaskInput.Senders(
               Optional.of(
                   outputs.stream()
-                      .map(locations.taskOutputs(stageId)::get)
+                      .map(outputsOfStage.apply(stageId)::get)
                       .map(TaskOutput::asSender)
                       .toList()),
               inTransit);

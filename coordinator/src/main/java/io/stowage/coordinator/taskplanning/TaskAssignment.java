@@ -54,6 +54,13 @@ public record TaskAssignment(
     return new TaskAssignment(cuts, partition, all, preferred);
   }
 
+  /** What ties it to some workers even if task outputs can be brought anywhere. */
+  public TaskAssignment withoutLocalOutputs() {
+    Map<Integer, AssignedInput> others = new TreeMap<>(inputs);
+    others.values().removeIf(AssignedInput.LocalOutputs.class::isInstance);
+    return new TaskAssignment(cuts, partition, others, preferred);
+  }
+
   TaskAssignment preferring(WorkerId worker) {
     return new TaskAssignment(
         cuts,

@@ -65,6 +65,7 @@ final class PlanRunnerFixture implements AutoCloseable {
   final Map<String, TableManifest> manifests = new HashMap<>();
   OptimizerSettings settings = OptimizerSettings.DEFAULT;
   AdaptiveThresholds limits = AdaptiveThresholds.of(MEMORY);
+  DispatchClock clock = DispatchClock.REAL;
   Interceptor interceptor = (_, _, send) -> send.get();
 
   final WorkerLoadMonitor load = new WorkerLoadMonitor();
@@ -117,7 +118,7 @@ final class PlanRunnerFixture implements AutoCloseable {
                   new AttemptDataTracker(manifests, () -> topology),
                   settings,
                   limits,
-                  DispatchClock.REAL,
+                  clock,
                   0));
       return switch (executed.output()) {
         case ExecutedPlanOutput.Rows rows -> new FinishedJob(plan, executed, read(rows, execution));

@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.TaskReport;
@@ -11,15 +12,19 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +33,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -175,6 +181,44 @@ final class TaskRecoveryTest {
     assertThat(finished.executed().metrics().retries()).isEqualTo(2);
   }
 
+  @Test
+  @Timeout(120)
+  void theOnlyTaskOfAStageIsRunElsewhereForAsLongAsItHangs() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE small UNPARTITIONED PARTITIONS 1 AS SELECT k FROM generate_series(1, 1000) g(k)");
+    fixture.clock =
+        new DispatchClock() {
+          private long nanos;
+
+          @Override
+          public long nanos() {
+            return nanos;
+          }
+
+          @Override
+          public <T> Optional<T> await(BlockingQueue<T> events, Duration patience) {
+            nanos += patience.toNanos();
+            return Optional.ofNullable(events.poll());
+          }
+        };
+    Set<WorkerId> hung = new HashSet<>();
+    fixture.interceptor =
+        (stage, tasks, send) -> {
+          if (hung.size() == 2) {
+            return send.get();
+          }
+          hung.add(tasks.getFirst().worker());
+          var progress = new WorkerActivity.StageProgress(stage.attempt(), stage.id(), 0, 0, true);
+          var activity = new WorkerActivity(1, 0, List.of(progress));
+          fixture.load.report(
+              tasks.getFirst().worker(),
+              new WorkerLoad(NetworkLinkLoad.IDLE, 1, true, false, List.of(), activity));
+          return new CompletableFuture<>();
+        };
+
+    assertThat(fixture.run("SELECT k FROM small WHERE k % 1000 = 7").rows()).containsExactly("7");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, true, false", "0, true, true", "0, false, false"})
   void aTaskThatMayBeWaitingForTheNetworkIsNotRunTwice(
@@ -262,10 +306,7 @@ final class TaskRecoveryTest {
     fixture.interceptor =
         (stage, tasks, send) -> {
           if (stage.id() == 2 && !lost.getAndSet(true)) {
-            return CompletableFuture.completedFuture(
-                Collections.nCopies(
-                    tasks.size(),
-                    new TaskOutcome.Failed(new TaskFault.WorkerLost(new WorkerId("w3")))));
+            fixture.engine.kill(new WorkerId("w3"));
           }
           boolean again = stage.id() == 1 && lost.get();
           return send.get()

@@ -3,8 +3,7 @@ package io.stowage.protocol.engine;
 import java.util.List;
 
 /**
- * What a worker is doing, as its heartbeats say. It is shown to people, and nothing is decided by
- * it.
+ * What a worker is doing, as its heartbeats say. It is shown to people, and tells which tasks hang.
  *
  * @param busyCores how many of its cores have a task at this moment
  * @param sentBytes all that its process has sent to other nodes since it started
@@ -17,6 +16,12 @@ public record WorkerActivity(int busyCores, long sentBytes, List<StageProgress> 
     stages = List.copyOf(stages);
   }
 
-  /** The progress of one worker's tasks of a stage. */
-  public record StageProgress(long attempt, int stage, int computedTasks, long scannedRows) {}
+  /**
+   * The progress of one worker's tasks of a stage.
+   *
+   * @param stalled whether one of them has held a core since the last heartbeat without using it,
+   *     or whether such tasks hold all the worker's cores
+   */
+  public record StageProgress(
+      long attempt, int stage, int computedTasks, long scannedRows, boolean stalled) {}
 }

@@ -22,7 +22,8 @@ public final class ActivityMessageCodec {
           .setAttempt(stage.attempt())
           .setStage(stage.stage())
           .setComputedTasks(stage.computedTasks())
-          .setScannedRows(stage.scannedRows());
+          .setScannedRows(stage.scannedRows())
+          .setStalled(stage.stalled());
     }
     return message.build();
   }
@@ -35,7 +36,11 @@ public final class ActivityMessageCodec {
             .map(
                 it ->
                     new WorkerActivity.StageProgress(
-                        it.getAttempt(), it.getStage(), it.getComputedTasks(), it.getScannedRows()))
+                        it.getAttempt(),
+                        it.getStage(),
+                        it.getComputedTasks(),
+                        it.getScannedRows(),
+                        it.getStalled()))
             .toList());
   }
 

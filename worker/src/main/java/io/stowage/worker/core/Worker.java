@@ -48,7 +48,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -149,8 +152,10 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   public WorkerLoad currentLoad() {
-
     int busyCores = services.slots().busyThreads();
+    Map<WorkerStageExecution, Integer> stalled = new LinkedHashMap<>();
+    runningStages.forEach(stage -> stalled.put(stage, stage.countStalledTasks()));
+    boolean allStalled = stalled.values().stream().reduce(0, Integer::sum) >= cores;
     return new WorkerLoad(
         services.transfers().load(),
         (double) unfinishedTasks.get() / cores,
@@ -160,9 +165,10 @@ public final class Worker implements WorkerApi, AutoCloseable {
         new WorkerActivity(
             busyCores,
             SentBytesCounter.total(),
-            runningStages.stream()
-                .map(WorkerStageExecution::progress)
-                .filter(stage -> stage.computedTasks() > 0 || stage.scannedRows() > 0)
+            stalled.entrySet().stream()
+                .map(entry -> entry.getKey().progress(allStalled || entry.getValue() > 0))
+                .filter(it -> it.stalled() || it.computedTasks() > 0 || it.scannedRows() > 0)
+                .sorted(Comparator.comparing(stage -> !stage.stalled()))
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
                 .toList()));
   }

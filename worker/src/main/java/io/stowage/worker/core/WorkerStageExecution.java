@@ -18,6 +18,7 @@ import io.stowage.worker.exchange.StageShuffleInputs;
 import io.stowage.worker.output.TaskOutputBuffer;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicationBatcher;
+import io.stowage.worker.slot.StalledThreadDetector;
 import io.stowage.worker.text.ResultRowFormatter;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,7 @@ final class WorkerStageExecution {
   private final StageTaskRunner runner;
   private final ReplicationBatcher replicationBatcher;
   private final AtomicInteger computedTasks = new AtomicInteger();
+  private final StalledThreadDetector threads = new StalledThreadDetector();
   private volatile @Nullable TaskFault jobError;
 
   /** A task that has finished computing, and whose files are being replicated. */
@@ -84,7 +86,8 @@ final class WorkerStageExecution {
                         .awaitedTransfers()
                         .add(inputs.arrival(task))
                         .thenApplyAsync(
-                            _ -> replicate(compute(task)), services.slots().of(stage.attempt())))
+                            _ -> threads.watching(() -> replicate(compute(task))),
+                            services.slots().of(stage.attempt())))
             .toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
@@ -104,9 +107,14 @@ final class WorkerStageExecution {
     return attempt.watch(result);
   }
 
-  WorkerActivity.StageProgress progress() {
+  /** How many of its tasks have held a slot since the previous call without computing. */
+  int countStalledTasks() {
+    return threads.countStalled();
+  }
+
+  WorkerActivity.StageProgress progress(boolean stalled) {
     return new WorkerActivity.StageProgress(
-        stage.attempt(), stage.id(), computedTasks.get(), runner.scannedRows());
+        stage.attempt(), stage.id(), computedTasks.get(), runner.scannedRows(), stalled);
   }
 
   private TaskResult compute(Task task) {

@@ -122,7 +122,7 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
 
   private static List<List<Value>> rows(ExecutedPlan executed, AttemptExecution execution) {
     if (!(executed.output()
-        instanceof ExecutedPlanOutput.Rows(List<Field> fields, List<TaskOutput> pieces))) {
+        instanceof ExecutedPlanOutput.Rows(List<Field> fields, List<TaskOutput> pieces, _))) {
       return List.of();
     }
     List<DataType> types = fields.stream().map(Field::type).toList();

@@ -8,6 +8,6 @@
 
 **Fix.** Each task reads a consecutive stretch: some whole files, or a portion of one large file.
 
-**Test.** `ParallelScanSplittingTest.aPartitionOfSeveralFilesIsReadInItsOrder`.
+**Test.** `ParallelScanSplittingTest.aPartitionOfSeveralFilesIsReadInItsOrder`, and `scripts/fuzz-ordered-tables`, which `LayoutFuzzTest` runs briefly.
 
 **Cost.** The tasks of a split scan can be less even, since a portion does not span files.

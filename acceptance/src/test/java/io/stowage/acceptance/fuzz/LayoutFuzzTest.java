@@ -39,4 +39,14 @@ class LayoutFuzzTest {
         .as("what must have happened, in%n%s", coverage)
         .allMatch(event -> coverage.of(event) > 0);
   }
+
+  @Test
+  void largeOrderedTablesKeepTheirOrderThroughDeletionsAndCompactions() {
+    LayoutFuzzer fuzzer = new LayoutFuzzer(LayoutFuzzer.ScenarioKind.ORDERED_TABLES, 3);
+    fuzzer.run(0, 6 * LayoutFuzzScenario.JOBS, 2);
+
+    assertThat(fuzzer.failures()).isEmpty();
+    assertThat(fuzzer.coverage().of(OrderedTableFuzzScenario.SEVERAL_FILES)).isPositive();
+    assertThat(fuzzer.coverage().of(FuzzCoverageCounts.TABLES_COMPACTED)).isPositive();
+  }
 }

@@ -28,7 +28,8 @@ public final class LayoutFuzzer {
   enum ScenarioKind {
     SINGLE_LAYOUTS("scripts/fuzz"),
     SECOND_LAYOUTS("scripts/fuzz-second-layouts"),
-    STORED_JOINS("scripts/fuzz-stored-joins");
+    STORED_JOINS("scripts/fuzz-stored-joins"),
+    ORDERED_TABLES("scripts/fuzz-ordered-tables");
 
     private final String script;
 
@@ -96,6 +97,7 @@ public final class LayoutFuzzer {
     try (TemporaryFolder scratch = TemporaryFolder.in(TEMPORARY)) {
       switch (kind) {
         case SINGLE_LAYOUTS -> LayoutFuzzScenario.run(seed, scratch.folder(), database, coverage);
+        case ORDERED_TABLES -> OrderedTableFuzzScenario.run(seed, scratch.folder(), coverage);
         case SECOND_LAYOUTS, STORED_JOINS ->
             SecondLayoutFuzzScenario.run(
                 seed, kind == ScenarioKind.STORED_JOINS, scratch.folder(), database, coverage);

@@ -28,6 +28,11 @@ public final class SortOrderVerifier {
     return follows && isSorted(keys);
   }
 
+  /** The memory of the last row's keys, which it keeps between batches. */
+  public long retainedBytes() {
+    return lastRow == null ? 0 : lastRow.retainedBytes();
+  }
+
   /** The greatest number of leading keys in which two of the rows seen so far are equal. */
   public int longestTie() {
     return longestTie;

@@ -98,7 +98,7 @@ final class AggregateInputPartitioner implements CloseableResource {
       partitioner.add(batch);
       review();
     } else {
-      first.add(batch);
+      first.add(batch.compact());
       rows += batch.rows();
       if (rows >= FEWEST_ROWS) {
         decide();

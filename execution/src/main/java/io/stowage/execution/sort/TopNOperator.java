@@ -5,8 +5,8 @@ import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillableBatchBuffer;
 import io.stowage.model.plan.TopN;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +17,22 @@ import org.jspecify.annotations.Nullable;
  * start is read.
  */
 public final class TopNOperator extends SingleInputOperator {
+  /** While the kept rows do not fit memory, each cut waits for so many times more candidates. */
+  private static final int BACKOFF = 4;
+
+  private final TaskContext context;
   private final long count;
   private final BatchSortOrder ordering;
   private final ExternalSorter candidates;
   private long collected;
+  private long candidatesPerKeptRow = 2;
   private @Nullable Batch threshold;
   private boolean loaded;
   private long returned;
 
   public TopNOperator(TaskContext context, TopN plan, BatchOperator input) {
     super(input);
+    this.context = context;
     this.count = plan.count();
     this.ordering = new BatchSortOrder(plan.order(), columns());
     this.candidates = new ExternalSorter(context, columns(), ordering);
@@ -57,22 +63,27 @@ public final class TopNOperator extends SingleInputOperator {
     }
     candidates.add(batch);
     collected += batch.rows();
-    if (collected / 2 >= count && candidates.rowsInMemory() >= count) {
+    if (collected / candidatesPerKeptRow >= count && candidates.rowsInMemory() >= count) {
       cutBack();
     }
   }
 
   private void cutBack() {
     candidates.finish();
-    List<Batch> kept = new ArrayList<>();
     collected = 0;
-    for (Batch batch = nextSorted(count); batch != null; batch = nextSorted(count - collected)) {
-      kept.add(batch.compact());
-      collected += batch.rows();
+    // The first rows may come from spilled runs, and be far wider than those in memory.
+    try (SpillableBatchBuffer kept = new SpillableBatchBuffer(context, columns())) {
+      for (Batch batch = nextSorted(count); batch != null; batch = nextSorted(count - collected)) {
+        kept.append(batch);
+        collected += batch.rows();
+      }
+      for (int index = 0; index < kept.batches(); index++) {
+        candidates.add(kept.batch(index));
+      }
+      Batch last = kept.batch(kept.batches() - 1);
+      threshold = last.slice(last.rows() - 1, last.rows()).compact();
+      candidatesPerKeptRow = kept.hasSpilled() ? BACKOFF * candidatesPerKeptRow : 2;
     }
-    kept.forEach(candidates::add);
-    Batch last = kept.getLast();
-    threshold = last.slice(last.rows() - 1, last.rows()).compact();
   }
 
   /** At most {@code wanted} more rows; once none is wanted, the rest is dropped. */

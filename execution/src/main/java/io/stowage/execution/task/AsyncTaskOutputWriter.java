@@ -51,9 +51,10 @@ final class AsyncTaskOutputWriter implements CloseableResource {
       consumer.accept(batch);
       return;
     }
-    group.add(batch);
-    // The batch may be a few rows of a large page, which it keeps alive.
-    groupBytes += Math.max(batch.expandedBytes(), Math.min(batch.retainedBytes(), GROUP_BYTES / 8));
+    // The batch may keep a page alive, or a whole hash table that its join no longer reserves.
+    Batch kept = batch.retainedBytes() > GROUP_BYTES ? batch.compact() : batch;
+    group.add(kept);
+    groupBytes += Math.max(kept.expandedBytes(), Math.min(kept.retainedBytes(), GROUP_BYTES / 8));
     if (groupBytes >= GROUP_BYTES) {
       passGroup();
     }

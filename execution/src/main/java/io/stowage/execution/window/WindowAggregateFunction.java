@@ -9,8 +9,12 @@ import io.stowage.columns.vector.Vector;
 final class WindowAggregateFunction implements WindowFunction {
   private final WindowFrameBounds frames;
   private final SlidingFrameAggregator state;
+  private final boolean concatenates;
 
-  WindowAggregateFunction(WindowFrameBounds frames, SlidingFrameAggregator state) {
+  /** {@code concatenates} tells whether a result has all the values of its frame in it. */
+  WindowAggregateFunction(
+      WindowFrameBounds frames, SlidingFrameAggregator state, boolean concatenates) {
+    this.concatenates = concatenates;
     this.frames = frames;
     this.state = state;
   }
@@ -21,13 +25,31 @@ final class WindowAggregateFunction implements WindowFunction {
     return this::between;
   }
 
+  @Override
+  public int endOfRange(int first, int end, long operands) {
+    long taken = 0;
+    for (int i = first; concatenates && i < end; i++) {
+      if (i == first || startsFrame(i)) {
+        taken += Math.max(0, frames.to()[i] - frames.from()[i]);
+        if (i > first && taken > operands) {
+          return i;
+        }
+      }
+    }
+    return end;
+  }
+
+  private boolean startsFrame(int row) {
+    return frames.from()[row] != frames.from()[row - 1] || frames.to()[row] != frames.to()[row - 1];
+  }
+
   private Vector between(int first, int end) {
     long[] from = frames.from();
     long[] to = frames.to();
     int[] resultOf = new int[end - first];
     int results = 0;
     for (int i = first; i < end; i++) {
-      if (i == first || from[i] != from[i - 1] || to[i] != to[i - 1]) {
+      if (i == first || startsFrame(i)) {
         state.slideTo(from[i], to[i]);
         state.noteResult();
         results++;

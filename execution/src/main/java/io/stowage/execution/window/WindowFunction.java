@@ -16,6 +16,16 @@ interface WindowFunction {
   /** Reads as far ahead as the page's values need. Text is not copied until it is asked for. */
   Values evaluate(CurrentWindowPage page);
 
+  /**
+   * Where a range of the current page's rows should end, at {@code to} or earlier, if each value
+   * can be as long as many of its operand's together.
+   *
+   * @param operands how many operands all its values may have in them
+   */
+  default int endOfRange(int from, int to, long operands) {
+    return to;
+  }
+
   /** The memory that it holds beside pages. */
   default long bytes() {
     return 0;

@@ -12,6 +12,7 @@ import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
@@ -104,6 +105,9 @@ public final class WindowOperator extends SingleInputOperator {
     long rowBytes = 1 + literalBytes + (long) texts.size() * pages.longestText();
     int from = returned;
     returned += Math.clamp(Batch.TARGET_BYTES / rowBytes, 1, page.rows() - from);
+    for (WindowFunction function : functions) {
+      returned = function.endOfRange(from, returned, Batch.TARGET_BYTES / rowBytes);
+    }
     Batch rows = page.slice(from, returned).beside(results(from, returned));
     reserveStates();
     if (returned == page.rows()) {
@@ -145,7 +149,7 @@ public final class WindowOperator extends SingleInputOperator {
   }
 
   /**
-   * The states cannot spill. Only MIN and MAX of text can have large ones: up to a text for each
+   * The states cannot spill. Only aggregates of text can have large ones: up to a result for each
    * row of a frame.
    */
   private void reserveStates() {
@@ -155,7 +159,7 @@ public final class WindowOperator extends SingleInputOperator {
         && bytes > MOST_ROWS_IN_STATES * (long) RowSizeAndCancellationGuard.current().rowBytes()) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "MIN or MAX over a sliding frame needs more text at once than fits a worker's memory; use a shorter frame or shorter values");
+          "MIN, MAX or string_agg over a sliding frame needs more text at once than fits a worker's memory; use a shorter frame or shorter values");
     }
     memory.resize(bytes);
   }
@@ -192,7 +196,8 @@ public final class WindowOperator extends SingleInputOperator {
       case WindowCall.FramedAggregate framed ->
           new WindowAggregateFunction(
               new WindowFrameBounds(framed.frame(), order, pages, inputs),
-              new SlidingFrameAggregator(framed, pages, inputs, this::reserveStates));
+              new SlidingFrameAggregator(framed, pages, inputs, this::reserveStates),
+              framed.aggregate().function() == AggregateFunction.STRING_AGG);
     };
   }
 }

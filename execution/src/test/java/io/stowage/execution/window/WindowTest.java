@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.rowwise.RowGeneratorOperator;
+import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestRowSet;
 import io.stowage.execution.sample.TestTaskContext;
 import io.stowage.model.expr.AggregateCall;
@@ -23,6 +26,7 @@ import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -222,6 +226,38 @@ class WindowTest {
         .stream()
         .filter(row -> ((Value.Whole) row.getLast()).value() <= plan.limit().limit())
         .toList();
+  }
+
+  @Test
+  void theResultsOfStringAggComeInBatchesOfBoundedBytes() {
+    Column number = TestRowSet.column(0, DataType.BIGINT);
+    Column entry = TestRowSet.column(1, DataType.BYTEA);
+    byte[] packed = ByteBuffer.allocate(40).putInt(32, 32).array();
+    Batch rows =
+        Batch.of(
+            1000,
+            LongVector.generate(1000, row -> row),
+            Vector.constant(DataType.BYTEA, Value.Binary.of(packed, 0, packed.length), 1000));
+    AggregateCall joined =
+        new AggregateCall(
+            TestRowSet.column(2, DataType.TEXT),
+            AggregateFunction.STRING_AGG,
+            Optional.of(entry),
+            Optional.empty());
+    WindowCall running = new WindowCall.FramedAggregate(joined, WindowFrame.UP_TO_PEERS);
+    Window window =
+        new Window(
+            List.of(), List.of(SortKey.ascending(number)), List.of(running), Optional.empty());
+    List<Long> sizes = new ArrayList<>();
+    try (TestTaskContext scratch = new TestTaskContext(TestOperatorStreams.PLENTY)) {
+      TestOperatorStreams.drain(
+          new WindowOperator(
+              scratch.context(), window, BatchOperator.of(List.of(number, entry), List.of(rows))),
+          batch -> sizes.add(((TextVector) batch.column(2)).totalLength()));
+    }
+
+    assertThat(sizes).allMatch(bytes -> bytes <= Batch.TARGET_BYTES);
+    assertThat(sizes.stream().reduce(0L, Long::sum)).isEqualTo(32L * 1000 * 1001 / 2);
   }
 
   private static WindowCall framed(

@@ -38,6 +38,7 @@ public final class DataFileScanner implements AutoCloseable {
   private final int[] storedColumns;
 
   private final Iterator<RowGroupDescriptor> groups;
+  private final long indexBytes;
   private final FileRowPositions positions;
   private final FileReadBuffer metadata;
   private final List<FileReadBuffer> columnBuffers;
@@ -70,6 +71,7 @@ public final class DataFileScanner implements AutoCloseable {
     }
     DataFileIndex index = indexes.indexOf(file, metadata);
     spec.check(file.file(), index);
+    this.indexBytes = FileIndexCache.weightOf(index);
     this.types = index.stamp().types();
     this.storageTypes = index.columns();
     this.storedColumns =
@@ -178,11 +180,11 @@ public final class DataFileScanner implements AutoCloseable {
   }
 
   /**
-   * The memory held by buffers and dictionaries, which is at most a page and a dictionary for each
-   * column.
+   * The memory held by the file's index, which stays alive if the cache drops it, and by at most a
+   * page and a dictionary for each column.
    */
   public long retainedBytes() {
-    long buffers = metadata.retainedBytes() + positions.deleted().retainedBytes();
+    long buffers = indexBytes + metadata.retainedBytes() + positions.deleted().retainedBytes();
     for (FileReadBuffer buffer : columnBuffers) {
       buffers += buffer == metadata ? 0 : buffer.retainedBytes();
     }

@@ -17,33 +17,33 @@ record OutputFileLimits(TablePartitioning partitioning, int destinations) {
   /** A table may have more partitions than this, but one job cannot fill many more. */
   private static final int MOST_FILLED_PARTITIONS = 50_000;
 
-  /** Each combination of a partition and a subpartition is a file. */
-  private static final int MOST_FILLED_SUBPARTITIONS = 100_000;
+  /** Each subpartition of each partition is a file, or several if memory is short. */
+  private static final int MOST_FILES = 100_000;
 
   /** The catalog keeps each value in memory. */
   private static final int LONGEST_SUBPARTITION_TEXT = 256;
 
-  /** Throws unless a task that has started so many files may start one more. */
-  void requireRoomFor(Optional<Value> subpartition, int started) {
+  /** Throws unless a task that has filled so many partitions and files may start one more file. */
+  void requireRoomFor(Optional<Value> subpartition, int filled, int files) {
     if (partitioning.partitions() > MOST_FILLED_PARTITIONS
-        && exceedsShare(started, MOST_FILLED_PARTITIONS, partitioning.partitions())) {
+        && exceedsShare(filled, MOST_FILLED_PARTITIONS, partitioning.partitions())) {
       throw exceeded(
           "one job may put rows into about %d partitions, each with a file of its own; use fewer partitions"
               .formatted(MOST_FILLED_PARTITIONS));
-    }
-    if (subpartition.isEmpty()) {
-      return;
     }
     int filesPerValue =
         partitioning instanceof TablePartitioning.Partitioned routed
             ? Math.max(routed.partitions(), routed.slices().partitions())
             : partitioning.partitions();
-    if (exceedsShare(started, MOST_FILLED_SUBPARTITIONS, Math.max(filesPerValue, destinations))) {
-      throw exceeded(
-          "one job may write about %d files, one for each subpartition in each partition; write fewer values at a time, or subpartition by a coarser expression"
-              .formatted(MOST_FILLED_SUBPARTITIONS));
+    if (exceedsShare(files, MOST_FILES, Math.max(filesPerValue, destinations))) {
+      String advice =
+          subpartition.isPresent()
+              ? "one for each subpartition in each partition; write fewer values at a time, or subpartition by a coarser expression"
+              : "and rows this wide need many for each partition; write fewer rows at a time, or use fewer partitions";
+      throw exceeded("one job may write about %d files, %s".formatted(MOST_FILES, advice));
     }
-    if (Value.characters(subpartition.get()) > LONGEST_SUBPARTITION_TEXT) {
+    if (subpartition.isPresent()
+        && Value.characters(subpartition.get()) > LONGEST_SUBPARTITION_TEXT) {
       throw exceeded(
           "the value of a subpartition may have %d characters at most; subpartition by a prefix of it"
               .formatted(LONGEST_SUBPARTITION_TEXT));

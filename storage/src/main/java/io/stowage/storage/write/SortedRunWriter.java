@@ -61,12 +61,17 @@ final class SortedRunWriter implements AutoCloseable {
   }
 
   long retainedBytes() {
-    return writer.bufferedBytes() + writer.metadataBytes();
+    return writer.bufferedBytes() + bytesUntilFinished();
+  }
+
+  /** The memory that only finishing the file frees. */
+  private long bytesUntilFinished() {
+    return writer.metadataBytes() + order.retainedBytes();
   }
 
   /** Ends the row group early, unless finishing the file would free much more. */
   boolean tryFlush() {
-    boolean helps = writer.bufferedBytes() >= writer.metadataBytes();
+    boolean helps = writer.bufferedBytes() >= bytesUntilFinished();
     if (helps) {
       writer.flush();
     }

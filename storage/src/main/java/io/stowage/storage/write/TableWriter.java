@@ -239,7 +239,7 @@ public final class TableWriter implements AutoCloseable {
 
   private SortedRunWriter startRun(RunKey key) {
     new OutputFileLimits(shape.layout().partitioning(), destinations.size())
-        .requireRoomFor(key.subpartition(), open.size() + complete.size());
+        .requireRoomFor(key.subpartition(), open.size() + complete.size(), sequence);
     FileId id = new FileId(attempt, task, sequence++);
     WriteDestination destination = destinations.get(key.destination());
     LocalFileWriter file = store.create(id);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
@@ -72,6 +73,39 @@ class TableWriterTest {
     }
     assertThat(files.size()).isGreaterThan(HASH.partitions());
     assertThat(actual.equals(expected)).isTrue();
+  }
+
+  @Test
+  void theLastSortKeyOfEachOpenFileCountsAsMemory() {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT);
+    Stage.FieldsAndLayout shape =
+        new Stage.FieldsAndLayout(
+            RandomRowGenerator.fields(types),
+            new Layout(
+                new TablePartitioning.Partitioned(HASH, List.of(0), HASH),
+                List.of(new SortField(1, SortDirection.ASC))));
+    Vector text = Vector.constant(DataType.TEXT, new Value.Text("x".repeat(200_000)), 1);
+    try (TableWriter writer = store.writer(shape, all(HASH))) {
+      writer.limitMemory(1_000_000);
+      for (long key = 0; key < 100; key++) {
+        writer.write(Batch.of(1, LongVector.of(key), text));
+      }
+
+      // The keys of sixteen open files would take three times the limit.
+      assertThat(writer.finish().files().size()).isGreaterThan(HASH.partitions());
+    }
+  }
+
+  @Test
+  void furtherFilesOfOnePartitionCountTowardsTheLimit() {
+    Scheme many = Scheme.hash(TYPES, 50_000);
+    RoutingInterval own =
+        many.interval(many.partitionOf(many.routing().pointOf(List.of(new Value.Whole(1)))));
+    try (TableWriter writer = store.writer(sorted(many), List.of(destination(own, 0)))) {
+      writer.limitMemory(0);
+      assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> writer.write(numbers(1))))
+          .hasMessageContaining("100000 files");
+    }
   }
 
   @Test

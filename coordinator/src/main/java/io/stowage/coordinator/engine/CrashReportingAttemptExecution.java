@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Wraps an attempt's execution, and tells {@link PoisonJobDetector} about workers that die while
@@ -29,11 +30,11 @@ final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
   private final PoisonJobDetector deaths;
   private final Supplier<ClusterTopology> topologies;
 
-  /**
-   * For each stage that has lost a worker, the length of the chain of deaths that its next calls
-   * continue.
-   */
-  private final Map<Integer, Integer> chains = new ConcurrentHashMap<>();
+  /** For each stage that has lost a worker, the chain of deaths that its next calls continue. */
+  private final Map<Integer, List<Death>> chains = new ConcurrentHashMap<>();
+
+  /** The process of a worker that seemed to die, as its heartbeats had named it. */
+  private record Death(WorkerId worker, Optional<Long> incarnation, long process) {}
 
   CrashReportingAttemptExecution(
       AttemptExecution execution, PoisonJobDetector deaths, Supplier<ClusterTopology> topologies) {
@@ -62,15 +63,20 @@ final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
       Supplier<CompletableFuture<R>> call,
       Function<R, List<TaskOutcome>> outcomes) {
     deaths.checkMayContinue();
-    int chain = chains.getOrDefault(stage, deaths.inherited());
+    List<Death> earlier = chains.getOrDefault(stage, List.of());
+    int chain = deaths.inherited() + earlier.size();
     Optional<Long> incarnation = incarnationOf(worker);
+    Death death = new Death(worker, incarnation, clusterLoad().activity(worker).process());
     CompletableFuture<Boolean> wasAlive =
         chain == 0 ? CompletableFuture.completedFuture(true) : ping(worker);
     Runnable noteDeath =
         () -> {
           if (wasAlive.getNow(false)) {
-            chains.merge(stage, chain + 1, Math::max);
-            deaths.noteChain(chain + 1);
+            List<Death> longer =
+                Stream.concat(earlier.stream().filter(it -> !wasWrong(it)), Stream.of(death))
+                    .toList();
+            chains.merge(stage, longer, (one, other) -> one.size() > other.size() ? one : other);
+            deaths.noteChain(deaths.inherited() + longer.size());
           }
         };
     CompletableFuture<R> result = new CompletableFuture<>();
@@ -113,6 +119,15 @@ final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
               }
             });
     return result;
+  }
+
+  /** Whether the same process has registered again, and so had only been paused or cut off. */
+  private boolean wasWrong(Death death) {
+    Optional<Long> now = incarnationOf(death.worker());
+    return now.isPresent()
+        && !now.equals(death.incarnation())
+        && death.process() != 0
+        && death.process() == clusterLoad().activity(death.worker()).process();
   }
 
   /** Tells a worker that has died from one whose connection has merely broken. */

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * <p>For example, a task kills w0, is retried on w1 and kills that too. This is a chain of two, so
  * the job is isolated. But if w0 and w1 are cut off together, w1 answers no ping, and the chain
  * stays at one. It also stays at one if w1 dies an hour later in another stage, or while running
- * tasks that it had from the start.
+ * tasks that it had from the start, or if the same process of w0 has registered again by then.
  */
 public final class PoisonJobDetector {
   private static final int SUSPECT = JobCrashHistory.DEATHS_BEFORE_ISOLATION;

@@ -209,7 +209,7 @@ final class TaskRecoveryTest {
           }
           hung.add(tasks.getFirst().worker());
           var progress = new WorkerActivity.StageProgress(stage.attempt(), stage.id(), 0, 0, true);
-          var activity = new WorkerActivity(1, 0, List.of(progress));
+          var activity = new WorkerActivity(1, 0, List.of(progress), 0);
           fixture.load.report(
               tasks.getFirst().worker(),
               new WorkerLoad(NetworkLinkLoad.IDLE, 1, true, false, List.of(), activity));

@@ -8,9 +8,11 @@ import java.util.List;
  * @param busyCores how many of its cores have a task at this moment
  * @param sentBytes all that its process has sent to other nodes since it started
  * @param stages how far it has come with the task batches that it has started and not yet answered
+ * @param process a number that is new whenever the worker restarts, or zero if it is not known
  */
-public record WorkerActivity(int busyCores, long sentBytes, List<StageProgress> stages) {
-  public static final WorkerActivity NONE = new WorkerActivity(0, 0, List.of());
+public record WorkerActivity(
+    int busyCores, long sentBytes, List<StageProgress> stages, long process) {
+  public static final WorkerActivity NONE = new WorkerActivity(0, 0, List.of(), 0);
 
   public WorkerActivity {
     stages = List.copyOf(stages);

@@ -15,7 +15,8 @@ public final class ActivityMessageCodec {
     var message =
         MembershipProto.WorkerActivity.newBuilder()
             .setBusyCores(activity.busyCores())
-            .setSentBytes(activity.sentBytes());
+            .setSentBytes(activity.sentBytes())
+            .setProcess(activity.process());
     for (WorkerActivity.StageProgress stage : activity.stages()) {
       message
           .addStagesBuilder()
@@ -41,7 +42,8 @@ public final class ActivityMessageCodec {
                         it.getComputedTasks(),
                         it.getScannedRows(),
                         it.getStalled()))
-            .toList());
+            .toList(),
+        message.getProcess());
   }
 
   public static ActivityProto.JobActivities encodeJobs(List<JobActivity> jobs) {

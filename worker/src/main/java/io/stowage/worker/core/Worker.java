@@ -58,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -79,6 +80,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   private final InstantSource clock;
   private final int cores;
+  private final long process = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final LocalDataFileStore store;
   private final TaskSlotPool partitioningThreads;
 
@@ -170,7 +172,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
                 .filter(it -> it.stalled() || it.computedTasks() > 0 || it.scannedRows() > 0)
                 .sorted(Comparator.comparing(stage -> !stage.stalled()))
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
-                .toList()));
+                .toList(),
+            process));
   }
 
   public MemoryPool memory() {

@@ -11,6 +11,7 @@ import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.draft.DraftPlanBuilder;
 import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import io.stowage.sql.rewrite.filter.InferTransitivePredicates;
+import io.stowage.sql.rewrite.filter.LinkJoinsThroughOuterKey;
 import io.stowage.sql.rewrite.filter.PropagateEmptyInputs;
 import io.stowage.sql.rewrite.filter.PushDownFilters;
 import io.stowage.sql.rewrite.filter.SimplifyExpressions;
@@ -50,6 +51,7 @@ public final class PlanNormalizer {
         everywhere(MergeLimits::apply),
         SimplifyOuterJoins::apply,
         PushDownFilters::apply,
+        LinkJoinsThroughOuterKey::apply,
         everywhere(new ExtractJoinKeys(fresh)::apply),
         InferTransitivePredicates::apply,
         PushDownFilters::apply,

@@ -39,6 +39,6 @@ record TargetKeyEqualities(Map<Integer, Expr> sourceValues, boolean areWholeCond
 
   /** -0.0 equals 0.0, and is another value. */
   private static boolean areIdenticalIfEqual(DataType one, DataType other) {
-    return one.keyType().equals(other.keyType()) && !one.keyType().equals(DataType.DOUBLE);
+    return one.keyType().equals(other.keyType()) && !one.isFloatingPoint();
   }
 }

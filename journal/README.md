@@ -380,7 +380,7 @@ The Spark engine, and the last check of every promise from the outside.
 
 ### SQL
 - Five of the fuzzer's 509,170 queries ran for over 120 s. [In those that were examined](sql-fuzzing.md#the-timeouts), PostgreSQL reorders outer joins, which we now do too,
-  or skips one input of a join because the other is empty, which we do not.
+  or skips one input of a join because the other is empty, which we do [only for stages that have not started](bugs/job-join-with-empty-input-runs-on.md).
 - A transformation is chosen from estimates and never undone. [It can raise the naive bound](transformation-rules.md#the-naive-twin), and under `blind`
   [it makes TPC-H 18 move 70% more](transformation-rules.md#what-did-not-pay).
 - Planning is bounded by counting work, and the bounds are calibrated, not proved. Very large plans get a greedy first pass that costs 23 to 32% more.

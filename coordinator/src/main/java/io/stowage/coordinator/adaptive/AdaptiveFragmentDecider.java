@@ -61,6 +61,18 @@ record AdaptiveFragmentDecider(
         .orElseGet(() -> planTasks(fragment.plan(), fragment.plan(), fragment.exchange()));
   }
 
+  /** A launch without tasks, which gives the fragment an output without rows. */
+  FragmentDecision skip(ReadyFragmentFinder.Fragment fragment) {
+    return chooseRangeBounds(fragment.plan())
+        .orElseGet(
+            () ->
+                new FragmentDecision.Launch(
+                    fragment.plan(),
+                    fragment.plan(),
+                    List.of(),
+                    sampling(fragment.exchange(), List.of())));
+  }
+
   /** Whether an exchange's input has run, and has been measured as the exchange needs. */
   boolean isInputReady(PhysicalPlan exchange) {
     return isMeasured(exchange.input())

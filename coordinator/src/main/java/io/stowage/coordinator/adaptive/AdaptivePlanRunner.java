@@ -35,6 +35,7 @@ import io.stowage.protocol.engine.AttemptExecution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -163,9 +164,13 @@ public final class AdaptivePlanRunner {
             .flatMap(fragment -> ReadyFragmentFinder.materializedInputs(fragment.plan()).stream())
             .distinct()
             .toList());
+    Set<PhysicalPlan> needless = needlessFragments();
     List<StageExecution> wave = new ArrayList<>();
     for (ReadyFragmentFinder.Fragment fragment : ready) {
-      FragmentDecision decision = newAdapter().decide(fragment);
+      FragmentDecision decision =
+          needless.contains(fragment.plan())
+              ? newAdapter().skip(fragment)
+              : newAdapter().decide(fragment);
       while (decision instanceof FragmentDecision.CountRows(PhysicalPlan input, long bytes)) {
         countFirstRows(input, bytes);
         decision = newAdapter().decide(fragment);
@@ -185,6 +190,15 @@ public final class AdaptivePlanRunner {
       }
     }
     return wave;
+  }
+
+  /** The naive plan runs everything, or the byte bound would depend on the order of its stages. */
+  private Set<PhysicalPlan> needlessFragments() {
+    return settings.planner() == PlannerMode.NAIVE
+        ? Set.of()
+        : NeedlessFragmentFinder.of(
+            replanner.plan(),
+            id -> replanner.finished().contains(id) && data.stage(id).output().rows() == 0);
   }
 
   private AdaptiveFragmentDecider newAdapter() {

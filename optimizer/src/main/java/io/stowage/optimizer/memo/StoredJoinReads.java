@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -69,11 +70,21 @@ public final class StoredJoinReads {
           Stream.concat(
                   readsOf(join, replaced.input(), replaced.inputs().getLast()),
                   readsOf(join, replaced.inputs().getLast(), replaced.input()))
+              .filter(plan -> claim(plan, replaced))
               .toList();
-      plans.forEach(plan -> joinsByRead.putIfAbsent(plan, replaced));
       reads.put(expression, plans.stream().map(memo::addAsWritten).toList());
     }
     return of(expression);
+  }
+
+  /**
+   * A read must stand for one join, so that the right one can be put back. If a query joins a table
+   * with two aliases of another, and needs no column of either, both joins have the same read. Only
+   * the first gets it.
+   */
+  private boolean claim(LogicalPlan read, LogicalPlan join) {
+    LogicalPlan owner = joinsByRead.computeIfAbsent(read, _ -> join);
+    return Set.copyOf(owner.inputs()).equals(Set.copyOf(join.inputs()));
   }
 
   private boolean mayReadStoredJoin(MemoGroup group) {

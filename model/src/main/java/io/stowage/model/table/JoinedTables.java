@@ -1,5 +1,6 @@
 package io.stowage.model.table;
 
+import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.type.DataType;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -92,14 +94,18 @@ public record JoinedTables(Table table, Table partner, TableJoin join) {
   }
 
   /**
-   * The wide table, with estimated statistics. All versions come from one rising sequence, so the
-   * newest of them serves as a version that changes whenever either table does.
+   * The wide table, with estimated statistics. Its version is a hash of those of both tables. The
+   * newest of them would not do, since an older table can be renamed into the place of either.
    */
   public Table asTable() {
     long version =
-        Math.max(
-            Math.max(table.layoutVersion(), table.dataVersion()),
-            Math.max(partner.layoutVersion(), partner.dataVersion()));
+        LongStream.of(
+                    table.layoutVersion(),
+                    table.dataVersion(),
+                    partner.layoutVersion(),
+                    partner.dataVersion())
+                .reduce(KeyHash.SEED, KeyHash::combine)
+            >>> 1;
     long rows = estimatedRows();
     List<FieldStatistics> statistics =
         Stream.concat(scaled(table, ownKeys(), rows), scaled(partner, partnerKeys(), rows))

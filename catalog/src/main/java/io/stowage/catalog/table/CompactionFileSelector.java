@@ -68,7 +68,7 @@ public final class CompactionFileSelector {
    * The merges of one job, or none if the table needs no compaction.
    *
    * <p>A second layout covers either all of a job's files or none. So one job takes only files that
-   * the same layouts cover, and leaves the others to the next.
+   * the same layouts cover, and leaves the others to the next. Those with deleted rows go first.
    */
   public List<FileMerge> select(TableManifest manifest) {
     Function<DataFile, List<Boolean>> coverage =
@@ -78,7 +78,9 @@ public final class CompactionFileSelector {
                 .toList();
     return groups(manifest.files(), coverage).stream()
         .map(files -> select(files, manifest.table().layout().partitioning()))
-        .max(Comparator.comparingInt(CompactionFileSelector::fileCount))
+        .max(
+            Comparator.comparing(CompactionFileSelector::dropsDeletedRows)
+                .thenComparingInt(CompactionFileSelector::fileCount))
         .orElse(List.of());
   }
 
@@ -193,6 +195,12 @@ public final class CompactionFileSelector {
             .filter(worker -> files.stream().allMatch(file -> file.readers().contains(worker)))
             .toList()
         : List.of();
+  }
+
+  private static boolean dropsDeletedRows(List<FileMerge> merges) {
+    return merges.stream()
+        .flatMap(merge -> merge.files().stream())
+        .anyMatch(file -> file.deletedRows() > 0);
   }
 
   static int fileCount(List<FileMerge> merges) {

@@ -208,10 +208,16 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                 .run());
       }
     }
-    return request
-        .input()
-        .map(options -> startCopyIn(request, options, cancellation))
-        .orElseGet(() -> admit(request, Optional.empty(), cancellation));
+    StatementReply reply =
+        request
+            .input()
+            .map(options -> startCopyIn(request, options, cancellation))
+            .orElseGet(() -> admit(request, Optional.empty(), cancellation));
+    new DeletedRowEraser(
+            context.catalogFor(request.jobSettings()),
+            further -> admit(further, Optional.empty(), cancellation))
+        .complete(request);
+    return reply;
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.stowage.catalog.table.CompactionFileSelector.FileMerge;
 import io.stowage.catalog.table.CompactionPolicy;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.Layout;
@@ -27,7 +29,9 @@ import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
@@ -40,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -60,7 +65,8 @@ record CompactStatementPlanner(
   PlannedStatement planStatement() {
     snapshot.requireClusterVersion(SoftwareRelease.SECOND_LAYOUTS_VERSION, "compaction");
     Table table = snapshot.tableWithAllLayouts(statement.table(), catalog);
-    var _ = statement.secondLayout().map(table::secondLayout);
+    Optional<SecondLayout> staleJoin =
+        statement.secondLayout().map(table::secondLayout).filter(it -> isStaleJoin(table, it));
     snapshot.requireTwoMachines(table.name());
     // Naming every second layout makes Begin report which files each of them covers.
     Map<String, Long> layouts =
@@ -69,8 +75,29 @@ record CompactStatementPlanner(
     var assumption =
         new TableVersionAssumption(
             table.name(), table.layoutVersion(), OptionalLong.empty(), layouts);
-    return new PlannedStatement(
-        JobReadWriteSet.forMaintenance(assumption, JobPurpose.COMPACTION), this::run);
+    return staleJoin.isPresent()
+        ? new PlannedStatement(
+            JobReadWriteSet.forMaintenance(assumption, JobPurpose.SECOND_LAYOUT),
+            _ -> AttemptResult.of(emptying(table, staleJoin.get())))
+        : new PlannedStatement(
+            JobReadWriteSet.forMaintenance(assumption, JobPurpose.COMPACTION), this::run);
+  }
+
+  private boolean isStaleJoin(Table table, SecondLayout layout) {
+    NamedStoredJoin stored = new NamedStoredJoin(table, layout);
+    return layout.isJoin() && !stored.isCurrent(catalog.tables(Set.of(stored.partnerName())));
+  }
+
+  /** No job can read the rows of a stale join, so compacting it leaves none of them. */
+  private static TableChange emptying(Table table, SecondLayout layout) {
+    return new TableChange.BuildLayout(
+        layout.name(),
+        OptionalLong.of(layout.version()),
+        layout.fields(),
+        layout.omittedKeys(),
+        layout.automatic(),
+        TableChange.TableContents.empty(layout.asTable(table).fields(), layout.layout()),
+        layout.join().map(StoredJoin::neverCurrent));
   }
 
   private AttemptResult run(AttemptContext context) throws InterruptedException {
@@ -80,6 +107,12 @@ record CompactStatementPlanner(
     List<FileMerge> merges =
         new CompactionFileSelector(policy, context.topologyAtStart()).select(input);
     if (merges.isEmpty()) {
+      if (!statement.minor() && input.files().stream().anyMatch(file -> file.deletedRows() > 0)) {
+        throw new WorkersUnavailableException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "the deleted rows of table \"%s\" cannot be erased while copies of their files are missing; try again when its workers are up"
+                .formatted(input.table().name()));
+      }
       return AttemptResult.NOTHING;
     }
     List<TaskReport> reports =

@@ -279,6 +279,20 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void deletedRowsAreErasedWhetherOrNotASecondLayoutCoversTheirFiles() {
+    makeT(BY_HASH);
+    insert(client, 2);
+    client.run("DELETE FROM t WHERE k = 5");
+    client.run("ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v) SORTED BY (v)");
+    insert(client, 1);
+    client.run("DELETE FROM t WHERE k = " + lastKey);
+    client.run("ALTER TABLE t COMPACT");
+
+    assertThat(cluster.manifest("t").files()).allMatch(file -> file.deletedRows() == 0);
+    assertThat(layoutFiles()).isNotEmpty();
+  }
+
+  @Test
   void theRunsOfASecondLayoutAreCompactedToo() {
     makeT(BY_HASH);
     client.run("ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY HASH (v) SORTED BY (v)");

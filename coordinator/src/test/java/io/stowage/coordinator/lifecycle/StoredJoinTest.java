@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -267,6 +268,50 @@ class StoredJoinTest extends InMemoryClusterTestBase {
   }
 
   /** A sixth of the shipments have a price of zero, and nine legs in ten have no van. */
+  @Test
+  void theRightJoinIsPutBackIfOneTableIsReadTwice() {
+    String query =
+        "SELECT s.id, count(*) FROM legs a JOIN shipments s ON a.shipment = s.id JOIN legs b ON b.shipment = s.id GROUP BY 1 ORDER BY 1 LIMIT 1";
+    client.run(
+        """
+        CREATE OR REPLACE TABLE legs PARTITIONED BY HASH (id) AS SELECT i AS id, i % 50000 AS shipment FROM generate_series(1, 100000) g(i);
+        CREATE OR REPLACE TABLE shipments PARTITIONED BY HASH (price) AS SELECT i AS id, i % 1100 AS price FROM generate_series(1, 50000) g(i);
+        ALTER TABLE shipments ADD LAYOUT j (id, price) JOIN legs ON id = legs.shipment PARTITIONED BY HASH (id);
+        SET planner = naive
+        """);
+
+    assertThat(client.run(query)).isEqualTo("1|4");
+    assertThat(client.run(query.replace(", count(*)", "").replace("GROUP BY 1", "")))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void compactingThePartnerErasesItsDeletedRowsFromTheJoin() {
+    client.run(ADD);
+    client.run("ALTER TABLE shipments COMPACT");
+    assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
+
+    client.run("DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT");
+    assertThat(cluster.manifest("legs").part(new TablePart.InLayout("by_depot")).files()).isEmpty();
+    assertThat(client.run(QUERY)).isEqualTo(withoutLayouts(QUERY));
+
+    client.run("ALTER TABLE legs REFRESH LAYOUT by_depot");
+    assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
+    assertThat(client.run(QUERY)).isEqualTo(withoutLayouts(QUERY));
+  }
+
+  @Test
+  void theDemandForOneIsForgottenWhenAnOlderTableTakesThePartnersName() {
+    client.run("CREATE TABLE narrow AS SELECT 1::bigint AS id");
+    makeTables(400_000);
+    client.run((QUERY + ";").repeat(2));
+    client.run("DROP TABLE shipments; ALTER TABLE narrow RENAME TO shipments");
+    maintainLayouts();
+
+    assertThat(client.run("SELECT count(*) FROM system.layouts WHERE joined_with IS NOT NULL"))
+        .isEqualTo("0");
+  }
+
   private void makeTables(int legs) {
     client.run(
         """

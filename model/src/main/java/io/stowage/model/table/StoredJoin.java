@@ -22,6 +22,12 @@ public record StoredJoin(
     fields = List.copyOf(fields);
   }
 
+  /** The same definition, for a layout that holds no rows until it is built again. */
+  public StoredJoin neverCurrent() {
+    SourceVersion none = new SourceVersion(Long.MAX_VALUE, Long.MAX_VALUE);
+    return new StoredJoin(join, fields, none, none);
+  }
+
   /** Whether it was built from exactly these versions of its two tables. */
   public boolean wasBuiltFrom(Table table, Table partnerTable) {
     return own.equals(SourceVersion.of(table)) && partner.equals(SourceVersion.of(partnerTable));

@@ -8,4 +8,4 @@
 
 **Fix.** They go through a `SpillableBatchBuffer`. If that spills, the next cut waits for four times as many candidates.
 
-**Test.** `KeptBatchesTest.theFirstRowsSpillIfTheyAreWiderThanLaterOnes`.
+**Test.** The script stays in `scripts/bugs`, because only a small heap shows memory that is held within one call.

@@ -1,6 +1,7 @@
 package io.stowage.worker.slot;
 
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +28,7 @@ public final class StalledThreadDetector {
   /** How many watched threads have used no processor time since the previous call. */
   public int countStalled() {
     int stalled = 0;
-    for (Thread thread : cpuNanos.keySet()) {
+    for (Thread thread : List.copyOf(cpuNanos.keySet())) {
       long now = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
       if (now >= 0 && Objects.equals(cpuNanos.replace(thread, now), now)) {
         stalled++;

@@ -403,8 +403,6 @@ The Spark engine, and the last check of every promise from the outside.
 - Nothing has been run against Amazon's S3, or measured against any remote store. A task does not fetch its next file or row group ahead.
 - Sixteen workers [load an unpartitioned table 9.1 times as fast as one](../docs/performance.md#loading), against a target of 12.
 - Each core gets a fixed share of the files, so a slow worker delays a load until its tasks are run again elsewhere.
-- A COPY to a URL or an Iceberg write can [end with 40003 for good](external-output.md#a-failure-after-publishing), and nothing then looks for its output. `stowage run` sends it again
-  until its retries run out. A store that refuses the very last step, deleting `_INCOMPLETE`, gives 42501 although the files and `_SUCCESS` exist.
 - A COPY to a URL writes no `name=value` folders, and EXPLAIN ANALYZE refuses it.
 - The fuzzers, the simulation and `bench faults` use no external files. A view cannot read them.
 

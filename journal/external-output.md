@@ -13,26 +13,25 @@ Tasks fail, and run twice, and a store has no transaction. Neither partial nor d
 That leaves the moment in which the files appear one by one. `_INCOMPLETE` covers it. It is created only if absent, so it also excludes a second
 writer.
 
-**Wrong guess:** that OVERWRITE could delete the old files first. Going through the steps with a paused coordinator showed that it could
-wake after another had finished the same job, delete that one's files, and then fail to publish its own. An attempt now deletes only files
-that it listed while the marker was its own, and only after all its own files have appeared. The tests cover a takeover, a task that runs
-twice and a failure while publishing. They do not pause a coordinator between those steps.
+**Wrong guess:** that a coordinator could check that the marker is still its own, and then act. A pause can follow any check, so the store
+itself must refuse a late request. All three kinds of output now follow one protocol (`OutsidePublisher`):
 
-The catalog records the job as done after the files have appeared, so the two can disagree if the coordinator dies in between. The markers
-therefore name their job, and whoever takes it over may replace its output.
+1. The catalog records the publication, fenced as a Commit is. Only one job may have one for a URL, and only its owner can end that job.
+2. The owner publishes. After any failure, and after a takeover, it **settles**: it discards what is pending in the store, looks at what has
+   appeared, and finishes or undoes that.
+3. Only then does the job end, or run again.
+
+| Late request | Why it is harmless |
+|---|---|
+| Publishing a data file or a marker | Both are pending files, which appear only once, and not after they were discarded. |
+| Deleting a data file | Its name is its attempt's own. |
+| Deleting a marker | In S3 it names the marker's ETag. In a file system it is a move into a hidden folder, which was discarded. |
+| An Iceberg commit | It cannot be called back, so every owner makes the same commit, from a description in the store. It takes effect once. |
 
 ## A failure after publishing
-At first a job could be reported as cancelled or failed although its files or its Iceberg snapshot existed. That broke the promise that
-any error but an unknown outcome means that nothing was published.
-
-| Option | Outcome (all reasoned) |
-|---|---|
-| A new command marks the job as publishing, and `CANCEL JOB` is then refused | More jobs get a definite answer. But a job whose store stays down cannot be cancelled, and one that fails after a takeover still needs 40003. |
-| Change only the client's reply | `system.jobs` and the key would still claim that nothing was published. |
-| **Record 40003, unless whoever ends the job knows that it has not published** | It needs no new command. The user must sometimes look for output that does not exist. |
-
-Only a coordinator that ran all attempts knows. Anyone else ends a job that has begun with 40003, and never as refused, which would free its key.
-The work uncovered one more case: a cancellation replaced the 40003 of an Iceberg commit in doubt by 57014.
+For a while a job that failed or was cancelled when it might have published ended with 40003, which needed no new command. But its key then never
+got an outcome, and its folder could stay unreadable. The record of step 1 replaced that. Its price is that a job whose store stays down cannot be
+cancelled; dropping its location ends it.
 
 ## Locations
 A user who could name any URL could read the cluster's secrets file, or use a node's instance role. So every URL must lie under a location.

@@ -67,5 +67,4 @@ stored copies. Forty seeds, 520 queries, found no wrong answer and no breach of 
 ## What is left
 - Every job over a table that lies loses its first attempt again.
 - A point lookup reads the key column of every bucket whose bounds allow it.
-- A stray row can make another task fail first, for example with a NOT NULL violation after an outer join. The job then fails instead of being planned again.
 - Spark's own and Hive's bucket functions are not routings. Files that claim no sort order are not tried for the table's.

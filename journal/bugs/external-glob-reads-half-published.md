@@ -10,5 +10,6 @@
 if the second has the same files of COPYs. That covers the URL of a single part too.
 
 **Test.** `ImportFileListTest.aListingThatOverlappedACopyIsRepeated`, and the script, which stays because it holds requests in a store.
+It held the first upload to be completed, which is now that of the marker, and so was changed to hold the first of a data file.
 
 **Cost.** Output of COPY is listed twice.

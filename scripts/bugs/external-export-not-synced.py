@@ -1,4 +1,3 @@
-# Open: rank 1.
 """Lost data: a COPY to a file:// folder is confirmed before its last steps are on disk, so a power cut can make it unreadable or lose it.
 
 Promise: P12 and P79 of PROMISES.md. docs/guarantees.md: any process may "lose its power", which costs "never a right answer or a confirmed write".
@@ -16,6 +15,7 @@ import re
 import subprocess
 import time
 
+from _files import with_real_paths
 from harness import cluster, expect, main
 
 
@@ -24,7 +24,7 @@ def tracing(c, name):
     """Yields a list, which is then filled with the (call, path) that succeeded while the block ran, in order."""
     output, calls = f'{c.scratch}/{name}.trace', []
     pids = [f'-p{node["pid"]}' for node in c.nodes() if node['role'] != 'catalog']
-    tracer = subprocess.Popen(['strace', '-fzy', '-ttt', '-o', output, '-e', 'signal=none', '-e', 'trace=fsync,fdatasync,mkdir,mkdirat,unlink,unlinkat', *pids],
+    tracer = subprocess.Popen(['strace', '-fzy', '-ttt', '-o', output, '-e', 'signal=none', '-e', 'trace=fsync,fdatasync,mkdir,mkdirat,unlink,unlinkat,rename,renameat,renameat2,openat', *pids],
                               stderr=subprocess.PIPE, text=True)
     try:
         for _ in pids:
@@ -35,7 +35,7 @@ def tracing(c, name):
         tracer.terminate()
         tracer.communicate()
     with open(output) as trace:
-        found = [re.search(r'([\d.]+) (?:f|fdata)?(sync|mkdir|unlink)\w*\((?:\d+<|[^"]*")([^">]+)', line) for line in trace]
+        found = [re.search(r'([\d.]+) (?:f|fdata)?(sync|mkdir|unlink|rename)\w*\((?:\d+<|[^"]*")([^">]+)', line) for line in with_real_paths(trace)]
     calls += [call[1:] for call in sorted((float(match[1]), match[2], match[3]) for match in found if match) if call[0] < replied]
 
 
@@ -53,8 +53,9 @@ def reproduce():
         with tracing(c, 'copy') as calls:
             s.run(f"COPY t TO 'file://{lake}/2027/report'")
         expect('control: the folder is synced while it is published', ('sync', f'{lake}/2027/report') in calls, calls)
+        expect('control: a new folder and the end of the marker are seen', ('mkdir', f'{lake}/2027') in calls and any(path.endswith('/_INCOMPLETE') for _, path in calls), calls)
         for n, (call, path) in enumerate(calls):
-            if path.startswith(lake) and (call == 'mkdir' or (call == 'unlink' and not os.path.basename(path).startswith('.'))):
+            if path.startswith(lake) and (call == 'mkdir' or (call in ('unlink', 'rename') and not os.path.basename(path).startswith('.'))):
                 expect(f'{call} of {path[len(lake) + 1:]} is on disk before the reply', ('sync', os.path.dirname(path)) in calls[n:], 'its folder is never synced afterwards')
 
 

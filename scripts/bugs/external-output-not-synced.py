@@ -1,4 +1,3 @@
-# Open: rank 1.
 """Lost data: confirmed output in a file system is not fully synced, so a power cut can take it away or leave it unreadable.
 
 Promise: docs/guarantees.md: a process may "lose its power", and that never costs "a confirmed write".
@@ -14,15 +13,15 @@ import re
 import subprocess
 import time
 
-from _files import create_lake, wait_until
+from _files import create_lake, wait_until, with_real_paths
 from harness import cluster, expect, main
 
-STRACE = ['strace', '-f', '-y', '-qq', '-z', '-e', 'signal=none', '-e', 'trace=/^(f(data)?sync|mkdir|rename|unlink)']
+STRACE = ['strace', '-f', '-y', '-qq', '-z', '-e', 'signal=none', '-e', 'trace=/^(f(data)?sync|mkdir|rename|unlink|openat$)']
 
 
 def calls_in(log, folder):
     """The successful calls on paths under a folder, as (call, first path)."""
-    found = (re.match(rf'\d+ +f?(?:data)?(sync|mkdir|rename|unlink)\w*\(.*?[<"]({re.escape(folder)}[^>"]*)', line) for line in open(log))
+    found = (re.match(rf'\d+ +f?(?:data)?(sync|mkdir|rename|unlink)\w*\(.*?[<"]({re.escape(folder)}[^>"]*)', line) for line in with_real_paths(open(log)))
     return [match.groups() for match in found if match]
 
 
@@ -52,7 +51,9 @@ def reproduce():
             return [path.removeprefix(lake) for at, (call, path) in enumerate(calls)
                     if call == kind and path.endswith(name) and ('sync', os.path.dirname(path)) not in calls[at:]]
         expect('each new folder is synced in its parent', not unsynced('mkdir'), unsynced('mkdir'))
-        expect('the deletion of _INCOMPLETE is synced', not unsynced('unlink', '_INCOMPLETE'), unsynced('unlink', '_INCOMPLETE'))
+        removals = unsynced('unlink', '/_INCOMPLETE') + unsynced('rename', '/_INCOMPLETE')
+        expect('the deletion of _INCOMPLETE is synced', not removals, removals)
+        expect('control: both were seen', ('mkdir', f'{lake}/reports') in calls and any(path.endswith('/_INCOMPLETE') for _, path in calls), calls)
 
         subprocess.run([*STRACE, '-o', log, './stowage', 'export', 't', '--to', f'{scratch}/out', '--dir', c.dir], check=True, capture_output=True)
         calls = calls_in(log, f'{scratch}/out')

@@ -50,6 +50,8 @@ public final class IcebergTestCatalog implements AutoCloseable {
   /** Whether every request is refused, with a status that the client does not retry for seconds. */
   public volatile boolean down;
 
+  public volatile int statusOfFailedCommit = 500;
+
   private final String jdbcUri;
   private final CatalogConnection connection;
   private final Server server =
@@ -165,7 +167,7 @@ public final class IcebergTestCatalog implements AutoCloseable {
         response.getOutputStream().write(answer.toString().getBytes(StandardCharsets.UTF_8));
       } catch (IllegalStateException _) {
         response.reset();
-        response.setStatus(500);
+        response.setStatus(statusOfFailedCommit);
       }
     }
 

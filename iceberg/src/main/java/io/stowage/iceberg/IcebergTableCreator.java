@@ -20,16 +20,23 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Stages a new Iceberg table, which nobody sees until its transaction is committed. */
-record IcebergTableCreator(IcebergTableName name, LogicalWrite write) {
+record IcebergTableCreator(
+    IcebergTableName name, Schema schema, PartitionSpec spec, SortOrder order) {
+  /** A table with the fields, buckets and order of a write. */
+  static IcebergTableCreator of(IcebergTableName name, LogicalWrite write) {
+    Schema schema = schemaOf(name, write);
+    return new IcebergTableCreator(name, schema, specOf(write, schema), orderOf(write, schema));
+  }
+
   /** Without a folder, the catalog chooses one. */
   Transaction stage(CatalogConnection connection, Optional<String> folder) {
-    Schema schema = schema();
+
     Catalog.TableBuilder table =
         connection
             .catalog()
             .buildTable(name.identifier(), schema)
-            .withPartitionSpec(spec(schema))
-            .withSortOrder(order(schema));
+            .withPartitionSpec(spec)
+            .withSortOrder(order);
     folder.ifPresent(table::withLocation);
     try {
       try {
@@ -43,7 +50,7 @@ record IcebergTableCreator(IcebergTableName name, LogicalWrite write) {
     }
   }
 
-  private Schema schema() {
+  private static Schema schemaOf(IcebergTableName name, LogicalWrite write) {
     List<Types.NestedField> columns = new ArrayList<>();
     for (Field field : write.fields()) {
       Type type = IcebergTypes.toIceberg(field.type());
@@ -58,19 +65,19 @@ record IcebergTableCreator(IcebergTableName name, LogicalWrite write) {
     return new Schema(columns);
   }
 
-  private PartitionSpec spec(Schema schema) {
+  private static PartitionSpec specOf(LogicalWrite write, Schema schema) {
     return write.partitioning().orElse(null) instanceof TablePartitioning.Partitioned buckets
         ? PartitionSpec.builderFor(schema)
-            .bucket(nameOf(buckets.keys().getFirst()), buckets.partitions())
+            .bucket(nameOf(write, buckets.keys().getFirst()), buckets.partitions())
             .build()
         : PartitionSpec.unpartitioned();
   }
 
-  private SortOrder order(Schema schema) {
+  private static SortOrder orderOf(LogicalWrite write, Schema schema) {
     SortOrder.Builder order = SortOrder.builderFor(schema);
     for (SortField step : write.sortedBy()) {
       order.sortBy(
-          nameOf(step.field()),
+          nameOf(write, step.field()),
           step.direction().descending()
               ? org.apache.iceberg.SortDirection.DESC
               : org.apache.iceberg.SortDirection.ASC,
@@ -79,7 +86,7 @@ record IcebergTableCreator(IcebergTableName name, LogicalWrite write) {
     return order.build();
   }
 
-  private String nameOf(int field) {
+  private static String nameOf(LogicalWrite write, int field) {
     return write.fields().get(field).name();
   }
 }

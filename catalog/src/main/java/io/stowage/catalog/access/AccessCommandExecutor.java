@@ -244,6 +244,12 @@ public final class AccessCommandExecutor {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "job %d cannot be cancelled: its state is %s".formatted(job.id(), job.state()));
     }
+    if (job.publication().isPresent()) {
+      throw error(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "job %d cannot be cancelled: it is publishing under location \"%s\". If that is out of reach for good, drop the location"
+              .formatted(job.id(), job.publication().get().location()));
+    }
     cancel.accept(
         job,
         new JobFailure(

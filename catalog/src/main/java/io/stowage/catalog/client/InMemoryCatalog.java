@@ -3,6 +3,7 @@ package io.stowage.catalog.client;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import java.time.InstantSource;
@@ -22,5 +23,9 @@ public final class InMemoryCatalog implements Catalog {
       case CatalogCommand<R> command -> state.apply(command, CatalogTime.exactly(clock.millis()));
       case CatalogRead<R> query -> state.read(query);
     };
+  }
+
+  public CatalogImage image() {
+    return state.image();
   }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param submission abridged in listings, and once the job has ended
  * @param owner the only coordinator that may run it
  * @param attempt the latest attempt
+ * @param publication what the latest attempt has started to publish outside the cluster
  */
 public record JobRecord(
     long id,
@@ -20,7 +21,8 @@ public record JobRecord(
     CoordinatorId owner,
     Optional<JobAttempt> attempt,
     Optional<JobOutcome> outcome,
-    JobCrashHistory crashHistory) {
+    JobCrashHistory crashHistory,
+    Optional<Publication> publication) {
   public static JobRecord queued(long id, JobSubmission submission, long submittedAt) {
     return new JobRecord(
         id,
@@ -29,7 +31,8 @@ public record JobRecord(
         submission.coordinator(),
         Optional.empty(),
         Optional.empty(),
-        JobCrashHistory.NONE);
+        JobCrashHistory.NONE,
+        Optional.empty());
   }
 
   public JobState state() {
@@ -70,21 +73,47 @@ public record JobRecord(
 
   public JobRecord ownedBy(CoordinatorId newOwner) {
     return new JobRecord(
-        id, submission, submittedAt, newOwner, attempt, outcome, crashHistory.afterTakeover());
+        id,
+        submission,
+        submittedAt,
+        newOwner,
+        attempt,
+        outcome,
+        crashHistory.afterTakeover(),
+        publication);
   }
 
   public JobRecord withCrashHistory(JobCrashHistory latest) {
-    return new JobRecord(id, submission, submittedAt, owner, attempt, outcome, latest);
+    return new JobRecord(id, submission, submittedAt, owner, attempt, outcome, latest, publication);
+  }
+
+  public JobRecord publishing(Publication started) {
+    return new JobRecord(
+        id, submission, submittedAt, owner, attempt, outcome, crashHistory, Optional.of(started));
   }
 
   public JobRecord running(JobAttempt next) {
     return new JobRecord(
-        id, submission, submittedAt, owner, Optional.of(next), outcome, crashHistory);
+        id,
+        submission,
+        submittedAt,
+        owner,
+        Optional.of(next),
+        outcome,
+        crashHistory,
+        Optional.empty());
   }
 
   public JobRecord endedWith(JobOutcome end) {
     return new JobRecord(
-        id, submission, submittedAt, owner, attempt, Optional.of(end), crashHistory);
+        id,
+        submission,
+        submittedAt,
+        owner,
+        attempt,
+        Optional.of(end),
+        crashHistory,
+        Optional.empty());
   }
 
   public JobRecord abridgedTo(int chars) {
@@ -112,6 +141,6 @@ public record JobRecord(
   }
 
   private JobRecord with(JobSubmission shorter, Optional<JobOutcome> end) {
-    return new JobRecord(id, shorter, submittedAt, owner, attempt, end, crashHistory);
+    return new JobRecord(id, shorter, submittedAt, owner, attempt, end, crashHistory, publication);
   }
 }

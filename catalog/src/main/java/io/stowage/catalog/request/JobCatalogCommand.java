@@ -7,6 +7,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
@@ -79,6 +80,17 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   record Commit(
       long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics)
       implements JobCatalogCommand<CommitReply> {}
+
+  /**
+   * Lets an attempt publish outside the cluster. It is fenced as Commit is, and checks the user's
+   * rights. From then on nobody but the job's owner can end the job, which that one does, or begins
+   * again, only when it knows what became of the publication. Sent again, also by a new owner, it
+   * changes nothing and so shows who owns the job now.
+   *
+   * <p>Replies with the job. That has no publication yet if another job is publishing at the URL.
+   */
+  record StartPublishing(long job, CoordinatorId owner, long attempt, Publication publication)
+      implements JobCatalogCommand<JobRecord> {}
 
   /**
    * Marks as done a job that changes nothing, unless it has ended or has another owner. Answers

@@ -5,17 +5,24 @@ import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.GrantedLocation;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.history.JobHistoryImage;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.error.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A snapshot of the catalog's whole state at one point of the log. It is immutable and cheap to
@@ -41,6 +48,12 @@ public final class CatalogImage {
           JobHistoryImage.EMPTY,
           Map.of(),
           new SchemaImage(List.of(), List.of()));
+
+  private static final JobFailure FORGOTTEN_OUTCOME =
+      new JobFailure(
+              SqlState.SYSTEM_ERROR,
+              "the catalog was restored from a backup that was taken while the job ran")
+          .withOutputInDoubt();
 
   /** The parts that are small enough to be encoded in one piece. */
   record ImageHeader(
@@ -86,6 +99,23 @@ public final class CatalogImage {
    * collected until an operator says so.
    */
   public CatalogImage restoredAt(long now) {
+    CatalogState state = new CatalogState(withoutNodes(now));
+    // Running one again could replace newer output, or append its rows twice.
+    unfinished.stream()
+        .filter(job -> job.submission().writesOutside())
+        .map(
+            job ->
+                new JobCatalogCommand.Abort(
+                    job.id(),
+                    Optional.of(job.owner()),
+                    JobState.FAILED,
+                    FORGOTTEN_OUTCOME,
+                    JobMetrics.NONE))
+        .forEach(abort -> state.apply(abort, CatalogTime.exactly(now)));
+    return state.image();
+  }
+
+  private CatalogImage withoutNodes(long now) {
     long skipped =
         CatalogSequence.farBeyond(Math.max(head.counter(), head.originState().forgotten()), now);
     NodeRegistry.Image nodes = head.nodes();

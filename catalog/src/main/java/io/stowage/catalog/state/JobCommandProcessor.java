@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobCrashHistory;
 import io.stowage.catalog.job.JobFailure;
@@ -14,6 +15,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -119,6 +121,7 @@ final class JobCommandProcessor {
           arrivals.stream().map(newJob -> addJobOfBatch(newJob, now)).toList();
       case JobCatalogCommand.Begin begin -> begin(begin, now);
       case JobCatalogCommand.Commit commit -> commit(commit, now);
+      case JobCatalogCommand.StartPublishing start -> startPublishing(start);
       case JobCatalogCommand.Finish finish -> finish(finish, now);
       case JobCatalogCommand.Abort abort -> abort(abort, now);
       case JobCatalogCommand.TakeOver takeOver -> takeOver(takeOver, now);
@@ -513,6 +516,24 @@ final class JobCommandProcessor {
     return holders.stream().map(holder -> nodes.worker(holder).spec().machine()).distinct().count();
   }
 
+  private JobRecord startPublishing(JobCatalogCommand.StartPublishing command) {
+    JobRecord job = jobStore.get(command.job());
+    Publication publication = command.publication();
+    if (job.publication().isEmpty()
+        && job.owner().equals(command.owner())
+        && job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {
+      CatalogUser user = accessControl.requireUser(job.submission().principal());
+      UsableLocation.requireWritable(
+          accessControl.locations().usableBy(user), publication.location(), publication.url());
+      if (jobStore.unfinished().stream()
+          .flatMap(other -> other.publication().stream())
+          .noneMatch(other -> other.url().equals(publication.url()))) {
+        jobStore.update(job.publishing(publication));
+      }
+    }
+    return jobStore.get(job.id());
+  }
+
   private JobRecord finish(JobCatalogCommand.Finish command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     return job.owner().equals(command.owner())
@@ -532,7 +553,7 @@ final class JobCommandProcessor {
     if (!entitled) {
       return job;
     }
-    return command.owner().isPresent() && !job.wasTakenOver()
+    return command.owner().isPresent() && (recordsPublications() || !job.wasTakenOver())
         ? end(job, command.state(), Optional.of(command.failure()), command.metrics(), now)
         : endFromAfar(job, command.state(), command.failure(), command.metrics(), now);
   }
@@ -587,15 +608,22 @@ final class JobCommandProcessor {
   }
 
   /**
-   * Ends a job for anyone but the coordinator that ran all its attempts. Only that one knows
-   * whether the job has published outside the cluster.
+   * Ends a job for anyone but its owner, unless it is publishing outside the cluster. Where that is
+   * not recorded, only the coordinator that ran all its attempts knows.
    */
   private JobRecord endFromAfar(
       JobRecord job, JobState state, JobFailure failure, JobMetrics metrics, CatalogTime now) {
-    return job.submission().writesOutside() && job.attempt().isPresent()
+    if (job.publication().isPresent()) {
+      return job;
+    }
+    return !recordsPublications() && job.submission().writesOutside() && job.attempt().isPresent()
         ? end(
             job, state.withOutputInDoubt(), Optional.of(failure.withOutputInDoubt()), metrics, now)
         : end(job, state, Optional.of(failure), metrics, now);
+  }
+
+  private boolean recordsPublications() {
+    return nodes.clusterVersion() >= SoftwareRelease.PUBLICATIONS_VERSION;
   }
 
   /** Ends the job, unless it has ended already. */

@@ -13,8 +13,8 @@ public final class CatalogUnreachableException extends StowageException {
         "the outcome is unknown, because %s; send the job again under its key".formatted(reason));
   }
 
-  /** An Iceberg catalog may have taken the job's commit, and does not say. */
-  public static CatalogUnreachableException ofIceberg(StowageException cause) {
+  /** A store or an Iceberg catalog may have taken the job's output, and does not say. */
+  public static CatalogUnreachableException ofPublishing(StowageException cause) {
     return new CatalogUnreachableException(
         SqlState.STATEMENT_COMPLETION_UNKNOWN, String.valueOf(cause.getMessage()));
   }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.catalogclient;
 
+import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.job.JobFailure;
@@ -8,18 +9,22 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -45,7 +50,10 @@ public final class JobCatalogClient {
   private int turn;
   private boolean suspect;
   private boolean isolated;
-  private boolean mayHavePublishedOutside;
+  private boolean permitted;
+
+  /** The publication that may have been started, until it is known what became of it. */
+  private volatile Optional<JobCatalogCommand.StartPublishing> unsettled = Optional.empty();
 
   public JobCatalogClient(
       JobSubmission submission,
@@ -66,6 +74,12 @@ public final class JobCatalogClient {
     sent = true;
     suspect = job.crashHistory().needsIsolation();
     turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
+    unsettled =
+        job.publication()
+            .map(
+                started ->
+                    new JobCatalogCommand.StartPublishing(
+                        job.id(), owner, job.attempt().orElseThrow().number(), started));
   }
 
   /** The job's id, known once the job is recorded. Safe to call from any thread. */
@@ -96,14 +110,66 @@ public final class JobCatalogClient {
     return turn > 0;
   }
 
-  /** From now on, no failure of the job may claim that nothing was published. */
-  public void notePublishingOutside() {
-    mayHavePublishedOutside = true;
+  /**
+   * What the job may have started to publish outside the cluster, with an outcome not yet known.
+   */
+  public Optional<Publication> unsettledPublication() {
+    return unsettled.map(JobCatalogCommand.StartPublishing::publication);
   }
 
-  /** Whether an attempt on this coordinator may have published files or an Iceberg snapshot. */
-  public boolean mayHavePublishedOutside() {
-    return mayHavePublishedOutside;
+  /** From now on, no failure of the job may claim that nothing was published. */
+  public void intendToPublish(long attempt, Publication publication) {
+    unsettled =
+        Optional.of(
+            new JobCatalogCommand.StartPublishing(id.orElseThrow(), owner, attempt, publication));
+  }
+
+  public void noteNothingPublished() {
+    unsettled = Optional.empty();
+  }
+
+  /** Whether a job may go on with its publication. */
+  public sealed interface PublishingPermission {
+    record Granted() implements PublishingPermission {}
+
+    /** Another job is publishing at the same URL. */
+    record Busy() implements PublishingPermission {}
+
+    /** The job has ended, or is another coordinator's. */
+    record Fenced(JobRecord job) implements PublishingPermission {}
+  }
+
+  /**
+   * Records the intended publication, unless it is recorded. It throws if the user lacks the right.
+   */
+  public PublishingPermission askToPublish() {
+    JobCatalogCommand.StartPublishing command = unsettled.orElseThrow();
+    if (clusterView.topology().clusterVersion() < SoftwareRelease.PUBLICATIONS_VERSION) {
+      return askWithoutRecord(command);
+    }
+    JobRecord job = catalog.call(command);
+    if (job.ended() || !job.owner().equals(owner)) {
+      return new PublishingPermission.Fenced(job);
+    }
+    return job.publication().isPresent()
+        ? new PublishingPermission.Granted()
+        : new PublishingPermission.Busy();
+  }
+
+  /** An older catalog can only say whether the job has ended, and what its user may do. */
+  private PublishingPermission askWithoutRecord(JobCatalogCommand.StartPublishing command) {
+    if (!permitted) {
+      UsableLocation.requireWritable(
+          catalog.call(new CatalogQuery.ListLocations(submission.principal())),
+          command.publication().location(),
+          command.publication().url());
+      permitted = true;
+    }
+    return catalog
+        .call(new CatalogQuery.FindEndedJobs(List.of(command.job())))
+        .getOrDefault(command.job(), Optional.empty())
+        .<PublishingPermission>map(PublishingPermission.Fenced::new)
+        .orElse(new PublishingPermission.Granted());
   }
 
   /**
@@ -208,7 +274,7 @@ public final class JobCatalogClient {
   public JobRecord abort(StowageException reason, JobMetrics jobMetrics) {
     JobFailure failure = JobFailure.of(reason);
     JobState state = stateAfter(reason.state());
-    return mayHavePublishedOutside
+    return unsettled.isPresent()
         ? abort(state.withOutputInDoubt(), failure.withOutputInDoubt(), jobMetrics)
         : abort(state, failure, jobMetrics);
   }
@@ -246,9 +312,20 @@ public final class JobCatalogClient {
       if (e.state() != SqlState.QUERY_CANCELED) {
         throw e;
       }
-      return catalog.call(
-          new JobCatalogCommand.Abort(
-              job.id(), Optional.empty(), JobState.CANCELLED, JobFailure.of(e), JobMetrics.NONE));
+      JobRecord latest =
+          catalog.call(
+              new JobCatalogCommand.Abort(
+                  job.id(),
+                  Optional.empty(),
+                  JobState.CANCELLED,
+                  JobFailure.of(e),
+                  JobMetrics.NONE));
+      if (!latest.ended()) {
+        throw new CatalogUnreachableException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "job %d is publishing, and can no longer be cancelled".formatted(job.id()));
+      }
+      return latest;
     }
   }
 

@@ -17,7 +17,7 @@ final class ConcurrentFileActions {
   /** What cannot be freed now is invisible, and only takes space. */
   static void cleanUp(Runnable freeing) {
     try {
-      Uninterrupted.run(freeing);
+      freeing.run();
     } catch (StowageException e) {
       LOGGER.log(System.Logger.Level.WARNING, "unpublished files remain: " + e.getMessage());
     }

@@ -1,17 +1,33 @@
 package io.stowage.coordinator.external;
 
+import io.stowage.catalog.job.Publication;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.WrittenObject;
 import java.util.List;
+import java.util.Optional;
 
 /** Where one attempt writes its rows outside the cluster, and how it publishes them. */
 public interface ExternalSink {
   /** What the task with this position in the last stage writes, however often it is run. */
   ExternalOutput outputOf(int task);
 
-  /** Publishes the files of one run of each task, which are in the order of the tasks. */
-  void commit(List<WrittenObject> objects);
+  /**
+   * Does all that comes before publishing, and that no reader can see. It takes the files of one
+   * run of each task, in the order of the tasks. Empty if there is nothing to publish.
+   */
+  Optional<Publication> prepare(List<WrittenObject> objects);
 
-  /** Frees whatever has been written and not published. It is called after a commit too. */
+  /**
+   * Publishes what was prepared, once the catalog has recorded that. If it throws, only {@link
+   * StartedPublication#settle} can tell what became of it.
+   *
+   * @param requireOwner throws if the job has been taken over or has ended
+   */
+  StartedPublication.Outcome publish(Runnable requireOwner);
+
+  /** Frees what was prepared, when it is certain that nobody will publish it. */
+  void abandon();
+
+  /** Frees whatever has been written and is still pending. It is called after publishing too. */
   void discardPending();
 }

@@ -3,7 +3,6 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
-import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
@@ -110,26 +109,16 @@ final class JobLifecycle {
    */
   AttemptOutcome.Final fail(StowageException error) {
     StowageException definite =
-        jobClient.mayHavePublishedOutside() ? error : asDefiniteFailure(error);
+        jobClient.unsettledPublication().isPresent() ? error : asDefiniteFailure(error);
     JobRecord job = end(() -> jobClient.abort(definite, metrics.total(0, 0)));
     count(job);
-    if (job.failure().equals(Optional.of(JobFailure.of(definite)))
-        || wasCancelledBeforePublishing(job)) {
+    if (job.failure().equals(Optional.of(JobFailure.of(definite)))) {
       monitor.log(
           "ended as %s (%s): %s"
               .formatted(job.state(), definite.state().code(), definite.getMessage()));
       throw definite;
     }
     return new AttemptOutcome.Recorded(job);
-  }
-
-  /** The catalog must assume that a write outside the cluster was cancelled too late. */
-  private boolean wasCancelledBeforePublishing(JobRecord job) {
-    return request.statement().writesOutside()
-        && job.state() == JobState.CANCELLED
-        && jobClient.id().isPresent()
-        && !job.wasTakenOver()
-        && !jobClient.mayHavePublishedOutside();
   }
 
   /**
@@ -222,6 +211,11 @@ final class JobLifecycle {
         return new OutputCommitter(context, jobClient, attemptContext, metrics, cancellation)
             .publish(result.change().get(), QueryResultStreamer.inMemoryRows(result.answer()));
       }
+      if (attemptContext.sink().isPresent()) {
+        return new AttemptOutcome.Recorded(
+            new OutsidePublisher(context, jobClient)
+                .publish(attemptContext, cancellation, metrics::total));
+      }
       if (result.answer() instanceof StatementRows.None) {
         return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));
       }
@@ -239,9 +233,7 @@ final class JobLifecycle {
       }
       throw e;
     } finally {
-      if (attemptContext.mayHavePublishedOutside()) {
-        jobClient.notePublishingOutside();
-      }
+
       context.replicaReporter().damaged(attemptContext);
       if (!delivering) {
         attemptContext.close();

@@ -19,8 +19,8 @@ import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,7 +49,7 @@ final class JobRecovery implements AutoCloseable {
   private final AdmissionQueue queue;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("recovery").factory());
-  private final Set<Adoption> adopted = ConcurrentHashMap.newKeySet();
+  private final Map<Adoption, JobCatalogClient> adopted = new ConcurrentHashMap<>();
   private final Semaphore inDoubt = new Semaphore(MOST_IN_DOUBT);
   private final Semaphore resuming = new Semaphore(MOST_ADOPTED);
 
@@ -67,7 +67,11 @@ final class JobRecovery implements AutoCloseable {
    */
   void adoptOrphans() {
     List<RegisteredCoordinator> coordinators = context.clusterView().topology().coordinators();
-    int room = MOST_ADOPTED - adopted.size();
+    // A job that waits for a store outside the cluster must not keep others from being adopted.
+    int room =
+        MOST_ADOPTED
+            - (int)
+                adopted.values().stream().filter(it -> it.unsettledPublication().isEmpty()).count();
     CoordinatorId self = context.clusterView().self();
     if (coordinators.equals(cleared)
         || room <= 0
@@ -77,9 +81,9 @@ final class JobRecovery implements AutoCloseable {
     int taken = 0;
     for (JobRecord job : context.catalog().call(new JobCatalogCommand.TakeOver(self, room))) {
       Adoption adoption = new Adoption(job.id(), self);
-      if (adopted.add(adoption)) {
+      JobCatalogClient jobClient = context.newJobClient(job.submission());
+      if (adopted.putIfAbsent(adoption, jobClient) == null) {
         taken++;
-        JobCatalogClient jobClient = context.newJobClient(job.submission());
         jobClient.adopt(job);
         retryUntilRecorded(
             () -> resume(job.submission(), jobClient, Instant.ofEpochMilli(job.submittedAt())),
@@ -101,13 +105,19 @@ final class JobRecovery implements AutoCloseable {
           jobClient,
           new StowageException(
               SqlState.QUERY_CANCELED,
-              "the job was cancelled because it had no key, and its client was told that the catalog is unreachable"));
+              "the job was cancelled because it had no key, and its client was told that its outcome is unknown"));
     }
   }
 
-  /** Records a failure as soon as the catalog answers again. */
+  /** Records a failure as soon as the catalog answers again, unless the job has published. */
   void end(JobCatalogClient jobClient, StowageException reason) {
-    finishInBackground(jobClient, () -> jobClient.abort(reason, JobMetrics.NONE));
+    finishInBackground(
+        jobClient,
+        () -> {
+          if (!new OutsidePublisher(context, jobClient).settle()) {
+            jobClient.abort(reason, JobMetrics.NONE);
+          }
+        });
   }
 
   private void finishInBackground(JobCatalogClient jobClient, Runnable work) {
@@ -135,6 +145,9 @@ final class JobRecovery implements AutoCloseable {
    * there.
    */
   private void resume(JobSubmission submission, JobCatalogClient jobClient, Instant now) {
+    if (new OutsidePublisher(context, jobClient).settle()) {
+      return;
+    }
     Optional<StatementRequest> order = selfContained(submission);
     if (order.isEmpty()) {
       jobClient.abort(

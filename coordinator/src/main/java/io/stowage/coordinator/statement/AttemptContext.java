@@ -57,7 +57,8 @@ public final class AttemptContext implements AutoCloseable {
   private final ClusterTopology topologyAtStart;
   private final JobMetricsCollector metrics;
   private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
-  private boolean mayHavePublishedOutside;
+  private Optional<ExternalSink> sink = Optional.empty();
+  private List<WrittenObject> writtenOutside = List.of();
 
   public AttemptContext(
       long attempt,
@@ -204,6 +205,7 @@ public final class AttemptContext implements AutoCloseable {
       FinishedStageListener listener)
       throws InterruptedException {
     AttemptDataTracker data = new AttemptDataTracker(manifests, plan.external(), topologies);
+    sink = plan.external().sink();
     try {
       ExecutedPlan executed =
           AdaptivePlanRunner.run(
@@ -221,7 +223,7 @@ public final class AttemptContext implements AutoCloseable {
       metrics.ran(executed.metrics());
       if (executed.output()
           instanceof ExecutedPlanOutput.ExternalFiles(List<WrittenObject> objects)) {
-        publishOutside(plan.external().sink().orElseThrow(), objects);
+        writtenOutside = objects;
       }
       return executed;
     } catch (WorkersUnavailableException e) {
@@ -234,29 +236,24 @@ public final class AttemptContext implements AutoCloseable {
       }
       throw error;
     } finally {
-      plan.external().sink().ifPresent(ExternalSink::discardPending);
+
       damaged.addAll(data.damaged());
     }
   }
 
-  /** A refusal shows that nothing was published. An answer that was lost does not. */
-  private void publishOutside(ExternalSink sink, List<WrittenObject> objects) {
-    mayHavePublishedOutside = true;
-    try {
-      sink.commit(objects);
-    } catch (StowageException e) {
-      mayHavePublishedOutside = e.state() == SqlState.IO_ERROR || e.state().leavesOutcomeUnknown();
-      throw e;
-    }
+  /** Where the attempt has written outside the cluster, if it has. */
+  public Optional<ExternalSink> sink() {
+    return sink;
   }
 
-  /** Whether this attempt's files or Iceberg snapshot may exist, however the job ends. */
-  public boolean mayHavePublishedOutside() {
-    return mayHavePublishedOutside;
+  /** The files in its {@link #sink}, which are yet to be published. */
+  public List<WrittenObject> writtenOutside() {
+    return writtenOutside;
   }
 
   @Override
   public void close() {
     execution.close();
+    sink.ifPresent(ExternalSink::discardPending);
   }
 }

@@ -2,14 +2,12 @@ package io.stowage.coordinator.statement;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
+import io.stowage.coordinator.external.CancellableIo;
 import io.stowage.coordinator.external.CopyToSink;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.external.ExternalTableResolver;
 import io.stowage.coordinator.reply.ResultFormat;
-import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.Privilege;
-import io.stowage.model.access.UserIdentity;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
@@ -26,7 +24,6 @@ final class CopyToLocationPlanner {
   static ExternalSink sink(
       SqlStatement.CopyToLocation copy,
       List<Field> fields,
-      StatementRequest request,
       JobIdentity job,
       ExternalTableResolver resolver) {
     Location location = resolver.location(copy.url(), Privilege.INSERT);
@@ -43,15 +40,11 @@ final class CopyToLocationPlanner {
             : ExternalFileFormat.PARQUET;
     List<ExternalColumn> columns =
         fields.stream().map(field -> new ExternalColumn(field.name(), field.type())).toList();
-    return new CopyToSink(
-        copy,
-        new ExternalSource(location, format, columns),
-        isCsv ? firstLine(copy, fields) : "",
-        request
-            .jobSettings()
-            .key()
-            .map(key -> digest(request.jobSettings().user(), key, copy))
-            .orElse(job.token()));
+    String firstLine = isCsv ? firstLine(copy, fields) : "";
+    return CancellableIo.call(
+        () ->
+            new CopyToSink(
+                copy, new ExternalSource(location, format, columns), firstLine, job.token()));
   }
 
   private static String firstLine(SqlStatement.CopyToLocation copy, List<Field> fields) {
@@ -63,11 +56,5 @@ final class CopyToLocationPlanner {
                 header.forEach(
                     (bytes, from, length) -> line.append(new String(bytes, from, length, UTF_8))));
     return line.toString();
-  }
-
-  private static String digest(UserIdentity user, String key, SqlStatement copy) {
-    return Hashing.sha256()
-        .hashUnencodedChars(String.join("\0", user.name(), key, copy.text()))
-        .toString();
   }
 }

@@ -4,8 +4,10 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.admission.JobMemoryEstimator;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.external.CancellableIo;
 import io.stowage.coordinator.external.IcebergSink;
 import io.stowage.coordinator.external.IcebergWriteLayout;
+import io.stowage.iceberg.IcebergCommit;
 import io.stowage.iceberg.IcebergTableName;
 import io.stowage.iceberg.IcebergWrite;
 import io.stowage.model.access.Privilege;
@@ -44,13 +46,14 @@ final class IcebergWritePlanner {
       return alreadyWritten(committed.get());
     }
     if (statement.write() instanceof SqlStatement.CreateTableAs create
-        && IcebergWrite.exists(name)) {
+        && CancellableIo.call(() -> IcebergWrite.exists(name))) {
       if (create.ifExists() == SqlStatement.IfExists.SKIP) {
         return alreadyWritten(0);
       }
       // An earlier attempt that was paused may have created it since the look above.
       return alreadyWritten(
-          IcebergWrite.committedRows(name, job.token()).orElseThrow(name::alreadyExists));
+          CancellableIo.call(() -> IcebergCommit.committedRows(name, job.token()))
+              .orElseThrow(name::alreadyExists));
     }
     IcebergWriteLayout layout = arranged(binder.get());
     snapshot.requireWorker();
@@ -59,12 +62,10 @@ final class IcebergWritePlanner {
         new JobReadWriteSet(plan.checked().assumptions(), Optional.empty()),
         new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
         attemptContext -> {
-          try (IcebergWrite write = begin(layout.query(), job)) {
-            var sink =
-                new IcebergSink(
-                    write, name.location(), layout.partitionColumns(), statement.creates());
-            var _ = attemptContext.run(plan.writingTo(sink));
-          }
+          IcebergWrite write = CancellableIo.call(() -> begin(layout.query()));
+          var _ =
+              attemptContext.run(
+                  plan.writingTo(new IcebergSink(write, layout.partitionColumns(), job.token())));
           return AttemptResult.NOTHING;
         });
   }
@@ -76,18 +77,18 @@ final class IcebergWritePlanner {
         : IcebergWriteLayout.ofAppend(query, snapshot.external().appendTarget(statement));
   }
 
-  private IcebergWrite begin(LogicalQuery query, JobIdentity job) {
+  private IcebergWrite begin(LogicalQuery query) {
     return statement.creates()
-        ? IcebergWrite.create(name, (LogicalWrite) query.root().operator(), job.token())
-        : IcebergWrite.append(snapshot.external().appendTarget(statement), job.token());
+        ? IcebergWrite.create(name, (LogicalWrite) query.root().operator())
+        : IcebergWrite.append(snapshot.external().appendTarget(statement));
   }
 
   /** A job that may have committed cannot be failed just because the table is out of reach. */
   private Optional<Long> committedRows(JobIdentity job) {
     try {
-      return IcebergWrite.committedRows(name, job.token());
+      return CancellableIo.call(() -> IcebergCommit.committedRows(name, job.token()));
     } catch (StowageException e) {
-      throw e.state() == SqlState.IO_ERROR ? CatalogUnreachableException.ofIceberg(e) : e;
+      throw e.state() == SqlState.IO_ERROR ? CatalogUnreachableException.ofPublishing(e) : e;
     }
   }
 

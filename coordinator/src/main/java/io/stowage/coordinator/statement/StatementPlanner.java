@@ -174,7 +174,7 @@ public final class StatementPlanner {
       SqlStatement.CopyToLocation copy, StatementRequest request, JobIdentity job) {
     LogicalQuery query = bind(copy, request);
     List<Field> fields = ((LogicalWrite) query.root().operator()).fields();
-    ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, request, job, snapshot.external());
+    ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, job, snapshot.external());
     snapshot.requireWorker();
     return run(
         copy, query, snapshot.plan(query, settings).writingTo(sink), (_, _) -> StatementRows.NONE);

@@ -2,8 +2,12 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.state.CatalogImage;
+import io.stowage.catalog.state.CatalogState;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalOutput;
@@ -12,12 +16,17 @@ import io.stowage.storage.external.ExternalFileWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyToLocationTest extends ExternalFilesTestBase {
   private static final String EXPORT = "COPY t TO '@/out' (FORMAT parquet)";
@@ -169,7 +178,9 @@ class CopyToLocationTest extends ExternalFilesTestBase {
     run(EXPORT);
     Files.delete(lake.resolve("out").resolve(namesIn("out").getLast()));
     Files.move(lake.resolve("out/_SUCCESS"), lake.resolve("out/_INCOMPLETE"));
-    for (String url : List.of("@/out", "@/out/part-*", "@/*/*.parquet", "@")) {
+    for (String url :
+        List.of(
+            "@/out", "@/out/" + namesIn("out").getLast(), "@/out/part-*", "@/*/*.parquet", "@")) {
       assertThat(error("SELECT * FROM read_parquet('" + url + "')")).as(url).startsWith("55000");
     }
     assertThat(error(EXPORT)).startsWith("55006");
@@ -185,10 +196,108 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
-  void aJobThatFailsAfterATakeoverSaysThatItsFilesMayExist() {
+  void aJobThatHasPublishedIsDoneWhateverItsUserMayDoByTheTakeover() {
     takeOverOncePublished(() -> admin.run("REVOKE INSERT ON LOCATION lake FROM ann"));
-    assertThat(error(EXPORT)).startsWith("40003").contains("may exist", "42501");
+    assertThat(run(EXPORT)).isEqualTo("COPY 1000");
     assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"history", "history.parquet"})
+  void aJobThatRewritesWhatItReadsIsAppliedOnce(String name) {
+    run("COPY (SELECT 1 AS day) TO '@/%s'".formatted(name));
+    takeOverOncePublished(() -> {});
+    String days = "SELECT day FROM read_parquet('@/%s')".formatted(name);
+    run("COPY (%s UNION ALL SELECT 2) TO '@/%s' (OVERWRITE)".formatted(days, name));
+    assertThat(run(days + " ORDER BY day")).isEqualTo("1\n2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"report", "report.parquet"})
+  void aCoordinatorThatWakesLeavesNewerOutputAlone(String name) {
+    String copy = "COPY (SELECT '%s' AS version) TO '@/" + name + "' (OVERWRITE)";
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof JobCatalogCommand.StartPublishing) {
+            cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+            cluster
+                .catalog()
+                .call(
+                    new MembershipCatalogCommand.DeclareCoordinatorDead(
+                        cluster.first().view.self()));
+            other.tick();
+            other.connect("ann").run(at("SET job_key = 'k'; " + copy.formatted("old")));
+            other.connect("ann").run(at(copy.formatted("new")));
+          }
+          return reply;
+        };
+    assertThat(run("SET job_key = 'k'; " + copy.formatted("old"))).isEqualTo("COPY 1");
+    assertThat(run("SELECT version FROM read_parquet('@/%s')".formatted(name))).isEqualTo("new");
+  }
+
+  @Test
+  void oneJobAtATimePublishesInAFolder() {
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    InMemoryTestCluster.PausePoint publishing = new InMemoryTestCluster.PausePoint();
+    cluster.first().before(JobCatalogCommand.Finish.class, publishing::stay);
+    CompletableFuture<String> first = client.start(at(EXPORT));
+    publishing.awaitArrival();
+    AtomicInteger turnedAway = new AtomicInteger();
+    other.interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof JobCatalogCommand.StartPublishing
+              && ((JobRecord) reply).publication().isEmpty()) {
+            turnedAway.incrementAndGet();
+          }
+          return reply;
+        };
+    var second = other.connect("ann").start(at("COPY (SELECT 7 AS k) TO '@/out' (OVERWRITE)"));
+    InMemoryTestCluster.eventually(() -> turnedAway.get() > 0);
+    assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+    publishing.close();
+    assertThat(first.join() + second.join()).isEqualTo("COPY 1000COPY 1");
+    assertThat(run(SUMMARY)).isEqualTo("1|7");
+  }
+
+  @Test
+  void aJobPublishesNothingOnceItsUserHasLostTheRight() throws IOException {
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.StartPublishing.class,
+            () -> admin.run("REVOKE INSERT ON LOCATION lake FROM ann"));
+    assertThat(error(EXPORT)).startsWith("42501");
+    assertThat(namesIn("out")).isEmpty();
+  }
+
+  @Test
+  void aCopyToOneFileLeavesOtherPendingFilesAlone() throws IOException {
+    Path pending = write(".one.csv.gz.of-another-job.pending", "");
+    run("COPY t TO '@/one.csv'");
+    assertThat(pending).exists();
+  }
+
+  @Test
+  void aRestoredCatalogRunsNoCopyAgain() {
+    AtomicReference<CatalogImage> backup = new AtomicReference<>();
+    cluster
+        .first()
+        .before(JobCatalogCommand.StartPublishing.class, () -> backup.set(cluster.catalogImage()));
+    run(EXPORT);
+    long id = Long.parseLong(client.lastJob("id"));
+    CatalogState restored = new CatalogState(backup.get().restoredAt(System.currentTimeMillis()));
+    assertThat(
+            restored
+                .read(new CatalogQuery.FindEndedJobs(List.of(id)))
+                .get(id)
+                .flatMap(JobRecord::failure))
+        .hasValueSatisfying(
+            failure -> assertThat(failure.message()).contains("may exist", "restored"));
   }
 
   private void takeOverOncePublished(Runnable meanwhile) {
@@ -210,12 +319,25 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
-  void aJobThatIsCancelledTooLateSaysThatItsFilesMayExist() {
-    cluster.first().before(JobCatalogCommand.Finish.class, this::cancelRunningJob);
+  void aJobThatIsPublishingCannotBeCancelled() {
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Finish.class,
+            () -> assertThat(admin.error(cancelOfRunningJob())).startsWith("55000"));
     for (int sending = 0; sending < 2; sending++) {
-      assertThat(error("SET job_key = 'k'; " + EXPORT)).startsWith("40003").contains("may exist");
+      assertThat(run("SET job_key = 'k'; " + EXPORT)).isEqualTo("COPY 1000");
     }
     assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @Test
+  void theKeyOfAJobThatIsCancelledAtTheLastMomentSaysSo() throws IOException {
+    cluster.first().before(JobCatalogCommand.StartPublishing.class, this::cancelRunningJob);
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(error("SET job_key = 'k'; " + EXPORT)).startsWith("57014");
+    }
+    assertThat(namesIn("out")).isEmpty();
   }
 
   @Test
@@ -237,7 +359,11 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   private void cancelRunningJob() {
-    admin.run("CANCEL JOB " + admin.run("SELECT id FROM system.jobs WHERE state = 'running'"));
+    admin.run(cancelOfRunningJob());
+  }
+
+  private String cancelOfRunningJob() {
+    return "CANCEL JOB " + admin.run("SELECT id FROM system.jobs WHERE state = 'running'");
   }
 
   @Test
@@ -260,7 +386,7 @@ class CopyToLocationTest extends ExternalFilesTestBase {
             });
     List<Task> tasks = recordTasks();
     assertThat(run("SET job_key = 'k'; " + EXPORT)).isEqualTo("COPY 1000");
-    assertThat(tasks).hasSize(8);
+    assertThat(tasks).hasSize(4);
     assertThat(namesIn("out")).hasSize(5);
     assertThat(duckDb(SUMMARY)).isEqualTo(ALL_OF_T);
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
@@ -138,22 +139,24 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
-  void aJobThatIsCancelledInTheCatalogDuringItsCommitSaysThatItsSnapshotMayExist()
-      throws IOException {
+  void aJobCannotBeCancelledInTheCatalogDuringItsCommit() throws IOException {
+    AtomicReference<String> answer = new AtomicReference<>();
     onNextCommit(
         commit -> {
-          admin.run(
-              "CANCEL JOB " + admin.run("SELECT id FROM system.jobs WHERE state = 'running'"));
+          answer.set(
+              admin.error(
+                  "CANCEL JOB " + admin.run("SELECT id FROM system.jobs WHERE state = 'running'")));
           commit.run();
         });
-    assertThat(client.error(CREATE)).startsWith("40003").contains("may exist");
+    assertThat(client.run(CREATE)).isEqualTo("SELECT 100");
+    assertThat(answer.get()).startsWith("55000");
     assertTableHas(100, 1);
   }
 
-  /** The job has no key, so it ends whether or not its client cancels it. */
+  /** The job has no key, and its client may cancel it. Yet it has no outcome until one is known. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aJobThatEndsWithItsCommitInDoubtIsRecordedSo(boolean isCancelled) throws IOException {
+  void aJobWhoseCommitIsInDoubtEndsWhenTheCatalogIsBack(boolean isCancelled) throws IOException {
     client.run(CREATE);
     onNextCommit(
         commit -> {
@@ -165,8 +168,9 @@ class IcebergWriteTest extends IcebergClusterTestBase {
           throw new IllegalStateException("the answer is lost");
         });
     assertThat(client.error(APPEND)).startsWith("40003");
-    InMemoryTestCluster.eventually(() -> client.lastJob("error").contains("may exist"));
+    assertThat(client.lastJob("state")).isEqualTo("running");
     lake.down = false;
+    InMemoryTestCluster.eventually(() -> client.lastJob("state").equals("done"));
     assertTableHas(150, 2);
   }
 
@@ -293,5 +297,77 @@ class IcebergWriteTest extends IcebergClusterTestBase {
         .startsWith("0A000")
         .contains("token");
     assertThat(client.error(COUNT)).startsWith("42P01");
+  }
+
+  /**
+   * The first sending of the commit succeeds, and a repetition that the library makes is refused.
+   */
+  @Test
+  void aRefusalDeletesNoFileUnlessTheTableCanBeRead() throws IOException {
+    client.run(CREATE);
+    lake.statusOfFailedCommit = 403;
+    onNextCommit(
+        commit -> {
+          commit.run();
+          lake.down = true;
+          throw new IllegalStateException("the answer is lost");
+        });
+    assertThat(client.error("SET job_key = 'k'; " + APPEND)).startsWith("40003");
+    lake.down = false;
+    assertThat(client.run("SET job_key = 'k'; " + APPEND)).isEqualTo("INSERT 0 50");
+    assertTableHas(150, 2);
+  }
+
+  @Test
+  void aJobWhoseSnapshotIsExpiredBeforeTheTakeoverAppendsOnce() {
+    client.run(CREATE);
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Finish.class,
+            () -> {
+              lake.table("db.t").newAppend().commit();
+              lake.table("db.t")
+                  .expireSnapshots()
+                  .expireOlderThan(Long.MAX_VALUE)
+                  .retainLast(1)
+                  .commit();
+              cluster
+                  .catalog()
+                  .call(
+                      new MembershipCatalogCommand.DeclareCoordinatorDead(
+                          cluster.first().view.self()));
+              other.tick();
+            });
+    assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
+    assertThat(client.run(COUNT)).isEqualTo("150");
+  }
+
+  @Test
+  void aJobCommitsNothingOnceItsUserHasLostTheRight() throws IOException {
+    client.run(CREATE);
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.StartPublishing.class,
+            () -> admin.run("REVOKE INSERT ON LOCATION lake FROM ann"));
+    assertThat(client.error(APPEND)).startsWith("42501");
+    assertTableHas(100, 1);
+  }
+
+  @Test
+  void droppingTheLocationEndsAJobWhoseCatalogIsGoneForGood() {
+    onNextCommit(
+        _ -> {
+          lake.down = true;
+          throw new IllegalStateException("the answer is lost");
+        });
+    assertThat(client.error(CREATE)).startsWith("40003");
+    String job = client.lastJob("id");
+    admin.run("DROP LOCATION lake");
+    InMemoryTestCluster.eventually(
+        () -> admin.run("SELECT error FROM system.jobs WHERE id = " + job).contains("may exist"));
   }
 }

@@ -9,6 +9,7 @@ import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.state.CatalogImage;
 import io.stowage.coordinator.engine.ForwardingAttemptExecution;
 import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.request.JobSettings;
@@ -158,6 +159,10 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   Catalog catalog() {
     return catalog;
+  }
+
+  CatalogImage catalogImage() {
+    return catalog.image();
   }
 
   /** Moves the catalog's time forward. */

@@ -58,8 +58,9 @@ class S3LocationTest extends ExternalFilesTestBase {
   }
 
   private void upload(String key, byte[] contents) {
-    store.delete("s3://bucket/" + key);
-    assertThat(store.putIfAbsent("s3://bucket/" + key, contents)).isTrue();
+    String url = "s3://bucket/" + key;
+    store.delete(url);
+    assertThat(store.publishIfAbsent(url, store.prepare(url, contents))).isTrue();
   }
 
   private List<String> keysUnder(String folder) {

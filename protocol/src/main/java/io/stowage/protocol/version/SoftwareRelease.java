@@ -20,6 +20,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version that added external data, changes to rows and columns, and schemas. */
   public static final int EXTERNAL_DATA_VERSION = 4;
 
+  /** The cluster version from which the catalog records that a job publishes outside. */
+  public static final int PUBLICATIONS_VERSION = 5;
+
   /** The cluster version that added DELETE, UPDATE, MERGE and TRUNCATE. */
   public static final int ROW_CHANGES_VERSION = 4;
 

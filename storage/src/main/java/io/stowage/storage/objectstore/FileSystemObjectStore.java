@@ -38,6 +38,7 @@ import java.util.stream.Stream;
  */
 final class FileSystemObjectStore implements ObjectStore {
   private static final String PENDING = ".pending";
+  private static final String DELETED = "deleted";
   private static final int MOST_LINKS = 40;
 
   private final Location location;
@@ -134,7 +135,7 @@ final class FileSystemObjectStore implements ObjectStore {
 
   @Override
   public PendingObject create(String url) {
-    String token = "." + ExternalUrls.nameOf(url) + "." + UUID.randomUUID() + PENDING;
+    String token = newToken(url);
     return inCreatedFolderOf(url, folder -> new FileWriter(url, folder.resolve(token)));
   }
 
@@ -153,39 +154,100 @@ final class FileSystemObjectStore implements ObjectStore {
         });
   }
 
-  @Override
-  public void discardPending(String prefix) {
-    List<String> pending = new ArrayList<>();
-    list(folderOf(prefix) + "/." + ExternalUrls.nameOf(prefix), file -> pending.add(file.url()));
-    pending.stream().filter(url -> url.endsWith(PENDING)).forEach(this::delete);
+  private static String newToken(String url) {
+    return "." + ExternalUrls.nameOf(url) + "." + UUID.randomUUID() + PENDING;
   }
 
   @Override
-  public boolean putIfAbsent(String url, byte[] contents) {
-    return inCreatedFolderOf(
+  public boolean publishIfAbsent(String url, String token) {
+    return inFolderOf(
+        "write",
         url,
         folder -> {
-          Path file = folder.resolve(ExternalUrls.nameOf(url));
           try {
-            Files.write(file, contents, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+            Files.createLink(folder.resolve(ExternalUrls.nameOf(url)), folder.resolve(token));
           } catch (FileAlreadyExistsException _) {
             return false;
           }
-          DurableFolders.sync(folder);
+          discard(url, token);
           return true;
         });
   }
 
   @Override
+  public void discard(String url, String token) {
+    delete(folderOf(url) + "/" + token);
+  }
+
+  @Override
+  public void discardPending(String prefix) {
+    List<String> pending = new ArrayList<>();
+    list(folderOf(prefix) + "/." + ExternalUrls.nameOf(prefix), file -> pending.add(file.url()));
+    pending.stream().filter(url -> url.endsWith(PENDING)).forEach(this::deletePending);
+    // Whoever takes over from a process that died relies on all that it did.
+    var _ = changeFolderOf(prefix, _ -> false);
+  }
+
+  private void deletePending(String url) {
+    if (isFolder(url)) {
+      delete(url + "/" + DELETED);
+    }
+    delete(url);
+  }
+
+  /**
+   * No call deletes a name only on a condition. So the file is moved into a hidden folder, which
+   * fails once that folder has been discarded.
+   */
+  @Override
+  public Runnable prepareDeletion(StoredObject version) {
+    String url = version.url();
+    String token = newToken(url);
+    String bin = folderOf(url) + "/" + token;
+    inFolderOf(
+        "delete from",
+        url,
+        folder -> {
+          Path made = Files.createDirectory(folder.resolve(token));
+          DurableFolders.sync(folder);
+          return made;
+        });
+    return () -> {
+      if (find(url).equals(Optional.of(version))) {
+        inFolderOf(
+            "delete from",
+            url,
+            from ->
+                inFolderOf(
+                    "delete from",
+                    bin + "/" + DELETED,
+                    to ->
+                        Files.move(
+                            from.resolve(ExternalUrls.nameOf(url)),
+                            to.resolve(DELETED),
+                            StandardCopyOption.ATOMIC_MOVE)));
+      }
+      deletePending(bin);
+    };
+  }
+
+  @Override
   public void delete(String url) {
-    perform(
+    var _ =
+        changeFolderOf(
+            url, folder -> Files.deleteIfExists(folder.resolve(ExternalUrls.nameOf(url))));
+  }
+
+  /** Changes a folder and syncs it, if it exists. */
+  private boolean changeFolderOf(String url, PathAction<Boolean> change) {
+    return perform(
         "delete from",
         folderOf(url),
         path -> {
           try (PathHandle folder = PathHandle.open(path)) {
-            boolean deleted = Files.deleteIfExists(folder.path().resolve(ExternalUrls.nameOf(url)));
+            boolean changed = change.apply(folder.path());
             DurableFolders.sync(folder.path());
-            return deleted;
+            return changed;
           } catch (NoSuchFileException _) {
             return false;
           }
@@ -406,7 +468,7 @@ final class FileSystemObjectStore implements ObjectStore {
     public void close() {
       try (channel) {
         if (!finished) {
-          delete(folderOf(url) + "/" + token);
+          discard(url, token);
         }
       } catch (IOException e) {
         throw DiskErrors.of("write " + url, e);

@@ -3,6 +3,7 @@ package io.stowage.storage.objectstore;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -35,14 +36,36 @@ public interface ObjectStore {
   /** Starts a file that nobody sees until it is {@linkplain #publish published}. */
   PendingObject create(String url);
 
-  /** Makes a finished file appear whole, in place of any other at its URL. */
+  /**
+   * Makes a finished file appear whole, in place of any other at its URL. A token works only once.
+   */
   void publish(String url, String token);
 
-  /** Frees the unpublished files whose URLs start with a prefix, and have no further slash. */
+  /** As {@link #publish}, unless there is a file. Of several that try at once, one gets true. */
+  boolean publishIfAbsent(String url, String token);
+
+  /** Frees one unpublished file, if it is still there. It can then never appear. */
+  void discard(String url, String token);
+
+  /**
+   * Likewise for all unpublished files, and all {@linkplain #prepareDeletion prepared deletions},
+   * whose URLs start with a prefix and have no further slash.
+   */
   void discardPending(String prefix);
 
-  /** Writes a small file unless there is one. Of several that try at once, one gets true. */
-  boolean putIfAbsent(String url, byte[] contents);
+  /**
+   * Prepares to delete one version of a file, for a process that may be paused for any time before
+   * it does. The deletion can harm no file that is published after {@link #discardPending}.
+   */
+  Runnable prepareDeletion(StoredObject version);
+
+  /** Writes a small file that is yet to be published, and returns its token. */
+  default String prepare(String url, byte[] contents) {
+    try (PendingObject pending = create(url)) {
+      pending.write(ByteBuffer.wrap(contents));
+      return pending.finish();
+    }
+  }
 
   /** Does nothing if there is no such file. */
   void delete(String url);

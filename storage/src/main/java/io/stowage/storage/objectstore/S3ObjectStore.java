@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -36,6 +38,7 @@ final class S3ObjectStore implements ObjectStore {
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int NOT_IMPLEMENTED = 501;
 
   /** S3 allows 10,000 parts, which makes 80 GB. */
   private static final int PART_BYTES = 8 << 20;
@@ -147,25 +150,38 @@ final class S3ObjectStore implements ObjectStore {
             .uploadId());
   }
 
-  /** A token is the upload's id and then the ETag of each part, one to a line. */
   @Override
   public void publish(String url, String token) {
+    request("write", url, key -> client.completeMultipartUpload(completion(key, token).build()));
+  }
+
+  @Override
+  public boolean publishIfAbsent(String url, String token) {
+    return succeeds(
+        "write",
+        url,
+        key -> client.completeMultipartUpload(completion(key, token).ifNoneMatch("*").build()),
+        Set.of(PRECONDITION_FAILED, CONFLICT));
+  }
+
+  /** A token is the upload's id and then the ETag of each part, one to a line. */
+  private CompleteMultipartUploadRequest.Builder completion(String key, String token) {
     List<String> lines = token.lines().toList();
     List<CompletedPart> parts =
         IntStream.range(1, lines.size())
             .mapToObj(
                 part -> CompletedPart.builder().partNumber(part).eTag(lines.get(part)).build())
             .toList();
-    request(
-        "write",
-        url,
-        key ->
-            client.completeMultipartUpload(
-                it ->
-                    it.bucket(bucket)
-                        .key(key)
-                        .uploadId(lines.getFirst())
-                        .multipartUpload(upload -> upload.parts(parts))));
+    return CompleteMultipartUploadRequest.builder()
+        .bucket(bucket)
+        .key(key)
+        .uploadId(lines.getFirst())
+        .multipartUpload(upload -> upload.parts(parts));
+  }
+
+  @Override
+  public void discard(String url, String token) {
+    abort(url, token.lines().findFirst().orElseThrow());
   }
 
   @Override
@@ -186,24 +202,47 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private void abort(String url, String uploadId) {
-    request(
-        "discard",
-        url,
-        key -> client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(uploadId)));
+    var _ =
+        succeeds(
+            "discard",
+            url,
+            key -> client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(uploadId)),
+            Set.of(NOT_FOUND));
   }
 
   @Override
-  public boolean putIfAbsent(String url, byte[] contents) {
+  public Runnable prepareDeletion(StoredObject version) {
+    String tag = version.version().isEmpty() ? null : '"' + version.version() + '"';
+    return () -> {
+      if (!succeeds(
+          "delete", version.url(), key -> deleteIfTagged(key, tag), Set.of(NOT_IMPLEMENTED))) {
+        find(version.url()).filter(version::equals).map(StoredObject::url).ifPresent(this::delete);
+      }
+    };
+  }
+
+  private void deleteIfTagged(String key, @Nullable String tag) {
+    try {
+      client.deleteObject(it -> it.bucket(bucket).key(key).ifMatch(tag));
+    } catch (S3Exception e) {
+      if (e.statusCode() != PRECONDITION_FAILED && e.statusCode() != NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+
+  /** Makes a request, and returns false if the store answers with one of some statuses. */
+  private boolean succeeds(
+      String verb, String url, Consumer<String> request, Set<Integer> harmless) {
     return request(
-        "write",
+        verb,
         url,
         key -> {
           try {
-            client.putObject(
-                it -> it.bucket(bucket).key(key).ifNoneMatch("*"), RequestBody.fromBytes(contents));
+            request.accept(key);
             return true;
           } catch (S3Exception e) {
-            if (e.statusCode() != PRECONDITION_FAILED && e.statusCode() != CONFLICT) {
+            if (!harmless.contains(e.statusCode())) {
               throw e;
             }
             return false;

@@ -1,0 +1,50 @@
+package io.stowage.catalog.job;
+
+/**
+ * What a job is about to publish outside the cluster. It is enough for any coordinator to find out
+ * what became of that, and to finish or undo it, without running the query again.
+ */
+public sealed interface Publication {
+  /** The name of the location that it is under. */
+  String location();
+
+  /** Only one job at a time may publish at a URL. */
+  String url();
+
+  long rows();
+
+  /**
+   * A COPY to one file.
+   *
+   * @param token names the pending file
+   * @param replacedVersion that of the file which was at the URL before; empty if there was none
+   */
+  record SingleFile(String location, String url, long rows, String token, String replacedVersion)
+      implements Publication {}
+
+  /**
+   * A COPY to a folder.
+   *
+   * @param id is in the names of its files and in its markers
+   */
+  record Folder(String location, String url, long rows, String id, int files)
+      implements Publication {}
+
+  /**
+   * A commit to an Iceberg table.
+   *
+   * @param url the start of the URLs of its data files
+   * @param tableId empty if the commit creates the table
+   * @param baseSnapshot the table's current snapshot before the first try, or zero
+   * @param description the URL of the file that lists what is to be committed
+   */
+  record IcebergSnapshot(
+      String location,
+      String url,
+      long rows,
+      String table,
+      String tableId,
+      long baseSnapshot,
+      String description)
+      implements Publication {}
+}

@@ -1,0 +1,150 @@
+package io.stowage.coordinator.external;
+
+import static io.stowage.storage.external.FolderMarkers.INCOMPLETE;
+import static io.stowage.storage.external.FolderMarkers.SUCCESS;
+
+import io.stowage.catalog.job.Publication;
+import io.stowage.model.external.WrittenObject;
+import io.stowage.storage.external.FolderMarkers;
+import io.stowage.storage.objectstore.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * The files of a folder cannot appear in one step, so it goes through these states:
+ *
+ * <pre>
+ *   old, _SUCCESS
+ *   old, _INCOMPLETE                    which notes what the folder had, for undoing
+ *   old, some of new, _INCOMPLETE       up to here it is undone
+ *   old, all of new, _INCOMPLETE        from here on it is finished
+ *   new, _INCOMPLETE, _SUCCESS
+ *   new, _SUCCESS
+ * </pre>
+ *
+ * A coordinator that wakes from a pause must do no harm with its next request. Data files have
+ * names of their own. Every change to a marker is first prepared in the store, then the catalog
+ * confirms that the job is still this coordinator's, and only then is the change made. A new owner
+ * starts by discarding all that was prepared, so the old one either is refused by the catalog or
+ * holds nothing that the store would accept.
+ */
+final class FolderPublication implements StartedPublication {
+  /** What the folder was before, as the third line of {@code _INCOMPLETE} says. */
+  private enum Before {
+    UNMARKED,
+    COMPLETE,
+    HALF_PUBLISHED
+  }
+
+  private final Publication.Folder publication;
+  private final ObjectStore store;
+  private final CopyFolder folder;
+  private final String job;
+  private final Runnable requireOwner;
+
+  FolderPublication(
+      Publication.Folder publication, ObjectStore store, String job, Runnable requireOwner) {
+    this.publication = publication;
+    this.store = store;
+    this.folder = new CopyFolder(store, publication.url());
+    this.job = job;
+    this.requireOwner = requireOwner;
+  }
+
+  Outcome publish(List<WrittenObject> files, boolean overwrite) {
+    Optional<CopyFolder.Marker> incomplete = folder.marker(INCOMPLETE);
+    Optional<CopyFolder.Marker> success = folder.marker(SUCCESS);
+    boolean mayReplace = folder.mayReplace(incomplete, success, overwrite, job);
+    Before before =
+        incomplete.isPresent()
+            ? Before.HALF_PUBLISHED
+            : success.isPresent() ? Before.COMPLETE : Before.UNMARKED;
+    String claim =
+        folder.prepareMarker(
+            INCOMPLETE,
+            publication.id(),
+            job,
+            before.name(),
+            success.map(CopyFolder.Marker::id).orElse(""));
+    Optional<Runnable> deleteSuccess = success.map(old -> store.prepareDeletion(old.file()));
+    requireOwner.run();
+    if (incomplete.isPresent()) {
+      // No job that the catalog knows of is publishing here.
+      store.discardPending(folder.partPrefix(incomplete.get().id()));
+      store.publish(folder.urlOf(INCOMPLETE), claim);
+    } else if (!store.publishIfAbsent(folder.urlOf(INCOMPLETE), claim)) {
+      throw folder.inUse();
+    }
+    folder.requireReplaceable(mayReplace);
+    deleteSuccess.ifPresent(Runnable::run);
+    ConcurrentFileActions.forEach(files, file -> store.publish(file.url(), file.token()));
+    return finishOrUndo();
+  }
+
+  @Override
+  public Outcome settle() {
+    store.discardPending(folder.partPrefix(publication.id()));
+    store.discardPending(folder.urlOf(INCOMPLETE));
+    store.discardPending(folder.urlOf(SUCCESS));
+    return finishOrUndo();
+  }
+
+  /**
+   * None of the files may be pending, so whoever looks decides alike. The folder is listed before
+   * the marker is read, so that no file of a later COPY is taken for an earlier one's.
+   */
+  private Outcome finishOrUndo() {
+    Map<Boolean, List<String>> partsByOwn =
+        folder.files().stream()
+            .filter(FolderMarkers::isPartOfCopy)
+            .map(folder::urlOf)
+            .collect(
+                Collectors.partitioningBy(
+                    url -> url.startsWith(folder.partPrefix(publication.id()))));
+    List<String> own = partsByOwn.getOrDefault(true, List.of());
+    Optional<CopyFolder.Marker> incomplete = folder.marker(INCOMPLETE);
+    Optional<CopyFolder.Marker> success = folder.marker(SUCCESS);
+    Optional<CopyFolder.Marker> claim = incomplete.filter(this::isOwn);
+    if (own.size() < publication.files() && success.filter(this::isOwn).isEmpty()) {
+      ConcurrentFileActions.forEach(own, store::delete);
+      claim.ifPresent(this::restoreMarkers);
+      return Outcome.INTERRUPTED;
+    }
+    // With neither marker, somebody has deleted ours.
+    if (claim.isPresent() || (incomplete.isEmpty() && success.isEmpty())) {
+      String token = folder.prepareMarker(SUCCESS, publication.id(), job);
+      Runnable release = confirmedRelease(claim);
+      ConcurrentFileActions.forEach(partsByOwn.getOrDefault(false, List.of()), store::delete);
+      store.publish(folder.urlOf(SUCCESS), token);
+      release.run();
+    }
+    return Outcome.PUBLISHED;
+  }
+
+  /** {@code _SUCCESS} gets a new text, so that no deletion of its old version can strike it. */
+  private void restoreMarkers(CopyFolder.Marker claim) {
+    Before before = Before.valueOf(claim.line(2));
+    if (before == Before.COMPLETE) {
+      String token =
+          folder.prepareMarker(SUCCESS, claim.line(3), "restored after " + publication.id());
+      Runnable release = confirmedRelease(Optional.of(claim));
+      store.publish(folder.urlOf(SUCCESS), token);
+      release.run();
+    } else if (before == Before.UNMARKED) {
+      confirmedRelease(Optional.of(claim)).run();
+    }
+  }
+
+  /** Prepares to delete {@code _INCOMPLETE}, and confirms that with all else that is prepared. */
+  private Runnable confirmedRelease(Optional<CopyFolder.Marker> claim) {
+    Runnable release = claim.map(marker -> store.prepareDeletion(marker.file())).orElse(() -> {});
+    requireOwner.run();
+    return release;
+  }
+
+  private boolean isOwn(CopyFolder.Marker marker) {
+    return marker.id().equals(publication.id());
+  }
+}

@@ -1,0 +1,105 @@
+package io.stowage.coordinator.external;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.catalog.job.Publication;
+import io.stowage.iceberg.IcebergCommit;
+import io.stowage.iceberg.IcebergTableName;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.Location;
+import io.stowage.storage.objectstore.ObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A commit that is on its way to an Iceberg catalog cannot be called back. So it is never undone:
+ * every owner of the job makes the same commit, which takes effect once. Its files are deleted only
+ * when it is certain that no commit names them, or ever will.
+ */
+final class IcebergPublication implements StartedPublication {
+  private static final int MOST_TRIES = 20;
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private final IcebergCommit commit;
+  private final ObjectStore store;
+  private final Runnable requireOwner;
+
+  IcebergPublication(IcebergCommit commit, Runnable requireOwner) {
+    this.commit = commit;
+    this.store = ObjectStore.of(commit.name().location());
+    this.requireOwner = requireOwner;
+  }
+
+  IcebergPublication(
+      Publication.IcebergSnapshot recorded, Location location, String job, Runnable requireOwner) {
+    this(
+        new IcebergCommit(
+            new IcebergTableName(location, recorded.table()),
+            job,
+            recorded.url(),
+            recorded.tableId(),
+            recorded.baseSnapshot(),
+            recorded.description()),
+        requireOwner);
+  }
+
+  /** The first tries, before which no commit can be on its way. It throws once one may be. */
+  Outcome publish() {
+    for (int tries = 1; ; tries++) {
+      IcebergCommit.Outcome outcome = commit.tryCommit();
+      if (!(outcome instanceof IcebergCommit.Outcome.Failure failure)) {
+        return published(outcome);
+      }
+      if (failure instanceof IcebergCommit.Outcome.Unknown) {
+        throw failure.error();
+      }
+      if (!(failure instanceof IcebergCommit.Outcome.LostRace) || tries >= MOST_TRIES) {
+        return withdraw(failure.error());
+      }
+      Uninterruptibles.sleepUninterruptibly(PAUSE.multipliedBy(tries));
+      requireOwner.run();
+    }
+  }
+
+  @Override
+  public Outcome settle() {
+    IcebergCommit.Outcome outcome = commit.tryCommit();
+    return switch (outcome) {
+      case IcebergCommit.Outcome.Committed _, IcebergCommit.Outcome.CommittedByAnother _ ->
+          published(outcome);
+      case IcebergCommit.Outcome.Impossible(StowageException error) -> withdraw(error);
+      case IcebergCommit.Outcome.Forgotten(StowageException error) -> new Outcome.Unknowable(error);
+      case IcebergCommit.Outcome.Failure failure -> throw failure.error();
+    };
+  }
+
+  private Outcome published(IcebergCommit.Outcome outcome) {
+    if (outcome instanceof IcebergCommit.Outcome.CommittedByAnother) {
+      deleteFiles(store, commit.filePrefix());
+    }
+    return Outcome.PUBLISHED;
+  }
+
+  /** If the job is still ours once the description is gone, no later owner can make the commit. */
+  private Outcome withdraw(StowageException reason) {
+    requireOwner.run();
+    store.delete(commit.description());
+    requireOwner.run();
+    deleteFiles(store, commit.filePrefix());
+    return new Outcome.NotPublished(reason);
+  }
+
+  static void deleteFiles(ObjectStore store, String prefix) {
+    ConcurrentFileActions.cleanUp(
+        () -> {
+          List<String> urls = new ArrayList<>();
+          store.list(prefix, file -> urls.add(file.url()));
+          ConcurrentFileActions.forEach(urls, store::delete);
+        });
+  }
+
+  @Override
+  public void forget() {
+    ConcurrentFileActions.cleanUp(() -> store.delete(commit.description()));
+  }
+}

@@ -1,0 +1,262 @@
+package io.stowage.coordinator.external;
+
+import static io.stowage.storage.external.FolderMarkers.INCOMPLETE;
+import static io.stowage.storage.external.FolderMarkers.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.job.Publication;
+import io.stowage.coordinator.external.StartedPublication.Outcome;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.Location;
+import io.stowage.model.external.WrittenObject;
+import io.stowage.storage.objectstore.ObjectStore;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Stops a coordinator before each request of a publication, in a file system and in a real S3
+ * server. Another settles the publication, and a later COPY follows.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class FolderPublicationTest {
+  private static final String OLD = "aaaaaaaaaaaa";
+  private static final String STOPPED = "bbbbbbbbbbbb";
+  private static final String LATER = "cccccccccccc";
+
+  @Parameter boolean inS3;
+  private S3TestServer server;
+  private Location location;
+  private ObjectStore store;
+  private CopyFolder folder;
+  private int folders;
+
+  @BeforeEach
+  void openStore(@TempDir Path root) throws Exception {
+    server = new S3TestServer(root.resolve("s3"));
+    location =
+        inS3
+            ? server.location("bucket")
+            : new Location("lake", "file://" + root.toRealPath(), Map.of());
+    store = ObjectStore.of(location);
+    useNewFolder();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void aCoordinatorThatDiesLeavesOneWholeOutput() {
+    Set<Outcome> outcomes = new HashSet<>();
+    for (int step = 0; step < 1000; step++) {
+      useNewFolder();
+      Coordinator first = new Coordinator(step, Coordinator::die);
+      if (first.completes(() -> first.publish(STOPPED))) {
+        break;
+      }
+      outcomes.add(settleAndCheck());
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder(Outcome.PUBLISHED, Outcome.INTERRUPTED);
+  }
+
+  @Test
+  void aCoordinatorThatWakesDoesNoHarm() {
+    wakeAtEachStep(paused -> paused.publish(STOPPED));
+  }
+
+  /** The first owner has died with one or with both of its files in place. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesOneThatWakesWhileSettling(int appeared) {
+    wakeAtEachStep(
+        paused -> {
+          dieWith(STOPPED, appeared);
+          return paused.publication(STOPPED).settle();
+        });
+  }
+
+  @Test
+  void aLateDeletionSparesALaterFile() {
+    String url = folder.urlOf(SUCCESS);
+    Runnable late = store.prepareDeletion(store.find(url).orElseThrow());
+    store.discardPending(url);
+    store.publish(url, folder.prepareMarker(SUCCESS, LATER));
+    late.run();
+    assertThat(store.find(url)).isPresent();
+  }
+
+  private void wakeAtEachStep(Function<Coordinator, Outcome> work) {
+    for (boolean laterFinishes : List.of(true, false)) {
+      for (int step = 0; step < 1000; step++) {
+        useNewFolder();
+        List<String> expected = new ArrayList<>();
+        Coordinator paused =
+            new Coordinator(
+                step,
+                () -> {
+                  var _ = settleAndCheck();
+                  if (laterFinishes) {
+                    var _ = new Coordinator().publish(LATER);
+                  } else {
+                    dieWith(LATER, 1);
+                  }
+                  expected.addAll(contents());
+                });
+        var _ = paused.completes(() -> work.apply(paused));
+        if (expected.isEmpty()) {
+          break;
+        }
+        assertThat(contents()).as("after a pause at step %d", step).isEqualTo(expected);
+      }
+    }
+  }
+
+  private Outcome settleAndCheck() {
+    Outcome outcome = new Coordinator().publication(STOPPED).settle();
+    String id = outcome.equals(Outcome.PUBLISHED) ? STOPPED : OLD;
+    assertThat(contents()).containsExactly(SUCCESS + " " + id, partOf(id, 0), partOf(id, 1));
+    return outcome;
+  }
+
+  private void dieWith(String id, int appeared) {
+    Coordinator dying = new Coordinator();
+    dying.dieAfterFiles = appeared;
+    assertThat(dying.completes(() -> dying.publish(id))).isFalse();
+  }
+
+  private void useNewFolder() {
+    folder = new CopyFolder(store, location.url() + "/out" + folders++);
+    assertThat(new Coordinator().publish(OLD)).isEqualTo(Outcome.PUBLISHED);
+  }
+
+  private List<String> contents() {
+    return Stream.concat(
+            Stream.of(INCOMPLETE, SUCCESS)
+                .flatMap(name -> folder.marker(name).map(it -> name + " " + it.id()).stream()),
+            folder.files().stream().sorted())
+        .toList();
+  }
+
+  private static String partOf(String id, int task) {
+    return "part-%s-%05d-0000.csv".formatted(id, task);
+  }
+
+  /** Reaches the store one request at a time. It loses its job when it is stopped. */
+  private final class Coordinator {
+    private final Runnable meanwhile;
+    private int stepsLeft;
+    private int dieAfterFiles = -1;
+    private boolean owner = true;
+    private boolean dead;
+
+    Coordinator() {
+      this(-1, () -> {});
+    }
+
+    Coordinator(int step, Runnable meanwhile) {
+      this.stepsLeft = step;
+      this.meanwhile = meanwhile;
+    }
+
+    static void die() {
+      throw new IllegalStateException("killed");
+    }
+
+    boolean completes(Supplier<Outcome> work) {
+      try {
+        var _ = work.get();
+        return true;
+      } catch (IllegalStateException | StowageException _) {
+        return false;
+      }
+    }
+
+    Outcome publish(String id) {
+      return publication(id)
+          .publish(
+              Stream.of(0, 1)
+                  .map(task -> folder.urlOf(partOf(id, task)))
+                  .map(
+                      url ->
+                          new WrittenObject(
+                              url,
+                              store.prepare(url, new byte[] {'1'}),
+                              1,
+                              1,
+                              List.of(),
+                              List.of()))
+                  .toList(),
+              true);
+    }
+
+    FolderPublication publication(String id) {
+      ObjectStore stepwise =
+          (ObjectStore)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {ObjectStore.class},
+                  (_, method, arguments) -> request(method, arguments));
+      return new FolderPublication(
+          new Publication.Folder(location.name(), folder.url(), 2, id, 2),
+          stepwise,
+          "job " + id,
+          () -> {
+            if (!owner) {
+              throw new IllegalStateException("fenced");
+            }
+          });
+    }
+
+    private synchronized Object request(Method method, Object[] arguments) throws Throwable {
+      step();
+      Object result;
+      try {
+        result = method.invoke(store, arguments);
+      } catch (InvocationTargetException e) {
+        throw e.getCause();
+      }
+      if (method.getName().equals("publish") && arguments[0].toString().endsWith(".csv")) {
+        dead = --dieAfterFiles == 0;
+      }
+      return result instanceof Runnable deletion
+          ? (Runnable)
+              () -> {
+                step();
+                deletion.run();
+              }
+          : result;
+    }
+
+    private void step() {
+      if (dead) {
+        die();
+      }
+      if (stepsLeft-- == 0) {
+        owner = false;
+        dead = true;
+        meanwhile.run();
+        dead = false;
+      }
+    }
+  }
+}

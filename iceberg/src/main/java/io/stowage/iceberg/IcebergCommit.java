@@ -1,0 +1,224 @@
+package io.stowage.iceberg;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.util.SnapshotUtil;
+
+/**
+ * The commit of one attempt's files to an Iceberg table, which any coordinator may try, however
+ * often.
+ *
+ * <p>Its snapshot's summary names the job, and it goes ahead only on top of a history in which no
+ * snapshot does, and from which none since {@code baseSnapshot} has been expired. Iceberg swaps its
+ * metadata only if that history is still current, so a job's rows appear at most once.
+ *
+ * @param job a text that all attempts of one job share, and no other job has
+ * @param filePrefix the start of the URLs of the data files
+ * @param tableId empty if the commit creates the table
+ * @param baseSnapshot the table's current snapshot before the first try, or zero
+ * @param description the URL of a {@link CommitDescription}
+ */
+public record IcebergCommit(
+    IcebergTableName name,
+    String job,
+    String filePrefix,
+    String tableId,
+    long baseSnapshot,
+    String description) {
+  private static final String JOB = "stowage.job";
+  private static final String ATTEMPT = "stowage.attempt";
+
+  /** How one try at a commit ended. */
+  public sealed interface Outcome {
+    record Committed() implements Outcome {}
+
+    /** Another attempt of the job was first, and these files are not needed. */
+    record CommittedByAnother() implements Outcome {}
+
+    sealed interface Failure extends Outcome {
+      StowageException error();
+    }
+
+    /** Other writers were faster. This try changed nothing, and another may succeed. */
+    record LostRace(StowageException error) implements Failure {}
+
+    /** This try changed nothing, which says nothing of earlier ones. */
+    record Refused(StowageException error) implements Failure {}
+
+    /** No try has succeeded, and none will. */
+    record Impossible(StowageException error) implements Failure {}
+
+    /** No try will succeed, but the table no longer shows whether an earlier one did. */
+    record Forgotten(StowageException error) implements Failure {}
+
+    /** The catalog may have taken the commit, or may still do so. It is safe to try again. */
+    record Unknown(StowageException error) implements Failure {}
+  }
+
+  /** The number of rows that a job has committed to a table, if it has. */
+  public static Optional<Long> committedRows(IcebergTableName name, String job) {
+    return name.pin()
+        .flatMap(table -> snapshotOf(job, table.snapshots()))
+        .map(snapshot -> Long.parseLong(snapshot.summary().getOrDefault("added-records", "0")));
+  }
+
+  /** Tries once to add the files, which must be visible already. */
+  public Outcome tryCommit() {
+    try (CatalogConnection connection = CatalogConnection.open(name.location())) {
+      return recorded().orElseGet(() -> commit(connection));
+    } catch (RuntimeException e) {
+      return new Outcome.Refused(name.translate(e));
+    }
+  }
+
+  /** Throws only before it has sent anything. */
+  private Outcome commit(CatalogConnection connection) {
+    Optional<CommitDescription> described = CommitDescription.read(name.location(), description);
+    if (described.isEmpty()) {
+      return new Outcome.Impossible(name.error(SqlState.UNDEFINED_FILE, "lacks " + description));
+    }
+    Transaction transaction;
+    try {
+      transaction = prepare(connection, described.get());
+    } catch (RuntimeException e) {
+      return recorded().orElseThrow(() -> e);
+    }
+    try {
+      transaction.commitTransaction();
+      return new Outcome.Committed();
+    } catch (RuntimeException e) {
+      return outcomeAfter(e);
+    }
+  }
+
+  private Transaction prepare(CatalogConnection connection, CommitDescription described) {
+    Transaction transaction;
+    if (tableId.isEmpty()) {
+      transaction = described.creator(name).stage(connection, Optional.of(described.folder()));
+    } else {
+      Table current = connection.catalog().loadTable(name.identifier());
+      if (!idOf(current).equals(tableId)) {
+        throw replaced();
+      }
+      transaction = current.newTransaction();
+    }
+    AppendFiles append =
+        transaction
+            .newAppend()
+            .set(JOB, job)
+            .set(ATTEMPT, attempt())
+            .validateWith(history -> snapshotOf(job, history).isEmpty() && reachesBase(history));
+    described.files(transaction.table()).forEach(append::appendFile);
+    append.commit();
+    return transaction;
+  }
+
+  /**
+   * The library repeats requests by itself, so its failure may be that of the repetition of a
+   * commit that succeeded. Only the table can tell.
+   */
+  private Outcome outcomeAfter(RuntimeException failure) {
+    StowageException error = name.translate(failure);
+    Optional<Outcome> recorded;
+    try {
+      recorded = recorded();
+    } catch (RuntimeException _) {
+      return new Outcome.Unknown(error);
+    }
+    if (recorded.isPresent()) {
+      return recorded.get() instanceof Outcome.Forgotten
+          ? new Outcome.Unknown(error)
+          : recorded.get();
+    }
+    return switch (failure) {
+      case CommitFailedException _ -> new Outcome.LostRace(error);
+      case ForbiddenException _, NotAuthorizedException _, BadRequestException _ ->
+          new Outcome.Refused(error);
+      default -> new Outcome.Unknown(error);
+    };
+  }
+
+  /** The outcome that the table shows, unless the commit is still to be made. */
+  private Optional<Outcome> recorded() {
+    Optional<Table> found = name.pin();
+    Optional<Snapshot> own = found.flatMap(table -> snapshotOf(job, table.snapshots()));
+    if (own.isPresent()) {
+      return Optional.of(
+          attempt().equals(own.get().summary().get(ATTEMPT))
+              ? new Outcome.Committed()
+              : new Outcome.CommittedByAnother());
+    }
+    if (!tableId.isEmpty() && found.filter(table -> idOf(table).equals(tableId)).isEmpty()) {
+      return Optional.of(new Outcome.Forgotten(replaced()));
+    }
+    if (found.isPresent() && !reachesBase(SnapshotUtil.currentAncestors(found.get()))) {
+      return Optional.of(
+          hasOwnFile(found.get())
+              ? new Outcome.Committed()
+              : new Outcome.Forgotten(
+                  name.error(
+                      SqlState.SERIALIZATION_FAILURE,
+                      "had snapshots expired while the job committed")));
+    }
+    return tableId.isEmpty()
+        ? found.map(_ -> new Outcome.Impossible(name.alreadyExists()))
+        : Optional.empty();
+  }
+
+  /** Whether the ancestors of a snapshot include all that were made after the base. */
+  private boolean reachesBase(Iterable<Snapshot> history) {
+    boolean reaches = baseSnapshot == 0;
+    for (Snapshot snapshot : history) {
+      Long parent = snapshot.parentId();
+      if (snapshot.snapshotId() == baseSnapshot || parent == null || parent == baseSnapshot) {
+        return true;
+      }
+      reaches = false;
+    }
+    return reaches;
+  }
+
+  private boolean hasOwnFile(Table table) {
+    try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+      return StreamSupport.stream(tasks.spliterator(), false)
+          .anyMatch(task -> task.file().location().startsWith(filePrefix));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String attempt() {
+    return ExternalUrls.nameOf(filePrefix);
+  }
+
+  private StowageException replaced() {
+    return name.error(SqlState.SERIALIZATION_FAILURE, "was dropped or replaced while the job ran");
+  }
+
+  /** Old tables of format version 1 may have no id. */
+  static String idOf(Table table) {
+    return String.valueOf(((HasTableOperations) table).operations().current().uuid());
+  }
+
+  private static Optional<Snapshot> snapshotOf(String job, Iterable<Snapshot> snapshots) {
+    return StreamSupport.stream(snapshots.spliterator(), false)
+        .filter(snapshot -> snapshot.summary() != null && job.equals(snapshot.summary().get(JOB)))
+        .findAny();
+  }
+}

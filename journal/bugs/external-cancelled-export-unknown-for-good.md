@@ -1,0 +1,15 @@
+# CANCEL JOB left the key of a COPY at 40003 for ever
+
+**Scripts.** `external-cancelled-export-unknown-for-good`
+
+**How it showed.** Its own client got 57014, and every repeat 40003.
+
+**Cause.** The catalog was never told when publishing began.
+
+**Fix.** A job without a recorded publication is cancelled for certain, and one with it is not cancelled at all (55000).
+[Publishing](../external-output.md#publishing) has the protocol.
+
+**Test.** `CopyToLocationTest.theKeyOfAJobThatIsCancelledAtTheLastMomentSaysSo`. The tests that expected 40003 after a late CANCEL JOB now expect the
+refusal and a definite success: `aJobThatIsPublishingCannotBeCancelled`, and `IcebergWriteTest.aJobCannotBeCancelledInTheCatalogDuringItsCommit`.
+
+**Cost.** A job whose store is gone for good ends only when its location is dropped.

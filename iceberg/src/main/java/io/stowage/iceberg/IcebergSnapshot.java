@@ -1,4 +1,5 @@
 package io.stowage.iceberg;
+import io.stowage.model.limit.ListingLimit;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalColumn;
@@ -34,8 +35,7 @@ import org.apache.iceberg.types.Types;
  * are known, and its layout is what the files that these select have in common. For one thread.
  */
 public final class IcebergSnapshot {
-  /** Each takes about a kilobyte of the coordinator's memory while its job runs. */
-  private static final int MOST_FILES = 500_000;
+  
 
   private final IcebergTableName name;
   private final TableScan snapshot;
@@ -136,17 +136,14 @@ public final class IcebergSnapshot {
   /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */
   private List<PlannedDataFile> plan(Expression filter) {
     List<PlannedDataFile> files = new ArrayList<>();
+ListingLimit limit = new ListingLimit(System::nanoTime, "filter it by its partitions, or compact it");
+String table = "Iceberg table \"%s\"".formatted(name);
     try (CloseableIterable<FileScanTask> tasks =
         snapshot.filter(filter).ignoreResiduals().planFiles()) {
       for (FileScanTask task : tasks) {
-        RowSizeAndCancellationGuard.checkCancelled();
+        
         files.add(selected.computeIfAbsent(task.file().location(), _ -> converter.convert(task)));
-        if (selected.size() > MOST_FILES) {
-          throw name.error(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "has more than %,d files that the query may need; filter it by its partitions, or compact it"
-                  .formatted(MOST_FILES));
-        }
+        limit.check(table, files.size(), selected.size());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,4 +1,5 @@
 package io.stowage.coordinator.copyin;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -15,7 +16,8 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
   private static final int END_MARK = '\\' << 8 | '.';
   private static final int END_MARK_BYTES = 2;
 
-  private final boolean quoted;
+  private final int mostLineBytes = RowSizeAndCancellationGuard.current().lineBytes();
+private final boolean quoted;
   private final byte quote;
   private final byte escape;
   private final DelimiterFinder marks;
@@ -61,11 +63,11 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
         take(bytes[i++]);
       }
     }
-    if (offset - recordStart > MOST_RECORD_BYTES) {
+    if (offset - recordStart > mostLineBytes) {
       throw new StowageException(
           SqlState.BAD_COPY_FILE_FORMAT,
           "the record that starts at line %d is longer than %d MB; look for a quote that is never closed"
-              .formatted(recordLine, MOST_RECORD_BYTES >> 20));
+              .formatted(recordLine, mostLineBytes >> 20));
     }
   }
 

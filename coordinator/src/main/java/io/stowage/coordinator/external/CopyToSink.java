@@ -72,7 +72,9 @@ public final class CopyToSink implements ExternalSink {
 
   @Override
   public Optional<Publication> prepare(List<WrittenObject> written) {
-    files = written.isEmpty() ? emptyFile() : written;
+    if (files.isEmpty()) {
+files = written.isEmpty() ? emptyFile() : written;
+}
     return Optional.of(
         copy.isSingleFile()
             ? new Publication.SingleFile(

@@ -1,4 +1,6 @@
 package io.stowage.coordinator.external;
+import io.stowage.model.limit.ListingLimit;
+import io.stowage.storage.external.LocalFiles;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -27,8 +29,7 @@ import java.util.stream.Stream;
  */
 final class ExternalFileLister {
 
-  /** Each takes several hundred bytes of the coordinator's memory while its job runs. */
-  private static final int MOST_FILES = 500_000;
+  
 
   private static final int MOST_WILDCARDS = 8;
   private static final Pattern GLOB_TOKEN =
@@ -37,7 +38,11 @@ final class ExternalFileLister {
   private final ObjectStore store;
   private final SortedMap<String, StoredObject> found = new TreeMap<>();
 
-  private ExternalFileLister(ObjectStore store) {
+  private final ListingLimit limit;
+private long seen;
+
+private ExternalFileLister(ObjectStore store, ListingLimit limit) {
+this.limit = limit;
     this.store = store;
   }
 
@@ -45,9 +50,14 @@ final class ExternalFileLister {
   static List<StoredObject> list(Location location, List<String> urls) {
     ObjectStore store = ObjectStore.of(location);
     int globFrom = location.url().length();
+    // A client that reads its own files plans no job, and may take its time.
+    ListingLimit limit =
+        new ListingLimit(
+            location.equals(LocalFiles.LOCATION) ? () -> 0 : System::nanoTime,
+            "read it a part at a time, with a subfolder or a glob whose start is fixed");
     List<StoredObject> files =
         FolderMarkers.listWhole(
-            () -> listOnce(store, urls, globFrom),
+            () -> listOnce(store, urls, globFrom, limit),
             StoredObject::url,
             folders ->
                 ConcurrentFileActions.forEach(folders, folder -> requireComplete(store, folder)));
@@ -83,17 +93,17 @@ final class ExternalFileLister {
     return FolderMarkers.refusal(ExternalUrls.folderOf(marker), ExternalUrls.nameOf(marker));
   }
 
-  private static List<StoredObject> listOnce(ObjectStore store, List<String> urls, int globFrom) {
+  private static List<StoredObject> listOnce(ObjectStore store, List<String> urls, int globFrom, ListingLimit limit) {
     List<StoredObject> files = new ArrayList<>();
     for (String url : urls) {
-      ExternalFileLister lister = new ExternalFileLister(store);
+      ExternalFileLister lister = new ExternalFileLister(store, limit);
       lister.list(url, globFrom);
       if (lister.found.isEmpty()) {
         throw new StowageException(
             SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
       }
       files.addAll(lister.found.values());
-      requireFewEnough(files.size(), url);
+      limit.check(url, files.size(), files.size());
     }
     return files;
   }
@@ -114,7 +124,7 @@ final class ExternalFileLister {
     store.list(
         prefix,
         file -> {
-          RowSizeAndCancellationGuard.checkCancelled();
+          limit.check(url, ++seen, found.size());
           String path = file.url().substring(folder.length());
           if (Stream.of(path.split("/", -1)).anyMatch(ExternalUrls::isHidden)) {
             markerIn(path)
@@ -122,7 +132,7 @@ final class ExternalFileLister {
           } else if (names.matcher(path).matches()
               && (file.size() > 0 || path.endsWith(".parquet"))) {
             found.put(file.url(), file);
-            requireFewEnough(found.size(), url);
+            
           }
         });
     if (!prefix.equals(folder)) {
@@ -182,12 +192,5 @@ final class ExternalFileLister {
     };
   }
 
-  private static void requireFewEnough(int files, String url) {
-    if (files > MOST_FILES) {
-      throw new StowageException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "%s has more than %,d files; read it a part at a time, with a glob or a subfolder"
-              .formatted(url, MOST_FILES));
-    }
-  }
+  
 }

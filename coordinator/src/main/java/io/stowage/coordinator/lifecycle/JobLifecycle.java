@@ -234,7 +234,8 @@ final class JobLifecycle {
       throw e;
     } finally {
 
-      context.replicaReporter().damaged(attemptContext);
+      attemptContext.sink().ifPresent(sink -> OutsidePublisher.cleanUp(sink::discardPending, cancellation));
+context.replicaReporter().damaged(attemptContext);
       if (!delivering) {
         attemptContext.close();
       }

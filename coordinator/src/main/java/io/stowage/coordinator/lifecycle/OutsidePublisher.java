@@ -1,4 +1,5 @@
 package io.stowage.coordinator.lifecycle;
+import io.stowage.coordinator.external.CancellableIo;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.access.UsableLocation;
@@ -137,7 +138,7 @@ final class OutsidePublisher {
     RetryBackoff wait = new RetryBackoff(PAUSE, LONGEST_PAUSE, LONGEST_WAIT_FOR_URL);
     try {
       while (true) {
-        Optional<Publication> publication = sink.prepare(attempt.writtenOutside());
+        Optional<Publication> publication = cancellation.polled(() -> CancellableIo.call(() -> sink.prepare(attempt.writtenOutside())));
         if (publication.isEmpty()) {
           return false;
         }
@@ -157,13 +158,21 @@ final class OutsidePublisher {
       throw e;
     } catch (FencedException e) {
       if (isCertainlyUnpublished(e.job, attempt.attempt())) {
-        sink.abandon();
+        cleanUp(sink::abandon, cancellation);
       }
       throw e;
     } catch (RuntimeException e) {
       jobClient.noteNothingPublished();
-      sink.abandon();
+      cleanUp(sink::abandon, cancellation);
       throw e;
+    }
+  }
+
+  /** Frees files that nobody sees. A cancelled job does not wait for that, since its store may be silent. */
+  static void cleanUp(Runnable freeing, StatementCancellation cancellation) {
+    Thread thread = Thread.startVirtualThread(freeing);
+    while (thread.isAlive() && cancellation.error().isEmpty()) {
+      Uninterruptibles.joinUninterruptibly(thread, PAUSE);
     }
   }
 

@@ -254,6 +254,6 @@ public final class AttemptContext implements AutoCloseable {
   @Override
   public void close() {
     execution.close();
-    sink.ifPresent(ExternalSink::discardPending);
+    
   }
 }

@@ -71,4 +71,13 @@ class TextCopyInputSplitterTest {
       assertThatThrownBy(() -> cut("", input)).hasMessageContaining("line 2: a carriage return");
     }
   }
+
+
+  @Test
+  void theLineOfTheLongestByteaIsTaken() {
+    var copy = (SqlStatement.CopyIn) StatementParser.parseOne("COPY t FROM STDIN");
+    TextCopyInputSplitter cutter = new TextCopyInputSplitter(copy.options(), 1);
+    cutter.scan(("1\t\\\\x" + "00".repeat(16 << 20)).getBytes(StandardCharsets.UTF_8));
+    assertThat(cutter.finish()).hasSize(1);
+  }
 }

@@ -53,4 +53,13 @@ public record RowSizeAndCancellationGuard(int rowBytes, Runnable cancellationChe
         "%s is too large: a value, or a whole row, may have %d MB of text; %s"
             .formatted(what, rowBytes >> 20, advice));
   }
+
+
+  /**
+   * The longest line that COPY can make of a row. Quotes, escapes and hexadecimal digits may double
+   * its text, and its other values add a little.
+   */
+  public int lineBytes() {
+    return 2 * rowBytes + (1 << 20);
+  }
 }

@@ -1,4 +1,6 @@
 package io.stowage.storage.external;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.error.SqlState;
 
 import io.stowage.model.type.DelimiterFinder;
 import io.stowage.storage.encoding.ByteSink;
@@ -18,6 +20,7 @@ final class CopyTextTokenizer implements LineTokenizer {
   private final DelimiterFinder marks;
   private final byte[] nullText;
   private boolean escaped;
+private boolean sawEndMark;
 
   CopyTextTokenizer(LineCountingInput bytes, TextFileDialect.Escaped dialect) {
     this.bytes = bytes;
@@ -34,6 +37,9 @@ final class CopyTextTokenizer implements LineTokenizer {
         return false;
       }
       boolean isNull = cells.openCellIs(nullText);
+      if (sawEndMark && !isNull) {
+        throw new StowageException(SqlState.BAD_COPY_FILE_FORMAT, "the end-of-copy marker \\. is not alone on its line");
+      }
       if (escaped && !isNull) {
         unescape(cells.sink(), cells.openStart());
       }
@@ -48,7 +54,8 @@ final class CopyTextTokenizer implements LineTokenizer {
    */
   private boolean readCell(ByteSink cell) throws IOException {
     escaped = false;
-    while (true) {
+sawEndMark = false;
+ while (true) {
       int next = bytes.takeAfterPlain(marks, cell);
       if (next == delimiter || bytes.endsRow(next)) {
         return next == delimiter;
@@ -56,6 +63,7 @@ final class CopyTextTokenizer implements LineTokenizer {
       cell.putByte(next);
       if (next == '\\' && bytes.peek() != LineCountingInput.END) {
         escaped = true;
+sawEndMark |= bytes.peek() == '.' && delimiter != '.';
         cell.putByte(bytes.take());
       }
     }

@@ -10,11 +10,8 @@ import java.io.InputStream;
 final class LineCountingInput {
   static final int END = -1;
 
-  /**
-   * No row is much longer, so input without line breaks cannot exhaust memory. Quotes and escapes
-   * may double a row's text.
-   */
-  private final long mostRowBytes = 2L * RowSizeAndCancellationGuard.current().rowBytes();
+  /** No row is much longer, so input without line breaks cannot exhaust memory. */
+  private final long mostRowBytes = RowSizeAndCancellationGuard.current().lineBytes();
 
   private final InputStream input;
   private final byte[] buffer = new byte[1 << 16];

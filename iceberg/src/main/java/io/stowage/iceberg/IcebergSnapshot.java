@@ -1,12 +1,11 @@
 package io.stowage.iceberg;
-import io.stowage.model.limit.ListingLimit;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.SqlIdentifiers;
 import java.io.IOException;
@@ -35,7 +34,6 @@ import org.apache.iceberg.types.Types;
  * are known, and its layout is what the files that these select have in common. For one thread.
  */
 public final class IcebergSnapshot {
-  
 
   private final IcebergTableName name;
   private final TableScan snapshot;
@@ -136,12 +134,13 @@ public final class IcebergSnapshot {
   /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */
   private List<PlannedDataFile> plan(Expression filter) {
     List<PlannedDataFile> files = new ArrayList<>();
-ListingLimit limit = new ListingLimit(System::nanoTime, "filter it by its partitions, or compact it");
-String table = "Iceberg table \"%s\"".formatted(name);
+    ListingLimit limit =
+        new ListingLimit(System::nanoTime, "filter it by its partitions, or compact it");
+    String table = "Iceberg table \"%s\"".formatted(name);
     try (CloseableIterable<FileScanTask> tasks =
         snapshot.filter(filter).ignoreResiduals().planFiles()) {
       for (FileScanTask task : tasks) {
-        
+
         files.add(selected.computeIfAbsent(task.file().location(), _ -> converter.convert(task)));
         limit.check(table, files.size(), selected.size());
       }

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Splits input in the binary block format, by jumping from one block's header to the next. */
 final class BinaryCopyInputSplitter implements CopyInputSplitter {
- private static final int MOST_RECORD_BYTES = 16 << 20;
+  private static final int MOST_RECORD_BYTES = 16 << 20;
   private final int rangeBytes;
   private final List<InputRange> ranges = new ArrayList<>();
   private final ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);

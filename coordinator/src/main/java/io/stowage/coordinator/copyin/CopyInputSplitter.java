@@ -5,7 +5,6 @@ import java.util.List;
 
 /** Finds where the input of a COPY can be split between records, without parsing the records. */
 sealed interface CopyInputSplitter permits TextCopyInputSplitter, BinaryCopyInputSplitter {
-  
 
   /** A range of the input that holds only whole records. */
   record InputRange(long offset, int length, long firstLine) {}

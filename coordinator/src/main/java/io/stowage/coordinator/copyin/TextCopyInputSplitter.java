@@ -1,8 +1,8 @@
 package io.stowage.coordinator.copyin;
-import io.stowage.model.limit.RowSizeAndCancellationGuard;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DelimiterFinder;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.storage.external.LineEndings;
@@ -17,7 +17,7 @@ final class TextCopyInputSplitter implements CopyInputSplitter {
   private static final int END_MARK_BYTES = 2;
 
   private final int mostLineBytes = RowSizeAndCancellationGuard.current().lineBytes();
-private final boolean quoted;
+  private final boolean quoted;
   private final byte quote;
   private final byte escape;
   private final DelimiterFinder marks;

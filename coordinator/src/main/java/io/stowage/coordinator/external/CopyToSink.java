@@ -73,8 +73,8 @@ public final class CopyToSink implements ExternalSink {
   @Override
   public Optional<Publication> prepare(List<WrittenObject> written) {
     if (files.isEmpty()) {
-files = written.isEmpty() ? emptyFile() : written;
-}
+      files = written.isEmpty() ? emptyFile() : written;
+    }
     return Optional.of(
         copy.isSingleFile()
             ? new Publication.SingleFile(

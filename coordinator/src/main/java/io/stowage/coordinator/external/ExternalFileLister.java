@@ -1,14 +1,13 @@
 package io.stowage.coordinator.external;
-import io.stowage.model.limit.ListingLimit;
-import io.stowage.storage.external.LocalFiles;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
-import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.limit.ListingLimit;
 import io.stowage.storage.external.FolderMarkers;
+import io.stowage.storage.external.LocalFiles;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +28,6 @@ import java.util.stream.Stream;
  */
 final class ExternalFileLister {
 
-  
-
   private static final int MOST_WILDCARDS = 8;
   private static final Pattern GLOB_TOKEN =
       Pattern.compile("\\*\\*/|\\*+|\\?|\\[!?[\\w-]+]|\\{[^{}/*?]*,[^{}/*?]*}");
@@ -39,10 +36,10 @@ final class ExternalFileLister {
   private final SortedMap<String, StoredObject> found = new TreeMap<>();
 
   private final ListingLimit limit;
-private long seen;
+  private long seen;
 
-private ExternalFileLister(ObjectStore store, ListingLimit limit) {
-this.limit = limit;
+  private ExternalFileLister(ObjectStore store, ListingLimit limit) {
+    this.limit = limit;
     this.store = store;
   }
 
@@ -93,7 +90,8 @@ this.limit = limit;
     return FolderMarkers.refusal(ExternalUrls.folderOf(marker), ExternalUrls.nameOf(marker));
   }
 
-  private static List<StoredObject> listOnce(ObjectStore store, List<String> urls, int globFrom, ListingLimit limit) {
+  private static List<StoredObject> listOnce(
+      ObjectStore store, List<String> urls, int globFrom, ListingLimit limit) {
     List<StoredObject> files = new ArrayList<>();
     for (String url : urls) {
       ExternalFileLister lister = new ExternalFileLister(store, limit);
@@ -132,7 +130,6 @@ this.limit = limit;
           } else if (names.matcher(path).matches()
               && (file.size() > 0 || path.endsWith(".parquet"))) {
             found.put(file.url(), file);
-            
           }
         });
     if (!prefix.equals(folder)) {
@@ -191,6 +188,4 @@ this.limit = limit;
       default -> token.equals("*") ? "[^/]*" : token.endsWith("/") ? "(?:.*/)?" : ".*";
     };
   }
-
-  
 }

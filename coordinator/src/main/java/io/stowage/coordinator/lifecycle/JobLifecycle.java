@@ -234,8 +234,10 @@ final class JobLifecycle {
       throw e;
     } finally {
 
-      attemptContext.sink().ifPresent(sink -> OutsidePublisher.cleanUp(sink::discardPending, cancellation));
-context.replicaReporter().damaged(attemptContext);
+      attemptContext
+          .sink()
+          .ifPresent(sink -> OutsidePublisher.cleanUp(sink::discardPending, cancellation));
+      context.replicaReporter().damaged(attemptContext);
       if (!delivering) {
         attemptContext.close();
       }

@@ -1,5 +1,4 @@
 package io.stowage.coordinator.lifecycle;
-import io.stowage.coordinator.external.CancellableIo;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.access.UsableLocation;
@@ -10,6 +9,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.JobCatalogClient.PublishingPermission;
+import io.stowage.coordinator.external.CancellableIo;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.external.StartedPublication;
 import io.stowage.coordinator.external.StartedPublication.Outcome;
@@ -138,7 +138,9 @@ final class OutsidePublisher {
     RetryBackoff wait = new RetryBackoff(PAUSE, LONGEST_PAUSE, LONGEST_WAIT_FOR_URL);
     try {
       while (true) {
-        Optional<Publication> publication = cancellation.polled(() -> CancellableIo.call(() -> sink.prepare(attempt.writtenOutside())));
+        Optional<Publication> publication =
+            cancellation.polled(
+                () -> CancellableIo.call(() -> sink.prepare(attempt.writtenOutside())));
         if (publication.isEmpty()) {
           return false;
         }
@@ -168,7 +170,10 @@ final class OutsidePublisher {
     }
   }
 
-  /** Frees files that nobody sees. A cancelled job does not wait for that, since its store may be silent. */
+  /**
+   * Frees files that nobody sees. A cancelled job does not wait for that, since its store may be
+   * silent.
+   */
   static void cleanUp(Runnable freeing, StatementCancellation cancellation) {
     Thread thread = Thread.startVirtualThread(freeing);
     while (thread.isAlive() && cancellation.error().isEmpty()) {

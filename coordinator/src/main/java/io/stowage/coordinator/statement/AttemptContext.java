@@ -254,6 +254,5 @@ public final class AttemptContext implements AutoCloseable {
   @Override
   public void close() {
     execution.close();
-    
   }
 }

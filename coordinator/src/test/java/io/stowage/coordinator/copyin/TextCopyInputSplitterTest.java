@@ -72,7 +72,6 @@ class TextCopyInputSplitterTest {
     }
   }
 
-
   @Test
   void theLineOfTheLongestByteaIsTaken() {
     var copy = (SqlStatement.CopyIn) StatementParser.parseOne("COPY t FROM STDIN");

@@ -178,7 +178,7 @@ class FolderPublicationTest {
       this.meanwhile = meanwhile;
     }
 
-    static void die() {
+    private static void die() {
       throw new IllegalStateException("killed");
     }
 

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -294,7 +295,7 @@ class CopyToLocationTest extends ExternalFilesTestBase {
     assertThat(
             restored
                 .read(new CatalogQuery.FindEndedJobs(List.of(id)))
-                .get(id)
+                .getOrDefault(id, Optional.empty())
                 .flatMap(JobRecord::failure))
         .hasValueSatisfying(
             failure -> assertThat(failure.message()).contains("may exist", "restored"));

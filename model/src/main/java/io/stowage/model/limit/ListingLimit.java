@@ -1,16 +1,18 @@
 package io.stowage.model.limit;
-import java.util.function.LongSupplier;
+
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.time.Duration;
-import io.stowage.model.error.SqlState;
-
+import java.util.function.LongSupplier;
 
 /** Bounds the files that planning lists for one external table, and the time that this takes. */
 public final class ListingLimit {
   /** Each takes up to a kilobyte of the coordinator's memory while its job runs. */
   private static final int MOST_FILES = 500_000;
 
-  /** If so few are slow to list, that is the fault of the store or the machine, and not the query's. */
+  /**
+   * If so few are slow to list, that is the fault of the store or the machine, and not the query's.
+   */
   private static final int ALWAYS_LISTED_FILES = 10_000;
 
   private static final Duration PLANNING_TIME = Duration.ofSeconds(3);
@@ -33,11 +35,13 @@ public final class ListingLimit {
   public void check(String table, long seen, int kept) {
     RowSizeAndCancellationGuard.checkCancelled();
     if (kept > MOST_FILES) {
-      throw exceeded("%s has more than %,d files that the query may need".formatted(table, MOST_FILES));
+      throw exceeded(
+          "%s has more than %,d files that the query may need".formatted(table, MOST_FILES));
     }
     if (seen > ALWAYS_LISTED_FILES && nanos.getAsLong() - start > LISTING_TIME.toNanos()) {
       throw exceeded(
-          "%s has more than %,d files, which cannot be planned in %d s".formatted(table, seen - 1, PLANNING_TIME.toSeconds()));
+          "%s has more than %,d files, which cannot be planned in %d s"
+              .formatted(table, seen - 1, PLANNING_TIME.toSeconds()));
     }
   }
 

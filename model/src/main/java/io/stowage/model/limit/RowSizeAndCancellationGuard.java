@@ -54,7 +54,6 @@ public record RowSizeAndCancellationGuard(int rowBytes, Runnable cancellationChe
             .formatted(what, rowBytes >> 20, advice));
   }
 
-
   /**
    * The longest line that COPY can make of a row. Quotes, escapes and hexadecimal digits may double
    * its text, and its other values add a little.

@@ -1,9 +1,10 @@
 package io.stowage.model.limit;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.atomic.AtomicLong;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 
 class ListingLimitTest {
   @Test
@@ -14,6 +15,7 @@ class ListingLimitTest {
     assertThatThrownBy(() -> limit.check("t", 500_001, 500_001)).hasMessageContaining("name fewer");
     nanos.set(Duration.ofSeconds(3).toNanos());
     limit.check("t", 10_000, 10_000);
-    assertThatThrownBy(() -> limit.check("t", 150_000, 0)).hasMessageContaining("in 3 s; name fewer");
+    assertThatThrownBy(() -> limit.check("t", 150_000, 0))
+        .hasMessageContaining("in 3 s; name fewer");
   }
 }

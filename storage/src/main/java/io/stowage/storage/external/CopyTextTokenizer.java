@@ -1,7 +1,7 @@
 package io.stowage.storage.external;
-import io.stowage.model.error.StowageException;
-import io.stowage.model.error.SqlState;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DelimiterFinder;
 import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
@@ -20,7 +20,7 @@ final class CopyTextTokenizer implements LineTokenizer {
   private final DelimiterFinder marks;
   private final byte[] nullText;
   private boolean escaped;
-private boolean sawEndMark;
+  private boolean sawEndMark;
 
   CopyTextTokenizer(LineCountingInput bytes, TextFileDialect.Escaped dialect) {
     this.bytes = bytes;
@@ -38,7 +38,8 @@ private boolean sawEndMark;
       }
       boolean isNull = cells.openCellIs(nullText);
       if (sawEndMark && !isNull) {
-        throw new StowageException(SqlState.BAD_COPY_FILE_FORMAT, "the end-of-copy marker \\. is not alone on its line");
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT, "the end-of-copy marker \\. is not alone on its line");
       }
       if (escaped && !isNull) {
         unescape(cells.sink(), cells.openStart());
@@ -54,8 +55,8 @@ private boolean sawEndMark;
    */
   private boolean readCell(ByteSink cell) throws IOException {
     escaped = false;
-sawEndMark = false;
- while (true) {
+    sawEndMark = false;
+    while (true) {
       int next = bytes.takeAfterPlain(marks, cell);
       if (next == delimiter || bytes.endsRow(next)) {
         return next == delimiter;
@@ -63,7 +64,7 @@ sawEndMark = false;
       cell.putByte(next);
       if (next == '\\' && bytes.peek() != LineCountingInput.END) {
         escaped = true;
-sawEndMark |= bytes.peek() == '.' && delimiter != '.';
+        sawEndMark |= bytes.peek() == '.' && delimiter != '.';
         cell.putByte(bytes.take());
       }
     }

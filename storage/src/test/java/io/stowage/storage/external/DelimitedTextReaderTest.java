@@ -181,12 +181,12 @@ class DelimitedTextReaderTest {
     }
   }
 
-
   @Test
   void anEndMarkWithinALineOfTextIsRefused() {
     TextFileDialect text = new TextFileDialect.Escaped('\t', "\\N", false);
     for (String input : List.of("a\n\\.b\n", "a\nb\\.\nc\n")) {
-      assertThatThrownBy(() -> read(text, List.of(DataType.TEXT), input)).hasMessageContaining("line 2: the end-of-copy marker");
+      assertThatThrownBy(() -> read(text, List.of(DataType.TEXT), input))
+          .hasMessageContaining("line 2: the end-of-copy marker");
     }
     assertThat(read(text, List.of(DataType.TEXT), "a\\\\.\n")).containsExactly("a\\.");
   }

@@ -1,14 +1,15 @@
 package io.stowage.storage.objectstore;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.external.Location;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.Files;
-import java.util.Map;
-import io.stowage.model.external.Location;
-import java.nio.file.Path;
-import java.io.IOException;
-
 
 class FileSystemListingTest {
   @Test
@@ -19,7 +20,8 @@ class FileSystemListingTest {
     for (String name : names) {
       Files.createFile(folder.resolve(name));
     }
-    assertThatThrownBy(() -> store.list(url + "/", _ -> names.forEach(name -> store.delete(url + "/" + name))))
+    assertThatThrownBy(
+            () -> store.list(url + "/", _ -> names.forEach(name -> store.delete(url + "/" + name))))
         .hasMessageContaining(".csv does not exist");
   }
 }

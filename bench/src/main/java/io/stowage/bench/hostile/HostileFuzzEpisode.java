@@ -1,5 +1,6 @@
 package io.stowage.bench.hostile;
 
+import java.net.URI;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
  * @param table the name of a table that only this episode writes
  * @param bytes roughly the most data that the episode may create
  */
-record HostileFuzzEpisode(HostileStatementClient client, Random random, String table, int bytes) {
+record HostileFuzzEpisode(HostileStatementClient client, Random random, String table, int bytes, URI console) {
   <T> T oneOf(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }

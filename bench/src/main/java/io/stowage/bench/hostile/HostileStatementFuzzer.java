@@ -61,7 +61,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
           HostileCopyInputGenerator::records,
           WideTextQueryGenerator::run,
           LongTextExpressionGenerator::run,
-          HugeStatementGenerator::run);
+          HugeStatementGenerator::run, LargeMetadataGenerator::run, ExpensivePlanGenerator::run, HostileHttpConnections::run);
 
   private static final int TRACED_LINES = 14;
   private static final int JOBS_PER_NIGHT = 40;
@@ -79,7 +79,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       names = "--episodes",
       paramLabel = "N",
       description = "How many episodes, of up to ten statements each.")
-  int episodes = 360;
+  int episodes = 450;
 
   @Option(
       names = "--first",
@@ -90,7 +90,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   @Option(
       names = "--step",
       paramLabel = "N",
-      description = "From one episode's number to the next. 12 keeps to one kind.")
+      description = "From one episode's number to the next. 15 keeps to one kind.")
   int step = 1;
 
   @Option(names = "--seed", paramLabel = "N", description = "Decides the episodes.")
@@ -160,7 +160,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       List<LocalClusterController.Node> nodes = cluster.nodes();
       List<URI> urls = cluster.urls();
       try {
-        int rightJobs = attackBesideNights(urls, nodes, scratch.folder());
+        int rightJobs = attackBesideNights(urls, cluster.status().console(), nodes, scratch.folder());
         out.printf(
             "episodes=%d statements=%s right_night_jobs=%d%n",
             episodes, findings.outcomes(), rightJobs);
@@ -184,8 +184,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   /**
    * Runs nights for as long as the episodes last, and returns how many of their jobs were right.
    */
-  private int attackBesideNights(
-      List<URI> urls, List<LocalClusterController.Node> nodes, Path scratch)
+  private int attackBesideNights(List<URI> urls, URI console, List<LocalClusterController.Node> nodes, Path scratch)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     FreightWorkload freight = new FreightWorkload(0.01, seed);
     int right = 0;
@@ -198,7 +197,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       attackers.add(threads.submit(() -> replayReported(urls)));
       for (int client = 0; client < clients; client++) {
         String table = "hostile" + client;
-        attackers.add(threads.submit(() -> attack(urls, nodes, table)));
+        attackers.add(threads.submit(() -> attack(urls, console, nodes, table)));
       }
       for (int round = 0; round == 0 || !attackers.stream().allMatch(Future::isDone); round++) {
         for (BenchmarkJobOutcome job :
@@ -227,8 +226,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   }
 
   /** Takes episodes until none is left or a node has died. */
-  private @Nullable Void attack(
-      List<URI> urls, List<LocalClusterController.Node> nodes, String table) throws SQLException {
+  private @Nullable Void attack(List<URI> urls, URI console, List<LocalClusterController.Node> nodes, String table) throws SQLException {
 
     for (int next = started.getAndIncrement();
         next < episodes && nodes.stream().allMatch(HostileStatementFuzzer::isAlive);
@@ -240,7 +238,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
         Random random = new Random(new SplittableRandom(seed << 32 | episode).nextLong());
         KINDS
             .get(episode % KINDS.size())
-            .accept(new HostileFuzzEpisode(client, random, table, megabytes << 20));
+            .accept(new HostileFuzzEpisode(client, random, table, megabytes << 20, console));
       }
     }
     return null;

@@ -40,7 +40,7 @@ public final class LocalClusterController implements AutoCloseable {
   public record Node(String name, String role, String address, long pid, Path dir, String state) {}
 
   /** What {@code stowage status} says. There is one URL for each coordinator. */
-  public record Status(List<URI> urls, List<Node> nodes) {
+  public record Status(List<URI> urls, URI console, List<Node> nodes) {
     /** Of the chosen nodes that are running. */
     public List<ProcessHandle> processes(Predicate<Node> chosen) {
       return nodes.stream()
@@ -54,7 +54,7 @@ public final class LocalClusterController implements AutoCloseable {
     JsonNode status = new ObjectMapper().readTree(stowage("status", List.of("--json")));
     return new Status(
         status.path("urls").valueStream().map(url -> URI.create(url.asText())).toList(),
-        status.path("nodes").valueStream().map(LocalClusterController::node).toList());
+        URI.create(status.path("console").asText()), status.path("nodes").valueStream().map(LocalClusterController::node).toList());
   }
 
   public List<Node> nodes() throws IOException {

@@ -1,5 +1,10 @@
 package io.stowage.worker.slot;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+
+
+import java.util.Map;
 import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -15,8 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * so that a job which has started frees its memory before a later one takes more. Idle threads
  * exit. The queue is unbounded, so whoever submits work must limit it.
  *
- * <p>Side queries have one extra thread, so that the system tables can be read however long the
- * jobs' tasks and their queue are.
+ * <p>Side queries have extra threads, so that the system tables can be read however long the jobs' tasks and their queue are. Each uses one at a time, so that a long one does not stop the others.
  *
  * <p>The threads are never interrupted, because that would close files that other tasks are
  * reading.
@@ -30,13 +34,20 @@ public final class TaskSlotPool implements AutoCloseable {
    */
   private static final long STACK_BYTES = 16 << 20;
 
+  /** More than one user may run through two coordinators. */
+  private static final int SIDE_QUERIES = 12;
+
   private final ThreadPoolExecutor jobs;
   private final ThreadPoolExecutor sideQueries;
-  private final AtomicLong arrivals = new AtomicLong();
+  
+  /** The end of each side query's latest work, while it has any. */
+  private final Map<Long, CompletableFuture<?>> latestSideWork = new ConcurrentHashMap<>();
+
+ private final AtomicLong arrivals = new AtomicLong();
 
   public TaskSlotPool(String name, int count) {
     jobs = pool(name, count);
-    sideQueries = pool(name + "-side", 1);
+    sideQueries = pool(name + "-side", SIDE_QUERIES);
   }
 
   private static ThreadPoolExecutor pool(String name, int count) {
@@ -57,7 +68,32 @@ public final class TaskSlotPool implements AutoCloseable {
 
   /** Runs one attempt's work in the order that it comes. */
   public Executor of(long attempt) {
-    Executor threads = attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT ? jobs : sideQueries;
+    return attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT
+        ? inOrder(jobs, attempt)
+        : work -> runAside(attempt, work);
+  }
+
+  private void runAside(long attempt, Runnable work) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    Runnable thenNext =
+        () -> {
+          try {
+            work.run();
+          } finally {
+            latestSideWork.remove(attempt, done);
+            done.complete(true);
+          }
+        };
+    Executor threads = inOrder(sideQueries, attempt);
+    CompletableFuture<?> earlier = latestSideWork.put(attempt, done);
+    if (earlier == null) {
+      threads.execute(thenNext);
+    } else {
+      var _ = earlier.thenRunAsync(thenNext, threads);
+    }
+  }
+
+  private Executor inOrder(Executor threads, long attempt) {
     return work -> threads.execute(new QueuedWork(attempt, arrivals.getAndIncrement(), work));
   }
 

@@ -21,4 +21,18 @@ class TaskSlotPoolTest {
       release.complete(null);
     }
   }
+
+  @Test
+  void aSideQueryRunsWhileOthersHaveTasksThatDoNotEnd() {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    long first = ExecutionEngine.FIRST_UNLISTED_ATTEMPT;
+    try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
+      for (int task = 0; task < 100; task++) {
+        slots.of(first + task % 8).execute(release::join);
+      }
+      assertThat(CompletableFuture.runAsync(() -> {}, slots.of(first + 8)))
+          .succeedsWithin(Duration.ofSeconds(30));
+      release.complete(null);
+    }
+  }
 }

@@ -423,8 +423,6 @@ The Spark engine, and the last check of every promise from the outside.
 - SET or SPLIT PARTITION on a table whose second layout lags usually [empties the whole layout](storing-second-layouts.md#what-is-left). A key that
   becomes hot after a layout was built is noticed only at about 5% of the rows.
 - The flood keeps every promise on eight cores, but its throughput there falls to 64% of the peak.
-- A statement that kills a coordinator before it has been recorded is not stopped from killing the next.
-- Many statements of very many tokens at the same moment could fill a coordinator. So could clients that stop reading large results of system tables.
 - A full scan of 600,000 rows of `system.jobs` takes 13 to 17 s, and workers of 1 GB refuse it for more than one short column.
 - Stored bytes are checked against a user's limit only at commit. A worker that cannot write still shows as `up`.
 - On a full and lossy link, `system.nodes` once showed a healthy catalog member as `down`.

@@ -34,7 +34,7 @@ An open result fetched the first pages of 16 parts ahead, 4 MB, and a session ma
 pages, so small parts still arrive side by side, and reserves what it may hold.
 
 200 sessions of one user that each sent most of a 15 MB message, 3 GB in all, left a coordinator at 890 MB of resident memory and
-serving other users. Not counted: the parser's temporary objects, rows of system tables, and about 100 KB for each open
+serving other users. Plans and rows of system tables [were added later](bugs/limits-planning-kills-coordinator.md). Not counted: about 100 KB for each open
 connection.
 
 ## Logging in

@@ -7,6 +7,8 @@
 **Cause.** Their pages ended at a number of items, whatever their size.
 
 **Fix.** `MetadataSize.firstPage` ends the lists of tables, repairs and like layouts at 8 MB, and one definition may take 16 MB. Readers already went
-on until a page was empty, so no message changed.
+on until a page was empty, so these messages did not change.
 
-**Test.** `CatalogMemoryLimitTest.listsEndAtANumberOfBytes`.
+**Test.** `CatalogMemoryLimitTest.listsEndAtANumberOfBytes` and `secondLayoutsAreListedInPages`.
+
+**Cost.** The list of all second layouts had no pages at all, and gets them from the query `ListSecondLayoutsAfter`, which is new in cluster version 5.

@@ -22,10 +22,20 @@ final class ExpensivePlanGenerator {
         attack.oneOf(
             List.of(
                 "EXPLAIN SELECT count(*) FROM $t" + list(24, "", n -> " NATURAL JOIN $t a" + n),
-                "EXPLAIN SELECT " + list(some, ", ", n -> "rank() OVER (PARTITION BY c%d ORDER BY c%d)".formatted(n, n + 1)) + " FROM $t",
+                "EXPLAIN SELECT "
+                    + list(
+                        some,
+                        ", ",
+                        n -> "rank() OVER (PARTITION BY c%d ORDER BY c%d)".formatted(n, n + 1))
+                    + " FROM $t",
                 "EXPLAIN MERGE INTO $t w USING (SELECT 1 k) s ON w.c1 = s.k"
-                    + list(some, "", n -> " WHEN MATCHED AND w.c2 = %d THEN UPDATE SET c%1$d = 0".formatted(n)),
-                "SELECT count(*) FROM (" + list(attack.size(2, 1500), " UNION ALL ", _ -> "SELECT c1 FROM $t_view") + ") x",
+                    + list(
+                        some,
+                        "",
+                        n -> " WHEN MATCHED AND w.c2 = %d THEN UPDATE SET c%1$d = 0".formatted(n)),
+                "SELECT count(*) FROM ("
+                    + list(attack.size(2, 1500), " UNION ALL ", _ -> "SELECT c1 FROM $t_view")
+                    + ") x",
                 "PREPARE slow AS SELECT 1 LIMIT CASE WHEN repeat('a', 3000000) ~ '(a?){400}(a*){400}b' THEN 1 END"));
     for (String sql :
         List.of(

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
  * @param table the name of a table that only this episode writes
  * @param bytes roughly the most data that the episode may create
  */
-record HostileFuzzEpisode(HostileStatementClient client, Random random, String table, int bytes, URI console) {
+record HostileFuzzEpisode(
+    HostileStatementClient client, Random random, String table, int bytes, URI console) {
   <T> T oneOf(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }

@@ -61,7 +61,10 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
           HostileCopyInputGenerator::records,
           WideTextQueryGenerator::run,
           LongTextExpressionGenerator::run,
-          HugeStatementGenerator::run, LargeMetadataGenerator::run, ExpensivePlanGenerator::run, HostileHttpConnections::run);
+          HugeStatementGenerator::run,
+          LargeMetadataGenerator::run,
+          ExpensivePlanGenerator::run,
+          HostileHttpConnections::run);
 
   private static final int TRACED_LINES = 14;
   private static final int JOBS_PER_NIGHT = 40;
@@ -160,7 +163,8 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       List<LocalClusterController.Node> nodes = cluster.nodes();
       List<URI> urls = cluster.urls();
       try {
-        int rightJobs = attackBesideNights(urls, cluster.status().console(), nodes, scratch.folder());
+        int rightJobs =
+            attackBesideNights(urls, cluster.status().console(), nodes, scratch.folder());
         out.printf(
             "episodes=%d statements=%s right_night_jobs=%d%n",
             episodes, findings.outcomes(), rightJobs);
@@ -184,7 +188,8 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   /**
    * Runs nights for as long as the episodes last, and returns how many of their jobs were right.
    */
-  private int attackBesideNights(List<URI> urls, URI console, List<LocalClusterController.Node> nodes, Path scratch)
+  private int attackBesideNights(
+      List<URI> urls, URI console, List<LocalClusterController.Node> nodes, Path scratch)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     FreightWorkload freight = new FreightWorkload(0.01, seed);
     int right = 0;
@@ -226,7 +231,9 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   }
 
   /** Takes episodes until none is left or a node has died. */
-  private @Nullable Void attack(List<URI> urls, URI console, List<LocalClusterController.Node> nodes, String table) throws SQLException {
+  private @Nullable Void attack(
+      List<URI> urls, URI console, List<LocalClusterController.Node> nodes, String table)
+      throws SQLException {
 
     for (int next = started.getAndIncrement();
         next < episodes && nodes.stream().allMatch(HostileStatementFuzzer::isAlive);

@@ -54,7 +54,8 @@ public final class LocalClusterController implements AutoCloseable {
     JsonNode status = new ObjectMapper().readTree(stowage("status", List.of("--json")));
     return new Status(
         status.path("urls").valueStream().map(url -> URI.create(url.asText())).toList(),
-        URI.create(status.path("console").asText()), status.path("nodes").valueStream().map(LocalClusterController::node).toList());
+        URI.create(status.path("console").asText()),
+        status.path("nodes").valueStream().map(LocalClusterController::node).toList());
   }
 
   public List<Node> nodes() throws IOException {

@@ -4,12 +4,14 @@ import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.TableLookup;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +64,17 @@ public interface Catalog {
                 new CatalogQuery.ListTables(
                     last.map(summary -> summary.table().name()).orElse(""),
                     CatalogQuery.MAX_PAGE)));
+  }
+
+  /** The second layouts of every table, in pages if the cluster's version has them. */
+  default Stream<SecondLayoutSummary> allSecondLayouts() {
+    return topology().clusterVersion() < SoftwareRelease.CATALOG_CAPACITY_VERSION
+        ? call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
+        : pages(
+            last ->
+                call(
+                    new CatalogQuery.ListSecondLayoutsAfter(
+                        last.map(SecondLayoutSummary::table).orElse(""))));
   }
 
   /** Every job in the history, read a few pages at a time as the stream is consumed. */

@@ -2,6 +2,8 @@ package io.stowage.catalog.client;
 
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.table.MetadataSize;
+import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
@@ -18,13 +20,22 @@ public final class SchemaListing {
   public static SchemaListing read(Catalog catalog, int clusterVersion) {
     SchemaListing listing = new SchemaListing();
     if (clusterVersion >= SoftwareRelease.SCHEMAS_VERSION) {
+      long bytes = 0;
       List<SchemaObject> page = catalog.call(new CatalogQuery.ListSchemaObjects(""));
       while (!page.isEmpty()) {
+        bytes += page.stream().mapToLong(SchemaListing::heapBytes).sum();
+        PlanningMemory.holdAtLeast(bytes);
         page.forEach(object -> listing.objects.put(object.name(), object));
         page = catalog.call(new CatalogQuery.ListSchemaObjects(page.getLast().name()));
       }
     }
     return listing;
+  }
+
+  private static long heapBytes(SchemaObject object) {
+    return MetadataSize.OBJECT
+        + object.view().map(view -> MetadataSize.of(view.query())).orElse(0L)
+        + object.comments().values().stream().mapToLong(MetadataSize::of).sum();
   }
 
   public List<SchemaObject> schemas() {

@@ -96,6 +96,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   record ListSecondLayouts(Optional<String> table)
       implements CatalogQuery<List<SecondLayoutSummary>> {}
 
+  /** The same for the next few tables that have any. It needs cluster version 5. */
+  record ListSecondLayoutsAfter(String after) implements CatalogQuery<List<SecondLayoutSummary>> {}
+
   /**
    * A page of the schemas, the views and the tables with comments whose names come after {@code
    * after}, in order. It needs cluster version 4.

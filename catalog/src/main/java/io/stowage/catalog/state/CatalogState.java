@@ -346,7 +346,12 @@ public final class CatalogState {
           summaries(names.tableKeysAfter(after), limit);
       case CatalogQuery.ListPartitions(String name) -> partitions(names.keyOf(name));
       case CatalogQuery.ListSecondLayouts(Optional<String> table) ->
-          secondLayouts(table.map(names::keyOf));
+          secondLayouts(
+              table
+                  .map(name -> List.of(tables.versionsOf(names.keyOf(name))))
+                  .orElseGet(tables::withSecondLayouts));
+      case CatalogQuery.ListSecondLayoutsAfter(String after) ->
+          secondLayouts(withSecondLayoutsAfter(after));
       case CatalogQuery.ListSchemaObjects(String after) -> ready(reader.schemaObjectsAfter(after));
       case CatalogQuery.ResolveNames resolve -> ready(reader.resolve(resolve));
       case CatalogQuery.SumTableBytes() ->
@@ -395,9 +400,17 @@ public final class CatalogState {
             required.closed());
   }
 
-  private Supplier<List<SecondLayoutSummary>> secondLayouts(Optional<String> table) {
-    List<TableVersionSet> found =
-        table.map(name -> List.of(tables.versionsOf(name))).orElseGet(tables::withSecondLayouts);
+  private List<TableVersionSet> withSecondLayoutsAfter(String after) {
+    return MetadataSize.firstPage(
+        tables.withSecondLayouts().stream().filter(set -> tableOf(set).name().compareTo(after) > 0),
+        set -> MetadataSize.of(tableOf(set)));
+  }
+
+  private static Table tableOf(TableVersionSet set) {
+    return set.current().orElseThrow().table();
+  }
+
+  private Supplier<List<SecondLayoutSummary>> secondLayouts(List<TableVersionSet> found) {
     ClusterTopology topology = nodes.topology();
     return () ->
         found.stream()

@@ -44,6 +44,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -180,6 +181,28 @@ class CatalogMemoryLimitTest {
     }
     assertFitsInAMessage(new CatalogQuery.FindLayoutsWithSameRouting(last, Optional.empty()));
     assertFitsInAMessage(new CatalogQuery.FindRepairs(1000));
+  }
+
+  @Test
+  void secondLayoutsAreListedInPages() {
+    capacity = 1000L * MB;
+    var contents = TableChange.TableContents.empty(CatalogTestDriver.FIELDS, LOOSE);
+    for (int i = 0; i < 12; i++) {
+      createWide("admin", "t" + i, 3 * MB);
+      var build =
+          new TableChange.BuildLayout(
+              "second",
+              OptionalLong.empty(),
+              List.of(0),
+              List.of(),
+              false,
+              contents,
+              Optional.empty());
+      assertThat(s.commit(s.start("t" + i, "t" + i), build))
+          .isInstanceOf(CommitReply.Published.class);
+    }
+    assertFitsInAMessage(new CatalogQuery.ListSecondLayoutsAfter(""));
+    assertThat(catalog.allSecondLayouts()).hasSize(12);
   }
 
   /** Allocation stands in for time, since it does not depend on the machine's load. */

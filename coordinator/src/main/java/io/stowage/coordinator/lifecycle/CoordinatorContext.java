@@ -25,6 +25,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.table.TableManifest;
 import io.stowage.optimizer.OptimizerSettings;
@@ -35,6 +36,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The services that all jobs of one coordinator share. */
 record CoordinatorContext(
@@ -50,7 +52,8 @@ record CoordinatorContext(
     ClusterActivity activity,
     JobEventLog log,
     BooleanSupplier hasUserJobs,
-    Duration patience) {
+    Duration patience,
+    Duration planningTime) {
   JobCatalogClient newJobClient(JobSubmission submission) {
     return new JobCatalogClient(submission, catalog, batchedRequests, clusterView);
   }
@@ -89,8 +92,24 @@ record CoordinatorContext(
             reader);
     return metrics
         .planning(
-            () -> request.jobSettings().timeZone().apply(() -> planner.plan(request, input, job)))
+            () ->
+                inPlanningTime(
+                    () ->
+                        request
+                            .jobSettings()
+                            .timeZone()
+                            .apply(() -> planner.plan(request, input, job))))
         .through(snapshot.views());
+  }
+
+  /**
+   * Does work that binds or optimizes one statement. Only the system's own jobs, and those taken
+   * over, run on virtual threads, whose processor time cannot be read.
+   */
+  <T> T inPlanningTime(Supplier<T> work) {
+    return Thread.currentThread().isVirtual()
+        ? work.get()
+        : new PlanningClock(new ThreadProcessorTime(), planningTime).apply(work);
   }
 
   /**

@@ -150,21 +150,27 @@ final class JobLifecycle {
       poisonDetector.noteIsolation();
     }
     PlannedStatement planned;
+    LargePlanRecorder recorder =
+        new LargePlanRecorder(jobClient, request.jobSettings().key().isPresent());
     try {
       planned =
           cancellation.polled(
               () ->
-                  context.prepare(
-                      request,
-                      input,
-                      new JobIdentity(jobClient.token(), jobClient.hasBegun()),
-                      now,
-                      settings,
-                      metrics,
-                      reader));
+                  recorder.during(
+                      () ->
+                          context.prepare(
+                              request,
+                              input,
+                              new JobIdentity(jobClient.token(), jobClient.hasBegun()),
+                              now,
+                              settings,
+                              metrics,
+                              reader)));
     } catch (WorkersUnavailableException e) {
       // Record the job before it waits for workers: its key may have an outcome already.
       return new AttemptOutcome.Recorded(jobClient.submit().orElseThrow(() -> e));
+    } catch (StowageException e) {
+      return new AttemptOutcome.Recorded(recorder.earlierJobOrThrow(e));
     }
     // A claim by maintenance could make a user's job wait. Its operators spill like any others.
     long memoryEstimate = request.jobSettings().isMaintenance() ? 0 : planned.memoryEstimate();

@@ -122,7 +122,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             activity,
             JobEventLog.toSystemLog(),
             this::hasUserJobs,
-            options.patience());
+            options.patience(),
+            options.planningTime());
     this.spools = options.spools();
     this.tempSpace = new TempSpaceTracker(DiskCapacity.bytesOf(spools));
     this.queue = new AdmissionQueue(capacity.jobs(), options.maxQueued(), System::nanoTime);
@@ -174,10 +175,12 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                 && planned.parameters() + declared.size() > 0);
     StatementDescription bound =
         needsBinding
-            ? context
-                .snapshot(statement, jobSettings, Instant.now())
-                .binder()
-                .describe(statement, declared)
+            ? context.inPlanningTime(
+                () ->
+                    context
+                        .snapshot(statement, jobSettings, Instant.now())
+                        .binder()
+                        .describe(statement, declared))
             : StatementDescription.NOTHING;
     return statement instanceof SqlStatement.Explain
         ? new StatementDescription(

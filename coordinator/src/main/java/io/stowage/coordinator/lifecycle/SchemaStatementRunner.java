@@ -42,7 +42,7 @@ record SchemaStatementRunner(
     cancellation.belongsTo(jobClient::answeringId);
     JobRecord job;
     try {
-      job = send(cancellation.polled(this::command), jobClient);
+      job = send(cancellation.polled(() -> context.inPlanningTime(this::command)), jobClient);
     } catch (CatalogUnreachableException e) {
       throw e;
     } catch (StowageException e) {

@@ -17,7 +17,6 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.optimizer.advice.LayoutProposal;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -47,8 +46,7 @@ public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
   @Override
   public List<MaintenanceJob> plan() {
     // Listed first, so that the profile knows the build of every layout in the list.
-    List<SecondLayoutSummary> existing =
-        catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty()));
+    List<SecondLayoutSummary> existing = catalog.allSecondLayouts().toList();
     WorkloadLayoutProfile workload = history.catchUp();
     List<LayoutDemand> demands = workload.currentDemands();
     Set<String> names = tablesOfInterest(demands, existing);

@@ -185,7 +185,8 @@ public final class CoordinatorNode implements AutoCloseable {
             new JobServiceOptions(
                 config.maxQueued(),
                 config.data().resolve("spools"),
-                JobServiceOptions.DEFAULT_PATIENCE));
+                JobServiceOptions.DEFAULT_PATIENCE,
+                JobServiceOptions.DEFAULT_PLANNING_TIME));
     List<PeriodicTask> tasks = new ArrayList<>(activityTasks(activity));
     tasks.add(
         new PeriodicTask(

@@ -13,12 +13,14 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.PasswordHashing;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgcatalog.SessionDirectory;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.ConnectionCommand;
@@ -192,6 +194,7 @@ public final class ClientSession implements AutoCloseable {
    */
   public List<SqlStatement> parse(String text) {
     try {
+      reserveMemoryFor(text);
       long start = System.nanoTime();
       List<SqlStatement> statements = timeZone().apply(() -> StatementParser.parseLazily(text));
       if (!(isOneWrite(statements) && executor.isCrowded() && !PasswordHashing.mayBeIn(text))) {
@@ -475,6 +478,19 @@ public final class ClientSession implements AutoCloseable {
       return cancellation.polled(() -> work.apply(cancellation));
     } finally {
       entry.end();
+    }
+  }
+
+  /** A long text may have to wait for others. A short one has too few words to be charged. */
+  private void reserveMemoryFor(String text) {
+    if (PlanningMemory.isCharged(PlanningMemory.ofTokens(text.length()))) {
+      long bytes = PlanningMemory.ofTokens(TokenCursor.countTokens(text));
+      var _ =
+          cancellable(
+              _ -> {
+                PlanningMemory.holdAtLeast(bytes);
+                return bytes;
+              });
     }
   }
 

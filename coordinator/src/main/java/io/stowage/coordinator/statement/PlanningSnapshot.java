@@ -18,6 +18,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
@@ -77,8 +78,13 @@ public record PlanningSnapshot(
             stored
                 .find(name)
                 .or(() -> SystemTableScanInliner.find(name))
-                .or(() -> external.find(name))
-                .or(() -> external.findTarget(name, statement));
+                .or(
+                    () ->
+                        PlanningClock.untimed(
+                            () ->
+                                external
+                                    .find(name)
+                                    .or(() -> external.findTarget(name, statement))));
     return new PlanningSnapshot(
         tables.withViews(read.views(), read.closed()),
         topology,
@@ -139,7 +145,7 @@ public record PlanningSnapshot(
     PlanSizeLimit.check(query, cluster);
     external.prepareFor(query);
     return new PlanWithReplanSettings(
-        new Optimizer(tables, cluster, settings).plan(query),
+        PlanningClock.timed(() -> new Optimizer(tables, cluster, settings).plan(query)),
         settings,
         AdaptiveThresholds.of(cluster.workerMemory()),
         new ExternalData(external.opened(), Optional.empty()));

@@ -19,6 +19,7 @@ import io.stowage.coordinator.workload.LayoutUsageRecorder;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
@@ -127,14 +128,17 @@ public final class StatementPlanner {
   }
 
   private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
+    LogicalQuery bound = snapshot.binder().bind(statement, request.parameters());
     LogicalQuery query =
         targets.placed(
             statement,
-            SystemTableScanInliner.inline(
-                snapshot.binder().bind(statement, request.parameters()),
-                new SystemTableSources(catalog, workload, snapshot.cluster(), activity),
-                snapshot.user(),
-                reader));
+            PlanningClock.untimed(
+                () ->
+                    SystemTableScanInliner.inline(
+                        bound,
+                        new SystemTableSources(catalog, workload, snapshot.cluster(), activity),
+                        snapshot.user(),
+                        reader)));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
   }
 

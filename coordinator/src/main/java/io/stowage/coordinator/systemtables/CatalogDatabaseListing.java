@@ -8,9 +8,13 @@ import io.stowage.catalog.client.SchemaListing;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
@@ -27,6 +31,8 @@ import java.util.stream.Stream;
 public final class CatalogDatabaseListing implements DatabaseListing {
   private static final String SYSTEM_SCHEMA = "system";
 
+  private static final long MOST_TABLE_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
   private final Catalog catalog;
   private final LongConsumer reservation;
 
@@ -34,6 +40,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
   private final Supplier<SystemTableVisibility> visibility;
 
   private final Supplier<SchemaListing> objects;
+  private long tableBytes;
 
   /** {@code catalog} is that of the user's session, with its transaction and temporary tables. */
   public CatalogDatabaseListing(
@@ -122,6 +129,13 @@ public final class CatalogDatabaseListing implements DatabaseListing {
 
   private ListedRelation table(TableSummary summary) {
     Table table = summary.table();
+    tableBytes += MetadataSize.of(table);
+    if (tableBytes > MOST_TABLE_BYTES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the definitions of all tables do not fit this coordinator's memory; query system.tables, or give it more");
+    }
+    PlanningMemory.holdAtLeast(tableBytes);
     var row =
         new ClusterSystemTables.TableRow(summary, visibility.get().seesBoundsOf(table.name()));
     return relation(

@@ -7,7 +7,6 @@ import static io.stowage.coordinator.systemtables.SystemTable.truth;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.SecondLayoutSummary;
-import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.workload.SecondLayoutCostBenefit;
 import io.stowage.coordinator.workload.WorkloadLayoutProfile;
 import io.stowage.model.table.Field;
@@ -87,7 +86,8 @@ final class SecondLayoutsSystemTable {
     SystemTableVisibility visibility = pushdown.visibility();
     WorkloadLayoutProfile workload = sources.workload().catchUp();
     List<SecondLayoutSummary> visible =
-        catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
+        catalog
+            .allSecondLayouts()
             .filter(summary -> summary.tables().allMatch(visibility::includes))
             .toList();
     TableLookup joined =

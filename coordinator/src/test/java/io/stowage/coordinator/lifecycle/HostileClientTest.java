@@ -7,11 +7,27 @@ import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.limit.PlanningClock;
+import io.stowage.model.limit.PlanningMemory;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.optimizer.CheckedPlan;
+import io.stowage.optimizer.Optimizer;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -77,6 +93,99 @@ class HostileClientTest extends InMemoryClusterTestBase {
     awaitCollection(textOf("DROP TABLE %s IF EXISTS nothing".formatted(comment)));
     awaitCollection(textOf("SELECT %s 2 + 2".formatted(comment)));
     assertThat(closedResults).hasSize(1);
+  }
+
+  @Test
+  void theViewsOfAStatementAreLimitedAndCharged() {
+    client.run(
+        "CREATE VIEW v AS SELECT 1 AS k WHERE current_user = '%s'".formatted("x".repeat(900_000)));
+    AtomicLong charged = new AtomicLong();
+    PlanningMemory.chargedTo(bytes -> charged.accumulateAndGet(bytes, Math::max))
+        .run(() -> client.run(usesOfView(10)));
+    assertThat(charged).hasValueGreaterThan(9_000_000);
+
+    assertThat(client.error(usesOfView(1500))).startsWith("54001").contains("views are too large");
+  }
+
+  @Test
+  void aJobWithAKeyIsRecordedBeforeItsPlanIsLarge() {
+    client.run(
+        "CREATE VIEW v AS SELECT 1 AS k WHERE current_user = '%s'".formatted("x".repeat(900_000)));
+    String job = "SET job_key = 'k'; CREATE TABLE t AS " + usesOfView(10);
+    List<String> recordedWhenLarge = new ArrayList<>();
+    AtomicLong charged = new AtomicLong();
+    ScopedValue.Carrier watched =
+        PlanningMemory.chargedTo(
+            bytes -> {
+              if (charged.getAndAccumulate(bytes, Math::max) < 10_000_000 && bytes >= 10_000_000) {
+                cluster
+                    .catalog()
+                    .allJobs()
+                    .forEach(each -> each.submission().key().ifPresent(recordedWhenLarge::add));
+              }
+            });
+    watched.run(() -> client.run(job));
+    assertThat(recordedWhenLarge).containsExactly("k");
+
+    charged.set(0);
+    client.run("DROP TABLE t");
+    watched.run(() -> assertThat(client.run(job)).isEqualTo("SELECT 1"));
+    assertThat(charged).hasValueLessThan(5_000_000);
+  }
+
+  @Test
+  void planningHurriesAfterHalfItsTimeAndIsRefusedAtTheEnd() {
+    client.run("CREATE TABLE w (a int, b int, c int)");
+    String join =
+        "SELECT count(*) FROM w "
+            + IntStream.range(0, 8)
+                .mapToObj(i -> "NATURAL JOIN w w" + i)
+                .collect(Collectors.joining(" "));
+    StatementBinder binder =
+        new StatementBinder(
+            cluster.catalog().tables(List.of("w")),
+            ClusterShape.even(4, 1, 1 << 30),
+            Instant.EPOCH);
+    LogicalQuery query = binder.bind((SqlStatement.Planned) StatementParser.parseOne(join));
+    Optimizer optimizer =
+        new Optimizer(binder.tables(), binder.cluster(), OptimizerSettings.DEFAULT);
+    LongFunction<CheckedPlan> planAfter =
+        seconds -> {
+          AtomicLong now = new AtomicLong();
+          return new PlanningClock(now::get, Duration.ofSeconds(3))
+              .apply(
+                  () ->
+                      PlanningClock.timed(
+                          () -> {
+                            var _ =
+                                PlanningClock.untimed(
+                                    () -> now.addAndGet(Duration.ofHours(1).toNanos()));
+                            now.addAndGet(Duration.ofSeconds(seconds).toNanos());
+                            return optimizer.plan(query);
+                          }));
+        };
+
+    assertThat(planAfter.apply(1)).isEqualTo(optimizer.plan(query));
+    assertThat(planAfter.apply(2).alternativesTried())
+        .isLessThan(optimizer.plan(query).alternativesTried() / 2);
+    assertThatThrownBy(() -> planAfter.apply(4)).hasMessageContaining("too large to plan in 3 s");
+  }
+
+  @Test
+  void sharedSubplansAreExplainedOnceEach() {
+    client.run("CREATE TABLE q0 (k int, v int)");
+    String chain =
+        IntStream.range(0, 40)
+            .mapToObj(
+                i -> "q%d AS (SELECT a.* FROM q%d a JOIN q%2$d b USING (k))".formatted(i + 1, i))
+            .collect(Collectors.joining(", "));
+    assertThat(client.run("SET broadcast = off; EXPLAIN WITH " + chain + " SELECT * FROM q40"))
+        .contains("Join");
+  }
+
+  private static String usesOfView(int uses) {
+    return "SELECT count(*) FROM (%s) x"
+        .formatted(String.join(" UNION ALL ", Collections.nCopies(uses, "SELECT k FROM v")));
   }
 
   /** Runs a statement, closes any result without reading it, and returns the statement's text. */

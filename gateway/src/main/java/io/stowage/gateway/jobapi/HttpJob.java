@@ -8,6 +8,7 @@ import io.stowage.gateway.query.MessageMemoryEstimator;
 import io.stowage.gateway.query.StatementErrors;
 import io.stowage.gateway.server.SessionRegistry;
 import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
+import io.stowage.gateway.wire.PlanningCharge;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -90,7 +91,7 @@ final class HttpJob {
     failOnError(
         () -> {
           reserve(requestBytes);
-          SessionRegistry.startThread("http-job", () -> failOnError(() -> execute(request)));
+          SessionRegistry.startThread("http-job", () -> failOnError(() -> executeCharged(request)));
         });
   }
 
@@ -166,8 +167,18 @@ final class HttpJob {
     }
   }
 
+  private void executeCharged(HttpJobRequest request) {
+    var _ =
+        PlanningCharge.during(
+            memory,
+            () -> {
+              execute(request);
+              return true;
+            });
+  }
+
   private void execute(HttpJobRequest request) {
-    reserve(MessageMemoryEstimator.ofSyntax(request.sql(), memory));
+
     request.settings().forEach(session::set);
     List<SqlStatement> statements = session.parse(request.sql());
     if (statements.size() != 1) {

@@ -4,6 +4,7 @@ import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
+import io.stowage.gateway.wire.PlanningCharge;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -90,8 +91,7 @@ public final class ClientMessageLoop {
   private void query(FrontendMessage message) throws IOException {
     String text = message.string();
     long bytes =
-        MessageMemoryEstimator.of(message, text.chars().filter(letter -> letter == ';').count())
-            + MessageMemoryEstimator.ofSyntax(text, client.memory());
+        MessageMemoryEstimator.of(message, text.chars().filter(letter -> letter == ';').count());
     client.memory().reserve(bytes);
     try {
       execute(client.session().parse(text));
@@ -140,7 +140,9 @@ public final class ClientMessageLoop {
    * error.
    */
   private boolean attempt(MessageHandler handler, FrontendMessage message) throws IOException {
-    Optional<StowageException> error = StatementErrors.of(() -> handler.handle(message));
+    Optional<StowageException> error =
+        PlanningCharge.during(
+            client.memory(), () -> StatementErrors.of(() -> handler.handle(message)));
     if (error.isPresent()) {
       out.error(client.session().settle(error.get()));
     }

@@ -2,6 +2,7 @@ package io.stowage.gateway.query;
 
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
+import io.stowage.gateway.wire.PlanningCharge;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -42,14 +43,8 @@ final class ExtendedQueryProtocol {
     statements.makeAvailable(name);
     String text = message.string();
     List<Optional<PgType>> declared = message.list(() -> declaredType(message.int32()));
-    long syntaxBytes = MessageMemoryEstimator.ofSyntax(text, client.memory());
-    List<SqlStatement> parsed;
-    client.memory().reserve(syntaxBytes);
-    try {
-      parsed = client.session().parse(text);
-    } finally {
-      client.memory().release(syntaxBytes);
-    }
+    List<SqlStatement> parsed =
+        PlanningCharge.during(client.memory(), () -> client.session().parse(text));
     if (parsed.size() > 1) {
       throw new StowageException(
           SqlState.SYNTAX_ERROR, "a prepared statement cannot hold several; send them one by one");
@@ -58,7 +53,8 @@ final class ExtendedQueryProtocol {
     statements.put(
         name,
         prepared,
-        MessageMemoryEstimator.of(message, prepared.parameterCount()) + syntaxBytes);
+        MessageMemoryEstimator.of(message, prepared.parameterCount())
+            + MessageMemoryEstimator.ofTokens(text));
     out.signal(BackendMessageWriter.EmptyMessage.PARSE_COMPLETE);
   }
 
@@ -72,7 +68,7 @@ final class ExtendedQueryProtocol {
     long bytes =
         MessageMemoryEstimator.of(message, parameters.size())
             + MessageMemoryEstimator.of(prepared.statement())
-            + (name.isEmpty() ? 0 : MessageMemoryEstimator.ofTokens(prepared.statement()));
+            + (name.isEmpty() ? 0 : MessageMemoryEstimator.ofTokens(prepared.statement().text()));
     var portal =
         new StatementPortal(
             client, connection, prepared, parameters, ValueFormatCodes.read(message));

@@ -21,19 +21,7 @@ public final class MessageMemoryEstimator {
   /** A word or symbol, with its part of the syntax tree. */
   private static final int PER_TOKEN = 100;
 
-  /** What it takes again in a plan. The limit on running jobs covers the plans of short texts. */
-  private static final int PER_PLANNED_TOKEN = 400;
-
-  private static final int TOKENS_OF_A_SHORT_TEXT = 4000;
-
   private MessageMemoryEstimator() {}
-
-  /** What to charge, beside its characters, for a text that is about to be parsed. */
-  public static long ofSyntax(String text, SessionMemory memory) {
-    long tokens = TokenCursor.countTokens(text);
-    return memory.chargeFor(
-        PER_TOKEN * tokens + PER_PLANNED_TOKEN * Math.max(0, tokens - TOKENS_OF_A_SHORT_TEXT));
-  }
 
   /** What to charge for a result while it is open. */
   public static long of(ResultRowStream rows, SessionMemory memory) {
@@ -55,14 +43,15 @@ public final class MessageMemoryEstimator {
   /** A statement and its parameters, which a PREPARE or a DECLARE keeps. */
   static long of(SqlStatement statement, List<ParameterValue> parameters) {
     long characters = parameters.stream().mapToLong(value -> value.toString().length()).sum();
-    return of(statement.text().length() + characters, parameters.size()) + ofTokens(statement);
+    return of(statement.text().length() + characters, parameters.size())
+        + ofTokens(statement.text());
   }
 
   static long of(SqlStatement statement) {
     return (long) PER_BYTE * statement.text().length();
   }
 
-  static long ofTokens(SqlStatement statement) {
-    return PER_TOKEN * TokenCursor.countTokens(statement.text());
+  static long ofTokens(String text) {
+    return PER_TOKEN * TokenCursor.countTokens(text);
   }
 }

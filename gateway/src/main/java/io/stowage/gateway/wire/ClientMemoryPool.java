@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Limits the memory that clients make a coordinator hold: messages, prepared statements, portals
@@ -19,31 +20,34 @@ public final class ClientMemoryPool {
   private static final long MAX_SESSION_BYTES = 256 << 20;
 
   private final Map<String, Long> heldByUser = new HashMap<>();
+  private final AtomicInteger passingCharges = new AtomicInteger();
   private final long largestCharge;
   private long free;
 
   public ClientMemoryPool(long poolBytes) {
     free = poolBytes;
-    largestCharge = Math.min(poolBytes / 8 * 3, MAX_SESSION_BYTES / 4 * 3);
+    largestCharge = poolBytes / 8 * 3;
   }
 
   public SessionMemory open(String user) {
-    return new SessionMemory(user);
+    return new SessionMemory(user, MAX_SESSION_BYTES);
   }
 
   /** One session's share. Closing it gives back whatever is still reserved. */
   public final class SessionMemory implements AutoCloseable {
     private final String user;
+    private final long most;
     private long held;
     private boolean closed;
 
-    private SessionMemory(String user) {
+    private SessionMemory(String user, long most) {
+      this.most = most;
       this.user = user;
     }
 
     /** Reserves the bytes or, if that would pass a limit, nothing. */
     public synchronized boolean tryReserve(long bytes) {
-      if (closed || held + bytes > MAX_SESSION_BYTES) {
+      if (closed || held + bytes > most) {
         return false;
       }
       long more = pooled(held + bytes) - pooled(held);
@@ -61,11 +65,26 @@ public final class ClientMemoryPool {
     }
 
     /**
-     * What to reserve for something that has a limit of its own, such as a parsed statement. That
-     * may be more than a user's share, so it is charged no more than lets it in, one at a time.
+     * What to reserve for something that has a limit of its own, such as a system table. That may
+     * be more than a user's share, so it is charged no more than lets it in, one at a time.
      */
     public long chargeFor(long bytes) {
-      return Math.min(bytes, largestCharge);
+      return Math.min(Math.min(bytes, largestCharge), MAX_SESSION_BYTES / 4 * 3);
+    }
+
+    /** Likewise, for a plan. What the session holds already is part of its statement. */
+    synchronized long chargeForPlan(long bytes) {
+      return Math.min(bytes, largestCharge - held);
+    }
+
+    /** An account of the same user, outside the limit on one session. */
+    SessionMemory openForPlan() {
+      return new SessionMemory(user, Long.MAX_VALUE);
+    }
+
+    /** How many statements of all sessions hold a {@link PlanningCharge}, and are not waiting. */
+    AtomicInteger passingCharges() {
+      return passingCharges;
     }
 
     public synchronized void release(long bytes) {
@@ -79,7 +98,7 @@ public final class ClientMemoryPool {
     }
 
     synchronized StowageException refusal(long bytes) {
-      return held + bytes > MAX_SESSION_BYTES
+      return held + bytes > most
           ? new StowageException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "a session may hold %d MB of statements, parameters and open results; close some"

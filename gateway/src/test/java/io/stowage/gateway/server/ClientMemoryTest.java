@@ -64,11 +64,26 @@ final class ClientMemoryTest {
 
   @Test
   void statementsCountByTheirWordsAndTheLargestStillGetsInAlone() throws IOException {
-    String list = "SELECT n FROM shifting WHERE n IN (" + "1,".repeat(20_000) + "1)";
+    String list = "SELECT n FROM shifting WHERE n IN (" + "1,".repeat(12_000) + "1)";
     assertThat(ask(client, message('Q', list))).isEqualTo("T D C Z:I");
     assertThat(ask(client, message('P', "first", list, NONE), message('S'))).isEqualTo("1 Z:I");
     assertThat(ask(client, message('P', "second", list, NONE), message('S'))).isEqualTo(REFUSED);
-    assertThat(ask(client, message('Q', list))).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void aLargeStatementWaitsForAnotherToEnd() throws Exception {
+    String list = " WHERE n IN (" + "1,".repeat(20_000) + "1)";
+
+    try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
+      other.send(message('Q', "SELECT n FROM slow" + list));
+      server.started.acquire();
+      assertThat(ask(client, message('Q', "SET statement_timeout = 200"))).isEqualTo("C Z:I");
+      assertThat(ask(client, message('Q', "SELECT n FROM shifting" + list)))
+          .isEqualTo("E:57014 Z:I");
+      assertThat(ask(client, message('Q', "RESET statement_timeout"))).isEqualTo("C Z:I");
+      client.send(message('Q', "SELECT n FROM shifting" + list));
+    }
+    assertThat(client.answers()).isEqualTo("T D C Z:I");
   }
 
   @Test

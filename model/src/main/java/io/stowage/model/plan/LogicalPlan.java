@@ -1,6 +1,7 @@
 package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ public record LogicalPlan(LogicalOperator operator, List<LogicalPlan> inputs) {
   }
 
   public List<Column> columns() {
+    RowSizeAndCancellationGuard.checkCancelled();
     return operator.columns(LazyMappedList.map(inputs, LogicalPlan::columns));
   }
 

@@ -3,6 +3,7 @@ package io.stowage.optimizer.estimate;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataSize;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +36,7 @@ public final class OutputEstimate {
 
   public static OutputEstimate of(
       double rows, List<Column> columns, Function<Column, ColumnEstimate> guess) {
+    RowSizeAndCancellationGuard.checkCancelled();
     Map<Column, ColumnEstimate> estimates = new LinkedHashMap<>();
     columns.forEach(column -> estimates.put(column, guess.apply(column)));
     return new OutputEstimate(rows, estimates);

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.explain;
 
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -32,11 +33,32 @@ import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Traces a distribution or an order down to the table, exchange or sort that it comes from. */
-record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notation) {
+final class PropertyOriginTracer {
+  private final JobPlan plan;
+  private final TableLookup tables;
+  private final PlanPrinter notation;
+
+  /**
+   * Each shared subplan is traced once: a chain of them that each read the last twice has very many
+   * paths.
+   */
+  private final Map<Integer, List<String>> sharedDistributions = new HashMap<>();
+
+  private final Map<Integer, List<String>> sharedOrders = new HashMap<>();
+
+  PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notation) {
+    this.plan = plan;
+    this.tables = tables;
+    this.notation = notation;
+  }
 
   String ofDistribution(PhysicalPlan node) {
     return distribution(node).distinct().collect(Collectors.joining(", and "));
@@ -47,9 +69,10 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
   }
 
   private Stream<String> distribution(PhysicalPlan node) {
+    RowSizeAndCancellationGuard.checkCancelled();
     return switch (node.operator()) {
       case TableScan table -> Stream.of(stored(table));
-      case MaterializedScan scan -> distribution(plan.materialized(scan.outputId()));
+      case MaterializedScan scan -> ofShared(scan, sharedDistributions, this::distribution);
       case Exchange(ExchangeKind.Align _) -> distribution(node.input());
       case Exchange _ ->
           Stream.of("an exchange below delivers " + notation.distribution(node.distribution()));
@@ -80,7 +103,7 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
   private Stream<String> order(PhysicalPlan node) {
     return switch (node.operator()) {
       case TableScan table -> Stream.of(stored(table));
-      case MaterializedScan scan -> order(plan.materialized(scan.outputId()));
+      case MaterializedScan scan -> ofShared(scan, sharedOrders, this::order);
       case Sort _, TopN _ ->
           Stream.of(
               "a sort below delivers (%s)".formatted(notation.order(node.delivered().order())));
@@ -106,6 +129,18 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
               .filter(input -> !input.delivered().order().isEmpty())
               .flatMap(this::order);
     };
+  }
+
+  private Stream<String> ofShared(
+      MaterializedScan scan,
+      Map<Integer, List<String>> known,
+      Function<PhysicalPlan, Stream<String>> trace) {
+    List<String> origins = known.get(scan.outputId());
+    if (origins == null) {
+      origins = trace.apply(plan.materialized(scan.outputId())).distinct().toList();
+      known.put(scan.outputId(), origins);
+    }
+    return origins.stream();
   }
 
   private String stored(TableScan scan) {

@@ -3,6 +3,7 @@ package io.stowage.optimizer.fact;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
@@ -97,6 +98,7 @@ public final class LogicalFacts {
   public List<Column> essential(List<Column> columns) {
     List<Column> kept = new ArrayList<>(new LinkedHashSet<>(columns));
     for (int i = kept.size() - 1; i >= 0; i--) {
+      RowSizeAndCancellationGuard.checkCancelled();
       Column tried = kept.remove(i);
       if (!determines(kept, List.of(tried))) {
         kept.add(i, tried);

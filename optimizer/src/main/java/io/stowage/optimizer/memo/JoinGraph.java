@@ -5,6 +5,7 @@ import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
@@ -38,6 +39,7 @@ final class JoinGraph {
   private final List<MemoGroup> relations = new ArrayList<>();
   private final Map<Column, Integer> owners = new HashMap<>();
   private final List<KeyClass> classes = new ArrayList<>();
+  private final Map<Column, KeyClass> classOfMember = new HashMap<>();
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Column> output;
   private final Map<Long, Double> rows = new HashMap<>();
@@ -64,7 +66,7 @@ final class JoinGraph {
     JoinGraph graph = new JoinGraph(tree.columns());
     List<Join> joins = new ArrayList<>();
     graph.takeApart(tree, joins, relation);
-    List<Set<Column>> equated = new ArrayList<>();
+    EquatedColumns equated = new EquatedColumns();
     for (Join join : joins) {
       join.residual().conjuncts().forEach(graph::addCondition);
       for (Join.Key key : join.keys()) {
@@ -72,11 +74,11 @@ final class JoinGraph {
           graph.addCondition(
               FunctionCall.predicate(ScalarFunction.NOT_DISTINCT, key.left(), key.right()));
         } else {
-          equate(equated, key.left(), key.right());
+          equated.add(key.left(), key.right());
         }
       }
     }
-    equated.forEach(graph::addClass);
+    equated.classes.values().forEach(graph::addClass);
     return graph;
   }
 
@@ -92,14 +94,25 @@ final class JoinGraph {
     }
   }
 
-  private static void equate(List<Set<Column>> equated, Column a, Column b) {
-    Set<Column> joined = new LinkedHashSet<>(List.of(a, b));
-    equated.stream()
-        .filter(set -> set.contains(a) || set.contains(b))
-        .toList()
-        .forEach(joined::addAll);
-    equated.removeIf(set -> set.contains(a) || set.contains(b));
-    equated.add(joined);
+  /** Classes of equal columns, in the order in which they last grew. */
+  private static final class EquatedColumns {
+    private final Map<Column, Column> leaders = new HashMap<>();
+    private final Map<Column, Set<Column>> classes = new LinkedHashMap<>();
+
+    void add(Column a, Column b) {
+      Column leader = leaders.getOrDefault(a, a);
+      Set<Column> joined = take(a);
+      for (Column member : take(b)) {
+        joined.add(member);
+        leaders.put(member, leader);
+      }
+      classes.put(leader, joined);
+    }
+
+    private Set<Column> take(Column member) {
+      Set<Column> known = classes.remove(leaders.getOrDefault(member, member));
+      return known != null ? known : new LinkedHashSet<>(List.of(member));
+    }
   }
 
   private void addClass(Set<Column> equal) {
@@ -114,6 +127,7 @@ final class JoinGraph {
     }
     classes.add(
         new KeyClass(List.copyOf(members.values()), relationsOf(members.values().stream())));
+    members.values().forEach(member -> classOfMember.put(member, classes.getLast()));
   }
 
   private void addCondition(Expr test) {
@@ -179,6 +193,7 @@ final class JoinGraph {
 
   /** The join of two disjoint sets. */
   Join join(long left, long right) {
+    RowSizeAndCancellationGuard.checkCancelled();
     List<Join.Key> keys = new ArrayList<>();
     for (KeyClass keyClass : classes) {
       if ((keyClass.relations() & left) != 0 && (keyClass.relations() & right) != 0) {
@@ -267,11 +282,8 @@ final class JoinGraph {
         columns(set),
         column -> {
           ColumnEstimate own = estimate(column);
-          return classes.stream()
-              .filter(keyClass -> keyClass.members().contains(column))
-              .findAny()
-              .map(keyClass -> own.withDistinct(distinct(keyClass, set)))
-              .orElse(own);
+          KeyClass keyClass = classOfMember.get(column);
+          return keyClass == null ? own : own.withDistinct(distinct(keyClass, set));
         });
   }
 

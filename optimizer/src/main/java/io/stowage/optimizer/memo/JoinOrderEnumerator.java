@@ -1,5 +1,6 @@
 package io.stowage.optimizer.memo;
 
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.estimate.OutputEstimate;
@@ -166,6 +167,7 @@ final class JoinOrderEnumerator {
     if (left == null || right == null) {
       return;
     }
+    RowSizeAndCancellationGuard.checkCancelled();
     long links = graph.links(leftSet, rightSet);
     long greedyHalf = greedy.getOrDefault(leftSet | rightSet, 0L);
     if (links != 0 || greedyHalf == leftSet || greedyHalf == rightSet) {

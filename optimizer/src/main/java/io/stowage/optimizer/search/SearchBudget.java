@@ -1,11 +1,13 @@
 package io.stowage.optimizer.search;
 
+import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 
 /**
  * Limits how long the search goes on improving a plan. It counts alternatives instead of reading a
  * clock, because the join order, and with it the byte bound, must not depend on how busy the
- * coordinator is.
+ * coordinator is. Only a plan whose alternatives are extremely slow to cost meets the {@link
+ * PlanningClock}.
  */
 public final class SearchBudget {
   /** A job of this cost, four core-seconds, gets the whole budget. Cheaper jobs get a share. */
@@ -51,7 +53,8 @@ public final class SearchBudget {
    */
   boolean isOverdrawn(long spentAtStart) {
     return spent - spentAtStart - OVERDRAFT > maxAlternatives
-        || spent / OVERDRAFTS_PER_JOB - OVERDRAFT > maxAlternatives;
+        || spent / OVERDRAFTS_PER_JOB - OVERDRAFT > maxAlternatives
+        || PlanningClock.isRunningOut();
   }
 
   /**
@@ -65,6 +68,7 @@ public final class SearchBudget {
 
   public boolean isExhausted() {
     return spent
-        > maxAlternatives * Math.clamp(firstPlanCost / COST_WORTH_EVERYTHING, LEAST_SHARE, 1);
+            > maxAlternatives * Math.clamp(firstPlanCost / COST_WORTH_EVERYTHING, LEAST_SHARE, 1)
+        || PlanningClock.isRunningOut();
   }
 }

@@ -4,6 +4,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -82,6 +83,7 @@ public final class LogicalPlanEditor {
    * The columns that an operator reads from its inputs, apart from those that it just passes on.
    */
   public static List<Column> columnsReadBy(LogicalOperator operator) {
+    RowSizeAndCancellationGuard.checkCancelled();
     Stream<? extends Expr> read =
         switch (operator) {
           case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> Stream.empty();

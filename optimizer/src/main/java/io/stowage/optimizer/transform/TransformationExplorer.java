@@ -1,5 +1,6 @@
 package io.stowage.optimizer.transform;
 
+import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
@@ -93,7 +94,9 @@ public final class TransformationExplorer implements EquivalentGroupLookup {
   }
 
   private void applyRules(PendingGroup next) {
-    for (int i = next.firstRule(); i < rules.size() && operators < MOST_OPERATORS; i++) {
+    for (int i = next.firstRule();
+        i < rules.size() && operators < MOST_OPERATORS && !PlanningClock.isRunningOut();
+        i++) {
       RowSizeAndCancellationGuard.checkCancelled();
       TransformationRule rule = rules.get(i);
       for (LogicalPlan proposal : rule.apply(memo.planOf(next.group()), context)) {

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Binds a FROM clause. A lateral join is planned like any other join. Its right side simply reads
@@ -220,9 +221,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     for (List<VisibleColumn> pair : pairs) {
       columns.add(merged(kind, pair, plan));
     }
-    names.columns().stream()
-        .filter(c -> pairs.stream().noneMatch(p -> p.contains(c)))
-        .forEach(columns::add);
+    Set<VisibleColumn> paired = pairs.stream().flatMap(List::stream).collect(Collectors.toSet());
+    names.columns().stream().filter(column -> !paired.contains(column)).forEach(columns::add);
     return new BoundFrom(plan.build(), names.withVisibleColumns(columns));
   }
 

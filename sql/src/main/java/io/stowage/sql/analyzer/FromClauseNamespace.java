@@ -2,9 +2,13 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.typing.BoundExpression;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -28,6 +32,9 @@ final class FromClauseNamespace {
 
   private final List<Source> sources;
   private final List<VisibleColumn> columns;
+
+  /** Filled when a name is first looked up. */
+  private final Map<String, List<VisibleColumn>> byName = new HashMap<>();
 
   /** {@code columns} are those that {@code *} and names without a qualifier see. */
   FromClauseNamespace(List<Source> sources, List<VisibleColumn> columns) {
@@ -88,7 +95,11 @@ final class FromClauseNamespace {
   }
 
   Optional<VisibleColumn> column(SqlToken name) {
-    return find(columns, name.value(), name);
+    if (byName.isEmpty()) {
+      columns.forEach(
+          column -> byName.computeIfAbsent(column.name(), _ -> new ArrayList<>()).add(column));
+    }
+    return find(byName.getOrDefault(name.value(), List.of()), name.value(), name);
   }
 
   /** The columns of the plan that these names stand for. */
@@ -102,6 +113,7 @@ final class FromClauseNamespace {
   }
 
   static Optional<VisibleColumn> find(List<VisibleColumn> columns, String name, SqlToken at) {
+    RowSizeAndCancellationGuard.checkCancelled();
     List<VisibleColumn> found =
         columns.stream().filter(column -> column.name().equals(name)).toList();
     if (found.size() > 1) {

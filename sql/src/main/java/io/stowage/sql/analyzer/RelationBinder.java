@@ -55,7 +55,9 @@ record RelationBinder(StatementBindingContext context) {
     }
     context.expanding.push(view);
     try {
-      ParsedQuery parsed = ParsedQuery.parse(TokenCursor.of(view.query()).takeUntil(_ -> false));
+      List<SqlToken> tokens = TokenCursor.of(view.query()).takeUntil(_ -> false);
+      context.ids.budget().spendOnView(view.query().length(), tokens.size());
+      ParsedQuery parsed = ParsedQuery.parse(tokens);
       return guarded(view, new QueryBinder(context).bind(parsed.tree(), NameScope.outermost()))
           .withNames(view.fields().stream().map(Field::name).toList());
     } catch (SqlTextException e) {

@@ -250,22 +250,19 @@ final class RowChangeBinder {
   private List<Expr> newRow(WhenClause clause) {
     Map<Integer, Expr> assigned =
         new SetClauseBinder(binderOf(clause), table, clause.action()).bind(clause.assignments());
+    // Inserted rows have their keys from the source, so updated rows take theirs from there too.
+    Map<Integer, Expr> fromSource =
+        change.has(Action.INSERT) ? equalities.sourceValues() : Map.of();
+    context.ids.budget().spend(table.fields().size());
     List<Expr> row = new ArrayList<>();
     for (Field field : table.fields()) {
       Expr otherwise =
           clause.matched()
-              ? oldValue(row.size())
+              ? fromSource.getOrDefault(row.size(), oldRow.get(row.size()))
               : TypeCoercion.assign(BoundExpression.defaultOf(field), field);
       row.add(assigned.getOrDefault(row.size(), otherwise));
     }
     return row;
-  }
-
-  /** Inserted rows have their keys from the source, so updated rows take theirs from there too. */
-  private Expr oldValue(int field) {
-    return change.has(Action.INSERT)
-        ? equalities.sourceValues().getOrDefault(field, oldRow.get(field))
-        : oldRow.get(field);
   }
 
   private ExpressionBinder binderOf(WhenClause clause) {

@@ -7,6 +7,8 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.limit.PlanningClock;
+import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.ResultSink;
@@ -86,6 +88,10 @@ public record StatementBinder(
 
   /** The normalized plan, rooted in a Result or a Write. */
   public LogicalQuery bind(SqlStatement.Planned statement, List<ParameterValue> parameters) {
+    return PlanningClock.timed(() -> normalized(statement, parameters));
+  }
+
+  private LogicalQuery normalized(SqlStatement.Planned statement, List<ParameterValue> parameters) {
     LogicalQuery plan = plan(statement, parameters.stream().map(StatementBinder::term).toList());
     try {
       LogicalQuery normal = PlanNormalizer.normalize(plan);
@@ -119,7 +125,7 @@ public record StatementBinder(
                   new BoundExpression.Untyped(
                       Optional.empty(), Optional.of(found -> types.putIfAbsent(index, found)))));
     }
-    LogicalOperator root = plan(planned, parameters).root().operator();
+    LogicalOperator root = PlanningClock.timed(() -> plan(planned, parameters)).root().operator();
     return new StatementDescription(
         IntStream.range(0, count)
             .mapToObj(i -> types.getOrDefault(i, PgBaseType.TEXT.type()))
@@ -193,6 +199,7 @@ public record StatementBinder(
       BindingEnvironment environment,
       List<Field> targets,
       Function<AnalyzedQuery, LogicalQuery> root) {
+    PlanningMemory.holdAtLeast(PlanningMemory.ofTokens(text.tokens().size()));
     return withClientErrors(
         text.tokens().getFirst(),
         () -> root.apply(AnalyzedQuery.of(text.syntax(), environment, targets)));

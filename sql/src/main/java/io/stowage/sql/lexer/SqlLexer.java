@@ -24,8 +24,7 @@ final class SqlLexer {
    * A token takes about half a kilobyte once it is parsed and bound, so this is a quarter of the
    * heap.
    */
-  private static final long MOST_TOKENS =
-      Math.max(200_000, Runtime.getRuntime().maxMemory() / 2048);
+  static final long MOST_TOKENS = Math.max(200_000, Runtime.getRuntime().maxMemory() / 2048);
 
   /** Names are kept in many places, by the catalog and by sessions. PostgreSQL cuts them at 63. */
   private static final int MOST_NAME_CHARACTERS = 1024;

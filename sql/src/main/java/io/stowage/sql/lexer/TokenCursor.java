@@ -11,6 +11,9 @@ import java.util.function.Supplier;
 
 /** A cursor over tokens. The last one only marks their end, and is never passed. */
 public final class TokenCursor {
+  /** The most words and symbols that one text may have. */
+  public static final long MOST_TOKENS = SqlLexer.MOST_TOKENS;
+
   private final List<SqlToken> tokens;
   private int next;
 

@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -22,6 +23,7 @@ public final class PlanComplexityLimit {
   private static final int SHARED_SUBPLAN = 2_000;
   private static final int EXPANDED_VALUE = 5;
   private static final int CALL = 4;
+  private static final int OPTIMIZER_BYTES_PER_WEIGHT = 100;
 
   /** What is known of a shared subplan is carried through every operator above each reader. */
   private static final int SHARED_READER_PER_LEVEL = 20;
@@ -35,6 +37,7 @@ public final class PlanComplexityLimit {
     size.add((long) SHARED_SUBPLAN * query.shared().size());
     query.shared().values().forEach(plan -> size.weigh(plan, 1));
     size.weigh(query.root(), 1);
+    PlanningMemory.holdAtLeast(size.weight * OPTIMIZER_BYTES_PER_WEIGHT);
   }
 
   private void weigh(LogicalPlan plan, int depth) {

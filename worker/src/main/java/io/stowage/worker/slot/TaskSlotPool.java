@@ -1,14 +1,12 @@
 package io.stowage.worker.slot;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-
-
-import java.util.Map;
 import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.engine.ExecutionEngine;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,7 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * so that a job which has started frees its memory before a later one takes more. Idle threads
  * exit. The queue is unbounded, so whoever submits work must limit it.
  *
- * <p>Side queries have extra threads, so that the system tables can be read however long the jobs' tasks and their queue are. Each uses one at a time, so that a long one does not stop the others.
+ * <p>Side queries have extra threads, so that the system tables can be read however long the jobs'
+ * tasks and their queue are. Each uses one at a time, so that a long one does not stop the others.
  *
  * <p>The threads are never interrupted, because that would close files that other tasks are
  * reading.
@@ -39,11 +38,11 @@ public final class TaskSlotPool implements AutoCloseable {
 
   private final ThreadPoolExecutor jobs;
   private final ThreadPoolExecutor sideQueries;
-  
+
   /** The end of each side query's latest work, while it has any. */
   private final Map<Long, CompletableFuture<?>> latestSideWork = new ConcurrentHashMap<>();
 
- private final AtomicLong arrivals = new AtomicLong();
+  private final AtomicLong arrivals = new AtomicLong();
 
   public TaskSlotPool(String name, int count) {
     jobs = pool(name, count);

@@ -42,7 +42,8 @@ final class ComputeBeforeExchange implements TransformationRule {
 
   @Override
   public List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context) {
-    if (!(plan.operator() instanceof Project project)) {
+    if (!(plan.operator() instanceof Project project)
+        || project.assignments().stream().noneMatch(one -> one.value() instanceof FunctionCall)) {
       return List.of();
     }
     List<PlanPath> deepestFirst =

@@ -40,6 +40,7 @@ import java.util.stream.Stream;
  */
 public record DraftPlan(LogicalOperator operator, List<DraftPlan> inputs, ColumnIdSet visible) {
   public static DraftPlan of(LogicalOperator operator, List<DraftPlan> inputs) {
+    RowSizeAndCancellationGuard.checkCancelled();
     ColumnIdSet visible = ColumnIdSet.of(ownColumns(operator));
     for (DraftPlan input : passedOn(operator, inputs)) {
       visible = visible.plus(input.visible);

@@ -1,0 +1,66 @@
+package io.stowage.gateway.wire;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
+import io.stowage.model.limit.PlanningMemory;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import java.time.Duration;
+
+/**
+ * Charges a session for the largest plan that is made while it handles one message. Such a charge
+ * passes with its statement, so one that finds no room waits for the others before it is refused.
+ */
+public final class PlanningCharge {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private final SessionMemory session;
+  private final SessionMemory memory;
+  private long held;
+  private boolean passing;
+
+  private PlanningCharge(SessionMemory session) {
+    this.session = session;
+    memory = session.openForPlan();
+  }
+
+  /** Does some work on this thread, and then gives back what its plans were charged. */
+  public static <T, X extends Throwable> T during(
+      SessionMemory memory, ScopedValue.CallableOp<T, X> work) throws X {
+    PlanningCharge charge = new PlanningCharge(memory);
+    try {
+      return PlanningMemory.chargedTo(charge::holdAtLeast).call(work);
+    } finally {
+      charge.memory.close();
+      charge.setPassing(false);
+    }
+  }
+
+  private void holdAtLeast(long bytes) {
+    long more = session.chargeForPlan(bytes) - held;
+    if (more > 0) {
+      reserve(more);
+      held += more;
+      setPassing(true);
+    }
+  }
+
+  private void reserve(long bytes) {
+    for (long polls = 0; !memory.tryReserve(bytes); polls++) {
+      setPassing(false);
+      if (memory.passingCharges().get() == 0 || polls > PATIENCE.dividedBy(POLL)) {
+        memory.reserve(bytes);
+        return;
+      }
+      RowSizeAndCancellationGuard.checkCancelled();
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+  }
+
+  private void setPassing(boolean now) {
+    if (passing != now) {
+      passing = now;
+      memory.passingCharges().addAndGet(now ? 1 : -1);
+    }
+  }
+}

@@ -43,8 +43,7 @@ final class ArchitectureTest {
           entry("worker", List.of("execution", "protocol")),
           entry("coordinator", List.of("sql", "optimizer", "catalog", "storage", "iceberg")),
           entry("gateway", List.of("coordinator")),
-          entry("spark", List.of("execution", "protocol")),
-          entry("cli", List.of("gateway", "worker", "spark")),
+          entry("cli", List.of("gateway", "worker")),
           entry("bench", List.of("cli")),
           entry("acceptance", List.of("bench")));
 

@@ -33,7 +33,7 @@ record SettingDefinition(
   static final SettingDefinition TRANSFORMATIONS = oneOf("transformations", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition SEARCH_PATH = free("search_path", "public");
-  static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE, "spark");
+  static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE);
   static final SettingDefinition TIME_ZONE =
       new SettingDefinition(
           "TimeZone",

@@ -144,8 +144,7 @@ class SqlStatementExecutionTest extends InMemoryClusterTestBase {
     assertThat(client.run("RESET ALL; SHOW planner")).isEqualTo("aware");
     assertThat(client.error("SET planner = clever")).startsWith("22023");
     assertThat(client.error("SET plannner = aware")).startsWith("42704");
-    assertThat(client.error("SET engine = spark; SELECT count(*) FROM generate_series(1, 2)"))
-        .startsWith("0A000");
+    assertThat(client.error("SET engine = spark")).startsWith("22023");
   }
 
   @Test

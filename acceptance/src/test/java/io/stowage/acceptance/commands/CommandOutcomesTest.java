@@ -134,7 +134,7 @@ final class CommandOutcomesTest {
         """
         INSERT INTO t VALUES (2);
         CREATE TABLE staged AS SELECT 3 AS k; SELECT * FROM staged; DROP TABLE staged;
-        BEGIN; CREATE TABLE staged AS SELECT 4 AS k;
+        BEGIN; CREATE TABLE staged AS SELECT 4 AS k; SELECT * FROM staged;
         INSERT INTO t TABLE staged; DROP TABLE staged; COMMIT""";
     Path file = write(night);
     Path link = Files.createSymbolicLink(folder.resolve("link"), folder);

@@ -5,7 +5,6 @@ import com.google.common.collect.Multimap;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
-import io.stowage.model.error.SqlState;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.postgresql.PGConnection;
 
 /**
@@ -28,8 +28,10 @@ import org.postgresql.PGConnection;
 public final class RetryingJobSubmitter implements AutoCloseable {
   private static final long LONGEST_PAUSE_MILLIS = 5000;
 
-  /** What the cluster says to a query that has succeeded under its key before. */
-  private static final String QUERY_HAS_RUN = "has run this query under the same key";
+  /** What the cluster says to a query that has succeeded before, alone or in its transaction. */
+  private static final Pattern QUERY_HAS_RUN =
+      Pattern.compile(
+          "job \\d+( has run this query under the same key|, which has this key, has been committed)");
 
   private final CoordinatorConnector coordinators;
 
@@ -146,8 +148,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
           .getCopyAPI()
           .copyOut("COPY (" + query.text() + ") TO STDOUT", OutputStream.nullOutputStream());
     } catch (SQLException e) {
-      if (SqlState.FEATURE_NOT_SUPPORTED.code().equals(e.getSQLState())
-          && String.valueOf(e.getMessage()).contains(QUERY_HAS_RUN)) {
+      if (QUERY_HAS_RUN.matcher(SqlErrorClassifier.messageOf(e)).lookingAt()) {
         return 0;
       }
       throw e;

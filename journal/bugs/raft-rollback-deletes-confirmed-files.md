@@ -7,7 +7,7 @@ attempt numbers again, and the workers deleted the forgotten rows' files as the 
 
 **Cause.** Nobody compared what the other nodes had seen with what the catalog remembered.
 
-**Fix.** Every answer carries the last number of the catalog's sequence. A coordinator keeps the highest in its folder, and presents it with every
+**Fix.** Every command takes a number, and every answer carries the last number of the catalog's sequence. A coordinator keeps the highest in its folder, and presents it with every
 request. Workers present theirs when they ask about garbage, and their files are named after attempts. A number that the catalog has not issued stops
 it for good, as a wrong origin does, with an error that says what to do. Comparing with the last number alone would fail once the sequence had passed
 the evidence. So after every restart of a member the sequence skips ahead to the time in microseconds, and remembers the gap. Forgotten numbers are

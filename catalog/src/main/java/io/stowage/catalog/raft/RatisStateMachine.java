@@ -187,7 +187,7 @@ final class RatisStateMachine extends BaseStateMachine {
     CommandResult result;
     try {
       CommandLogEntry entry = ENTRY.decode(bytes);
-      state.enterEpoch(RaftTermEpochs.of(logged.getTerm()), entry.time());
+      state.beginCommand(RaftTermEpochs.of(logged.getTerm()), entry.time());
       result = apply(entry);
       requireSupportedVersion();
     } catch (RuntimeException unknown) {

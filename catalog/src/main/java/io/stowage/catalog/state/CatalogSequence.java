@@ -57,7 +57,8 @@ final class CatalogSequence {
     return List.copyOf(gaps.values());
   }
 
-  void enterEpoch(long entered, long now) {
+  /** Every command takes a number, so that the loss of any command can be noticed. */
+  void beginCommand(long entered, long now) {
     if (epoch != 0 && entered != epoch) {
       var gap = new SequenceGap(last(), farBeyond(last(), now));
       gaps.put(gap.from(), gap);
@@ -67,6 +68,7 @@ final class CatalogSequence {
       }
     }
     epoch = entered;
+    next();
   }
 
   /** Safe without the state's lock, like {@link #hasSkipped}. */

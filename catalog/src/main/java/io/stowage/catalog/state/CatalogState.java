@@ -244,9 +244,9 @@ public final class CatalogState {
   }
 
   /** Tells the state in which Raft epoch the next command was logged. */
-  public synchronized void enterEpoch(long epoch, CatalogTime now) {
+  public synchronized void beginCommand(long epoch, CatalogTime now) {
     if (recordsRollbacks()) {
-      sequence.enterEpoch(epoch, now.millis());
+      sequence.beginCommand(epoch, now.millis());
     }
   }
 

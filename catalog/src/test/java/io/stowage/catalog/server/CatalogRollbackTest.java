@@ -8,7 +8,9 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.model.access.AccessCommand;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import java.io.IOException;
@@ -51,6 +53,22 @@ class CatalogRollbackTest {
       assertThat(coordinator(group).allTables()).hasSize(1);
       assertThat(group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(lost))).dead())
           .isEmpty();
+    }
+  }
+
+  @Test
+  void aForgottenChangeOfUsersIsNoticedToo() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      // The member is idle, so this copy is consistent, and no restart follows it.
+      group.keepDisk(0);
+      coordinator(group)
+          .call(
+              new JobCatalogCommand.RunAccessCommand(
+                  s.submission("create user", Optional.empty()),
+                  new AccessCommand.CreateUser("u", Optional.empty(), false, List.of())));
+      restartOnOldDisk(group);
+      assertThatThrownBy(coordinator(group)::topology).hasMessageContaining(STOPPED);
     }
   }
 

@@ -1,6 +1,6 @@
 # A leader that nobody could call stayed leader
 
-**Scripts.** `raft-unreachable-leader-stays-leader`
+**Scripts.** `raft-unreachable-leader-stays-leader`, and the new `raft-leader-out-of-coordinators-reach`
 
 **How it showed.** With calls to the leader's port dropped, no statement was answered until that member was killed.
 
@@ -11,6 +11,6 @@ six, provided that the others are a majority without it. If any follower can sti
 client asks for that only when a member does not answer a trivial call either, so a slow request is not sent round. Followers also list the
 coordinators for a starting worker.
 
-**Test.** The script stays, for the stepping down. `CatalogServerTest.aFollowerPassesOnTheCallOfAClientThatCannotReachTheLeader`.
+**Test.** Both scripts stay, since they need cut links. `CatalogServerTest.aFollowerPassesOnTheCallOfAClientThatCannotReachTheLeader`.
 
 **Cost.** A new field in `CatalogCall`, which older members skip. Backups are not passed on.

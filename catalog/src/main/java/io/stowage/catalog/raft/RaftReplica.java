@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -198,6 +199,13 @@ public final class RaftReplica implements AutoCloseable {
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  /** The first entry that has been appended and is not yet synced. */
+  public OptionalLong firstUnsyncedEntry() {
+    RaftLog log = division.getRaftLog();
+    long next = log.getFlushIndex() + 1;
+    return next < log.getNextIndex() ? OptionalLong.of(next) : OptionalLong.empty();
   }
 
   /** Raises the term to at least this fence. */

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogServer implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(CatalogServer.class.getName());
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
-  private static final int UNCALLED_ROUNDS = 25;
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final String LOADING = "loading its log";
 
@@ -191,25 +190,17 @@ public final class CatalogServer implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns when the replica has stopped. Meanwhile, a leader that no member can call gives way:
-   * its own calls would keep the followers quiet, while no request could reach it.
-   */
+  /** Returns when the replica has stopped. */
   private void watch(RaftReplica replica) throws IOException, InterruptedException {
-    // Rounds are counted and not time, so that a pause of this process proves nothing.
-    for (int uncalled = 0; !closed && replica.isAlive(); Thread.sleep(WATCH_INTERVAL)) {
+    var fitness = new LeaderFitnessCheck();
+    while (!closed && replica.isAlive()) {
       clock.refresh();
       replica.checkFiles();
-      uncalled = clock.takeWasAsked() ? 0 : uncalled + 1;
-      if (uncalled == UNCALLED_ROUNDS) {
-        uncalled = 0;
-        if (replica.yieldLeadership()) {
-          LOGGER.log(
-              System.Logger.Level.WARNING,
-              "no other member can call this one, so it gives up leading; check the way to "
-                  + config.advertise());
-        }
+      Optional<String> unfit = fitness.observe(clock.takeWasAsked(), replica.firstUnsyncedEntry());
+      if (unfit.isPresent() && replica.yieldLeadership()) {
+        LOGGER.log(System.Logger.Level.WARNING, "this member gives up leading: " + unfit.get());
       }
+      Thread.sleep(WATCH_INTERVAL);
     }
   }
 

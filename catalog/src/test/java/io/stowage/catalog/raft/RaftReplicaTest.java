@@ -25,6 +25,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -36,6 +38,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,31 @@ class RaftReplicaTest {
     append(1, 1, 10, 11);
     restart();
     assertThat(replica.logEnd()).isEqualTo(new RaftLogPosition(1, 11));
+  }
+
+  @Test
+  void aNewLeadersEntriesAreWrittenEvenIfTheyArriveDuringAStalledSync() throws Exception {
+    var disk = new CompletableFuture<Void>();
+    String hook = "SegmentedRaftLogWorker.runWorker";
+    CodeInjectionForTesting.put(
+        hook,
+        (_, _, _) -> {
+          if (Thread.currentThread().getName().contains(GROUP.id().toString())) {
+            disk.join();
+          }
+          return true;
+        });
+    try {
+      restart();
+      FutureTask<Boolean> first = appendUntilBlocked(1, 3);
+      FutureTask<Boolean> second = appendUntilBlocked(2, 1);
+      disk.complete(null);
+      assertThat(first.get() && second.get()).isTrue();
+    } finally {
+      disk.complete(null);
+      CodeInjectionForTesting.remove(hook);
+    }
+    assertThat(replica.logEnd()).isEqualTo(new RaftLogPosition(2, 1));
   }
 
   @Test
@@ -223,6 +251,20 @@ class RaftReplicaTest {
                       .setLogData(ByteString.copyFrom(entry))));
     }
     send(request);
+  }
+
+  private FutureTask<Boolean> appendUntilBlocked(long term, long last) throws InterruptedException {
+    var task =
+        new FutureTask<>(
+            () -> {
+              append(term, 0, 0, last);
+              return true;
+            });
+    Thread thread = Thread.ofPlatform().start(task);
+    while (replica.logEnd().index() < last || thread.getState() == Thread.State.RUNNABLE) {
+      Thread.sleep(1);
+    }
+    return task;
   }
 
   private void send(AppendEntriesRequestProto.Builder request) throws IOException {

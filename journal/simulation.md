@@ -89,6 +89,9 @@ The bugs are `scripts/planted/simulation-*.patch`. For this table each was compi
 | Commit has no fence | not tried | 3 of 100 |
 | A takeover does not fence, though the new owner's Begin does | **0 of 60**, then **0 of 250** | 26 of 100 |
 
+The member that trusts its disk was caught only by the luck of a seed. It is now `catalog-member-trusts-disk`, and [a fault that is aimed at it](catalog-faults.md)
+catches it on real members.
+
 We had guessed that enough faults would make races. They did not: a job took 30 ms and its client then paused for up to seconds,
 so jobs seldom met. Now two runs in three have slow links, and each has a narrow mix of statements. An unverified Begin still gave
 no wrong answer in 100 seeds, and is caught only because the invariant checker now compares the versions itself. The last bug

@@ -80,6 +80,7 @@ terms. The entries also use these:
 - [Job keys](job-keys.md). A key stands for a digest of its statement and data, and expires only when a majority of clocks agree.
 - [Job history](job-history.md). Two days of jobs are kept as compressed, immutable blocks in the catalog's heap.
 - [Rejoining](rejoin.md). A restarted member invalidates its past with a higher term and catches up before it votes, because its disk may be old.
+- [Faults on real members](catalog-faults.md). Members run as processes under pauses, kills and damaged files, because the models have no Ratis in them.
 - [Write errors](write-errors.md). After a failed write, a member restarts Raft and rejoins as if its process had restarted.
 - [Schemas](schemas.md). The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.
 - [Cluster versions](versions.md). A version in the log, which the operator raises, keeps newer commands out until every node is upgraded.

@@ -128,7 +128,8 @@ final class CatalogFaultEpisodes {
         restart(all, () -> {});
       }
       case TERM_FILE_LOST ->
-          restart(aloneOrAll(victim), () -> Files.delete(group.files(victim, "raft-meta").getFirst()));
+          restart(
+              aloneOrAll(victim), () -> Files.delete(group.files(victim, "raft-meta").getFirst()));
       case EMPTY_DISK -> restart(aloneOrAll(victim), () -> group.wipe(victim));
       case OLD_DISK -> tryToOutvote(victim);
     }
@@ -230,7 +231,8 @@ final class CatalogFaultEpisodes {
     InProcessCatalogGroup.await(
         () ->
             group.seeds.stream()
-                .allMatch(seed -> group.catalog.describe(seed).filter(it -> it.getUp()).isPresent()));
+                .allMatch(
+                    seed -> group.catalog.describe(seed).filter(it -> it.getUp()).isPresent()));
     load.writeConfirmed(1, 0);
   }
 

@@ -27,7 +27,9 @@ final class CatalogMemberProcesses implements AutoCloseable {
     group.secrets.write(root.resolve("secrets"));
   }
 
-  /** One member. Its arguments are the secrets, its folder, whether it founds, itself and the seeds. */
+  /**
+   * One member. Its arguments are the secrets, its folder, whether it founds, itself and the seeds.
+   */
   public static void main(String[] args) throws IOException {
     NodeAddress self = NodeAddress.parse(args[3]);
     CatalogServer.start(
@@ -76,13 +78,16 @@ final class CatalogMemberProcesses implements AutoCloseable {
               .start());
     }
     for (int member : members) {
-      InProcessCatalogGroup.await(() -> group.catalog.describe(group.seeds.get(member)).isPresent());
+      InProcessCatalogGroup.await(
+          () -> group.catalog.describe(group.seeds.get(member)).isPresent());
     }
   }
 
   void kill(List<Integer> members) {
     List<Process> killed =
-        members.stream().map(member -> Objects.requireNonNull(running.remove(member)).destroyForcibly()).toList();
+        members.stream()
+            .map(member -> Objects.requireNonNull(running.remove(member)).destroyForcibly())
+            .toList();
     killed.forEach(process -> process.onExit().join());
   }
 

@@ -203,8 +203,7 @@ class CatalogServerTest {
           if (logs.equals("removed")) {
             MoreFiles.deleteRecursively(group.folder(member).resolve("raft"));
           } else {
-            InProcessCatalogGroup.flipByteOf(
-                "acknowledged", group.files(member, "log_inprogress").getFirst());
+            group.damageEntry(member, "acknowledged");
           }
         }
         group.start(0, 1);
@@ -224,7 +223,7 @@ class CatalogServerTest {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
       new CatalogTestDriver(group.catalog, 2).write("acknowledged", w(0), w(1));
       group.stop(0);
-      InProcessCatalogGroup.flipByteOf("acknowledged", group.files(0, "log_inprogress").getFirst());
+      group.damageEntry(0, "acknowledged");
       group.start(0);
       group.awaitDetail(0, "catalog restore");
     }

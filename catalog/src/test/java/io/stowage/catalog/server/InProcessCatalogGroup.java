@@ -21,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,7 +134,7 @@ final class InProcessCatalogGroup implements AutoCloseable {
           try (FileChannel file =
               FileChannel.open(files(member, "snapshot.").getFirst(), StandardOpenOption.WRITE)) {
             return file.write(ByteBuffer.wrap("damage".getBytes(UTF_8)), file.size() / 2) > 0;
-          } catch (IOException _) {
+          } catch (IOException | NoSuchElementException _) {
             return false;
           }
         });
@@ -174,10 +175,18 @@ final class InProcessCatalogGroup implements AutoCloseable {
     Files.write(file, bytes);
   }
 
-  static void flipByteOf(String text, Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[Bytes.indexOf(bytes, text.getBytes(UTF_8))] ^= 1;
-    Files.write(file, bytes);
+  /** Damages the first entry with this text in a stopped member's log. */
+  void damageEntry(int member, String text) throws IOException {
+    for (Path segment : files(member, "log_")) {
+      byte[] bytes = Files.readAllBytes(segment);
+      int at = Bytes.indexOf(bytes, text.getBytes(UTF_8));
+      if (at >= 0) {
+        bytes[at] ^= 1;
+        Files.write(segment, bytes);
+        return;
+      }
+    }
+    throw new AssertionError("no entry has the text " + text);
   }
 
   static void await(BooleanSupplier condition) {

@@ -54,6 +54,7 @@ public final class ClientSession implements AutoCloseable {
   private final TransactionBlock transaction;
   private final SessionNameResolver names;
   private final OpenStatements openStatements = new OpenStatements();
+  private LongConsumer stateAccount = _ -> {};
   private final PgCatalogQueries catalogQueries;
   private final KeyOutcomes outcomes;
 
@@ -92,6 +93,24 @@ public final class ClientSession implements AutoCloseable {
   /** As SET does, for the settings that a client sends when it connects. */
   public void set(String name, String value) {
     settings.setAtLogin(name, value);
+  }
+
+  /**
+   * {@code account} is told what {@link #stateBytes} is about to grow to, and throws if there is no
+   * room.
+   */
+  public void chargeStateTo(LongConsumer account) {
+    stateAccount = account;
+    settings.beforeGrowing(this::requireRoom);
+  }
+
+  /** About the memory that its settings and savepoints take. */
+  public long stateBytes() {
+    return settings.bytes() + transaction.savepointBytes();
+  }
+
+  private void requireRoom(long growth) {
+    stateAccount.accept(stateBytes() + growth);
   }
 
   /** Lets this session's queries know of the others, by functions such as pg_cancel_backend. */
@@ -290,7 +309,12 @@ public final class ClientSession implements AutoCloseable {
         }
         transaction.commit();
       }
-      case SqlStatement.Savepoint savepoint -> transaction.apply(savepoint);
+      case SqlStatement.Savepoint savepoint -> {
+        if (savepoint.action() == SqlStatement.Savepoint.Action.SET) {
+          requireRoom(2L * savepoint.name().length());
+        }
+        transaction.apply(savepoint);
+      }
       case SqlStatement.Rollback _ -> transaction.rollBack();
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> {
         settings.reset(Optional.empty(), false);

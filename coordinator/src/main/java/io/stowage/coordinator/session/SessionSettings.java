@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -68,6 +69,18 @@ final class SessionSettings {
 
   private Optional<Start> start = Optional.empty();
 
+  private LongConsumer requireRoom = _ -> {};
+
+  /** {@code check} is told by how many bytes the settings are about to grow, and may throw. */
+  void beforeGrowing(LongConsumer check) {
+    requireRoom = check;
+  }
+
+  /** About the memory that they take, with those to which a rollback would return. */
+  long bytes() {
+    return present.bytes() + start.map(own -> own.settings().bytes()).orElse(0L);
+  }
+
   /** A local value lasts until the transaction ends. */
   void set(String name, String value, boolean local) {
     if (name.equals(SqlStatement.SetSetting.TRANSACTION)
@@ -83,6 +96,7 @@ final class SessionSettings {
               .formatted(MOST_SETTINGS, MOST_CHARS));
     }
     SettingDefinition setting = SettingDefinition.named(name);
+    requireRoom.accept(2L * (name.length() + value.length()));
     change(setting, Optional.of(setting.accept(value)), local);
   }
 

@@ -312,4 +312,8 @@ final class TransactionBlock {
     }
     positionAtStart = position;
   }
+
+  long savepointBytes() {
+    return writes.changes().savepointBytes();
+  }
 }

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
  */
 final class TransactionChanges {
   private static final int MOST_SAVEPOINTS = 10_000;
+  private static final int SAVEPOINT_BYTES = 100;
 
   private static final long MOST_SETTINGS_BYTES = 4 << 20;
 
@@ -61,6 +62,16 @@ final class TransactionChanges {
 
   boolean hasSavepoints() {
     return !savepoints.isEmpty();
+  }
+
+  /** About the memory that the savepoints take. */
+  long savepointBytes() {
+    return savepoints.isEmpty()
+        ? 0
+        : savepoints.getLast().bytes()
+            + savepoints.stream()
+                .mapToLong(each -> SAVEPOINT_BYTES + 2L * each.name().length())
+                .sum();
   }
 
   StatementReply runPrivately(Supplier<StatementReply> job) {

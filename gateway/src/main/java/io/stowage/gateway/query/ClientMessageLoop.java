@@ -27,6 +27,9 @@ public final class ClientMessageLoop {
   /** After an error in an extended query, the client's messages are ignored until its next Sync. */
   private boolean awaitingSync;
 
+  /** What is reserved for the session's settings and savepoints. */
+  private long stateBytes;
+
   private interface MessageHandler {
     void handle(FrontendMessage message) throws IOException;
   }
@@ -39,6 +42,7 @@ public final class ClientMessageLoop {
 
   /** Ends only by throwing: an IOException when the client goes, or a protocol violation. */
   public void run() throws IOException {
+    client.session().chargeStateTo(this::reserveForState);
     try {
       ready();
       while (true) {
@@ -154,11 +158,21 @@ public final class ClientMessageLoop {
     if (!client.session().inTransaction()) {
       extended.endTransaction();
     }
+    long freed = Math.max(0, stateBytes - client.session().stateBytes());
+    client.memory().release(freed);
+    stateBytes -= freed;
     for (var setting : client.session().reportedSettings().entrySet()) {
       if (!setting.getValue().equals(reportedSettings.put(setting.getKey(), setting.getValue()))) {
         out.setting(setting.getKey(), setting.getValue());
       }
     }
     out.ready(client.session().inTransaction(), client.session().inFailedTransaction());
+  }
+
+  private void reserveForState(long bytes) {
+    if (bytes > stateBytes) {
+      client.memory().reserve(bytes - stateBytes);
+      stateBytes = bytes;
+    }
   }
 }

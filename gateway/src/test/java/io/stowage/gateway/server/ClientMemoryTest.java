@@ -87,6 +87,27 @@ final class ClientMemoryTest {
   }
 
   @Test
+  void savepointsAndSettingsCountUntilTheirTransactionEnds() throws IOException {
+    byte[] savepoints = message('Q', ("SAVEPOINT " + "s".repeat(1000) + ";").repeat(100));
+    assertThat(ask(client, message('Q', "BEGIN"))).isEqualTo("C Z:T");
+    int rounds = 0;
+    while (rounds < 30 && !ask(client, savepoints).contains("E:53000")) {
+      rounds++;
+    }
+    assertThat(rounds).isBetween(10, 20);
+
+    try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
+      String answer = "";
+      for (int i = 0; i < 150 && !answer.equals(REFUSED); i++) {
+        answer = ask(other, message('Q', "SET own.s%d = '%s'".formatted(i, "x".repeat(4000))));
+      }
+      assertThat(answer).isEqualTo(REFUSED);
+    }
+    assertThat(ask(client, message('Q', "ROLLBACK"))).isEqualTo("C Z:I");
+    assertThat(ask(client, message('Q', padded(MB / 2)))).isEqualTo("T D C Z:I");
+  }
+
+  @Test
   void resultsInTheCoordinatorsMemoryCount() throws IOException {
     client.send(message('P', "", "SELECT n FROM large", NONE));
     for (int i = 0; i < 3; i++) {

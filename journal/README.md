@@ -396,7 +396,7 @@ The Spark engine, and the last check of every promise from the outside.
 - Two transactions that update different rows of one table conflict, and so do one that deletes and a concurrent INSERT. A long transaction can lose every race.
 - An idle transaction keeps its tables' old files for as long as its session lives. REPEATABLE READ and SERIALIZABLE are refused.
 - ROLLBACK TO cannot undo a write. `system.jobs` does not say which transaction a job belonged to, or that it was rolled back.
-- Another session's temporary views neither follow a rename nor prevent a DROP. `advise` does not resolve views or search paths.
+- Another session's temporary views do not prevent a DROP. `advise` does not resolve views or search paths.
 - The cost of a transaction was not measured. dbt itself was not run.
 
 ### External files

@@ -13,9 +13,11 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -67,7 +69,11 @@ record CatalogTransaction(
           new Draft(
               name,
               objects.stateOf(committed),
-              versionOf(name).map(version -> new Draft.Origin(name, version, Optional.empty()))));
+              versionOf(name).map(version -> new Draft.Origin(name, version, Optional.empty())),
+              objects
+                  .kindOf(committed)
+                  .filter(_ -> objects.findsAllConflicts() && !ObjectNames.isTemporary(name))
+                  .map(_ -> Ancestor.unchanged(name))));
     }
     return privateKeyOf(name);
   }
@@ -93,12 +99,37 @@ record CatalogTransaction(
   }
 
   void noteDrop(String name) {
-    workspace.put(draftOf(name).withOrigin(Optional.empty()));
+    workspace.put(draftOf(name).withOrigin(Optional.empty()).withAncestor(Optional.empty()));
   }
 
   void noteRename(String from, String to) {
-    workspace.put(draftOf(to).withOrigin(draftOf(from).origin()));
+    workspace.put(
+        draftOf(to).withOrigin(draftOf(from).origin()).withAncestor(reshapedAncestorOf(from)));
     noteDrop(from);
+  }
+
+  /** See {@link Ancestor#withColumnsRenamed}. */
+  void noteColumnChanges(String table, Map<String, Optional<String>> newNames) {
+    workspace.put(
+        draftOf(table)
+            .withAncestor(
+                reshapedAncestorOf(table).map(ancestor -> ancestor.withColumnsRenamed(newNames))));
+  }
+
+  /** By their present names, the published objects that it has renamed, or whose columns it has. */
+  Map<String, Ancestor> reshapedObjects() {
+    Map<String, Ancestor> reshaped = new TreeMap<>();
+    workspace.drafts.forEach(
+        (name, draft) ->
+            draft
+                .ancestor()
+                .filter(ancestor -> ancestor.reshapedAt() != 0)
+                .ifPresent(ancestor -> reshaped.put(name, ancestor)));
+    return reshaped;
+  }
+
+  private Optional<Ancestor> reshapedAncestorOf(String name) {
+    return draftOf(name).ancestor().map(ancestor -> ancestor.reshaped(objects.sequence()));
   }
 
   /** The error to raise if what this name stands for can no longer be published. */
@@ -150,8 +181,7 @@ record CatalogTransaction(
     // Rows that came after a rename still conflict with whatever else is done to the copy or the
     // name.
     if (origin.name().equals(name) || !objects.findsAllConflicts()) {
-      workspace.put(
-          new Draft(origin.name(), objects.stateOf(committed), draftOf(origin.name()).origin()));
+      workspace.put(draftOf(origin.name()).withReplaced(objects.stateOf(committed)));
     }
   }
 
@@ -170,6 +200,12 @@ record CatalogTransaction(
   void publish(List<String> names) {
     names.forEach(this::catchUp);
     names.forEach(name -> objects.copy(privateKeyOf(name), committedKeyOf.apply(name)));
+    if (objects.findsAllConflicts()) {
+      // Other transactions tell by its version that they have not seen a view.
+      names.stream()
+          .map(committedKeyOf)
+          .forEach(key -> objects.view(key).ifPresent(view -> objects.putView(key, view)));
+    }
   }
 
   private boolean hasLostRights(String name) {

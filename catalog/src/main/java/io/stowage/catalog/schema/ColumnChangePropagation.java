@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Maps;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -56,6 +57,21 @@ final class ColumnChangePropagation {
       if (!changed.equals(view)) {
         objects.putView(names.keyForChange(view.name()), changed);
       }
+    }
+    Map<String, Optional<String>> changes =
+        Map.copyOf(
+            Maps.filterEntries(
+                newNames, each -> !each.getValue().equals(Optional.of(each.getKey()))));
+    if (!changes.isEmpty()) {
+      names
+          .transaction()
+          .ifPresentOrElse(
+              own -> own.noteColumnChanges(table, changes),
+              () ->
+                  names
+                      .othersViews()
+                      .follow(
+                          Map.of(table, Ancestor.unchanged(table).withColumnsRenamed(changes))));
     }
     String key = names.keyOf(table);
     if (objects.definitions().has(key)) {

@@ -12,8 +12,13 @@ import java.util.Optional;
  * @param replaced the object that had the name, which must be unchanged at COMMIT
  * @param origin present while the copy is a published table with, at most, rows appended. Such a
  *     copy can be made again from a later version of that table, so other writers do not conflict.
+ * @param ancestor present if the copy is of a published object, from cluster version 5
  */
-record Draft(String name, Optional<ObjectState> replaced, Optional<Origin> origin) {
+record Draft(
+    String name,
+    Optional<ObjectState> replaced,
+    Optional<Origin> origin,
+    Optional<Ancestor> ancestor) {
   /**
    * The table that a copy was made from. It has another name if the transaction renamed it.
    *
@@ -33,6 +38,7 @@ record Draft(String name, Optional<ObjectState> replaced, Optional<Origin> origi
   long heapBytes() {
     return 4 * MetadataSize.ENTRY
         + MetadataSize.of(name)
+        + ancestor.map(Ancestor::heapBytes).orElse(0L)
         + origin.flatMap(Origin::appended).stream()
             .flatMap(rows -> rows.files().stream())
             .mapToLong(MetadataSize::of)
@@ -40,6 +46,14 @@ record Draft(String name, Optional<ObjectState> replaced, Optional<Origin> origi
   }
 
   Draft withOrigin(Optional<Origin> other) {
-    return new Draft(name, replaced, other);
+    return new Draft(name, replaced, other, ancestor);
+  }
+
+  Draft withAncestor(Optional<Ancestor> other) {
+    return new Draft(name, replaced, origin, other);
+  }
+
+  Draft withReplaced(Optional<ObjectState> other) {
+    return new Draft(name, other, origin, ancestor);
   }
 }

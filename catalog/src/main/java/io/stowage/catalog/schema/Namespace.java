@@ -128,6 +128,10 @@ public final class Namespace {
     return workspaces.memory();
   }
 
+  PrivateViewUpdater othersViews() {
+    return new PrivateViewUpdater(objects, workspaces, scope);
+  }
+
   CatalogObjects objects() {
     return objects;
   }

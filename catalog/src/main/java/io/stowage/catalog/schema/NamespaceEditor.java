@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -192,7 +193,11 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     List<String> members = ObjectNames.isSchema(from) ? names.membersOf(from) : List.of();
     objects.copy(names.keyForChange(from), names.keyForChange(to));
     objects.remove(names.keyOf(from));
-    names.transaction().ifPresent(own -> own.noteRename(from, to));
+    names
+        .transaction()
+        .ifPresentOrElse(
+            own -> own.noteRename(from, to),
+            () -> names.othersViews().follow(Map.of(to, Ancestor.unchanged(from))));
     for (View view : names.viewsReading(from)) {
       objects.putView(names.keyForChange(view.name()), view.withInputRenamed(from, to));
     }

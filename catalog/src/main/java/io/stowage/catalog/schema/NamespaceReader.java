@@ -14,6 +14,8 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -105,6 +107,34 @@ public record NamespaceReader(Namespace names) {
                             .map(View::version)
                             .equals(Optional.ofNullable(versions.get(name)))
                         || !mayRead(user, name, versions.keySet()));
+  }
+
+  /** Whether an input of a new view no longer has the columns that the view was bound to. */
+  public boolean isStale(View view) {
+    return names.objects().findsAllConflicts()
+        && view.inputs().stream()
+            .anyMatch(
+                input ->
+                    names
+                        .view(input.relation())
+                        .map(View::fields)
+                        .or(
+                            () ->
+                                names
+                                    .objects()
+                                    .tables()
+                                    .table(names.keyOf(input.relation()))
+                                    .map(Table::fields))
+                        .filter(
+                            fields ->
+                                !fields.stream()
+                                    .map(Field::name)
+                                    .toList()
+                                    .equals(
+                                        input.columns().stream()
+                                            .map(column -> column.field().name())
+                                            .toList()))
+                        .isPresent());
   }
 
   public NameResolution resolve(CatalogQuery.ResolveNames query) {

@@ -1,11 +1,18 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.View;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Publishes all that a session's transaction has written, or nothing. */
@@ -36,12 +43,67 @@ public record TransactionCommitter(Namespace names) {
       Optional<StowageException> conflict =
           transaction
               .conflictOver(name)
-              .or(() -> brokenDependency(name, editor).map(CatalogTransaction::conflict));
+              .or(
+                  () ->
+                      brokenDependency(name, editor)
+                          .or(() -> brokenView(name))
+                          .map(CatalogTransaction::conflict));
       if (conflict.isPresent()) {
         throw conflict.get();
       }
     }
+    Map<String, Ancestor> reshaped = transaction.reshapedObjects();
+    reshaped.values().forEach(this::requireNoLaterView);
     transaction.publish(changed);
+    names.othersViews().follow(reshaped);
+  }
+
+  /** Such a view was published too late to follow the transaction's changes of names. */
+  private void requireNoLaterView(Ancestor ancestor) {
+    CatalogObjects objects = names.objects();
+    Optional<String> later =
+        objects
+            .definitions()
+            .readersOf(ancestor.name())
+            .filter(key -> !StorageKeys.isPrivate(key))
+            .filter(key -> objects.view(key).orElseThrow().version() > ancestor.reshapedAt())
+            .min(Comparator.naturalOrder());
+    if (later.isPresent()) {
+      throw CatalogTransaction.conflict(
+          "another session made \"%s\" depend on \"%s\"".formatted(later.get(), ancestor.name()));
+    }
+  }
+
+  /** Others may have dropped a column that a view uses, or made one of its inputs read it. */
+  private Optional<String> brokenView(String name) {
+    Optional<View> view =
+        names
+            .view(name)
+            .filter(_ -> names.objects().findsAllConflicts() && !ObjectNames.isTemporary(name));
+    if (view.isEmpty()) {
+      return Optional.empty();
+    }
+    if (view.get().inputs().stream()
+        .flatMap(input -> input.columns().stream())
+        .anyMatch(column -> column.used() && column.presentName().isEmpty())) {
+      return Optional.of("\"%s\" needs a column that another session dropped".formatted(name));
+    }
+    return readsItself(view.get())
+        ? Optional.of("another session made \"%s\" read itself".formatted(name))
+        : Optional.empty();
+  }
+
+  private boolean readsItself(View view) {
+    Set<String> read = new HashSet<>();
+    Deque<View> unvisited = new ArrayDeque<>(List.of(view));
+    while (!unvisited.isEmpty()) {
+      for (View.Input input : unvisited.remove().inputs()) {
+        if (read.add(input.relation())) {
+          names.view(input.relation()).ifPresent(unvisited::add);
+        }
+      }
+    }
+    return read.contains(view.name());
   }
 
   /**

@@ -133,6 +133,7 @@ final class JobCommandProcessor {
   }
 
   private SubmitReply addJob(JobCatalogCommand.NewJob newJob, CatalogTime now) {
+    requireFreshView(newJob, now);
     if (!(newJob instanceof JobCatalogCommand.RunSchemaCommand run
         && run.schemaCommand() instanceof SchemaCommand.CommitTransaction)) {
       return admitAndStart(newJob, now);
@@ -157,6 +158,23 @@ final class JobCommandProcessor {
     SubmitReply reply = admitAndStart(newJob, now);
     committer.close();
     return reply;
+  }
+
+  /** Rejects a CREATE VIEW before it is recorded, so that its coordinator can bind it again. */
+  private void requireFreshView(JobCatalogCommand.NewJob newJob, CatalogTime now) {
+    if (newJob
+            instanceof
+            JobCatalogCommand.RunSchemaCommand(
+                JobSubmission submission,
+                SchemaCommand.CreateView create)
+        && new NamespaceReader(workspaces.namespaceOf(submission)).isStale(create.view())
+        && jobStore.madeBy(submission).isEmpty()
+        && jobStore.holderOfKey(submission, now).isEmpty()) {
+      throw new StowageException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the columns that view \"%s\" reads were changed while it was being created; send it again"
+              .formatted(create.view().name()));
+    }
   }
 
   private SubmitReply admitAndStart(JobCatalogCommand.NewJob newJob, CatalogTime now) {

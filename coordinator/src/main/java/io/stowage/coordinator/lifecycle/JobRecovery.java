@@ -150,10 +150,13 @@ final class JobRecovery implements AutoCloseable {
     }
     Optional<StatementRequest> order = selfContained(submission);
     if (order.isEmpty()) {
+      // A refusal leaves the key free, so the client can send what was lost again under it.
+      boolean keyed = submission.key().isPresent();
       jobClient.abort(
           new StowageException(
-              SqlState.IO_ERROR,
-              "the job was interrupted, and its input, its result or its very long statement was lost with its connection; send it again under a new key"),
+              keyed ? SqlState.INSUFFICIENT_RESOURCES : SqlState.IO_ERROR,
+              "the job was interrupted, and its input, its result or its very long statement was lost with its connection; send it again"
+                  + (keyed ? " under the same key" : "")),
           JobMetrics.NONE);
       return;
     }

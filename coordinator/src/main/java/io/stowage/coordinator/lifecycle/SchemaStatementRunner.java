@@ -42,7 +42,7 @@ record SchemaStatementRunner(
     cancellation.belongsTo(jobClient::answeringId);
     JobRecord job;
     try {
-      job = send(cancellation.polled(() -> context.inPlanningTime(this::command)), jobClient);
+      job = send(jobClient);
     } catch (CatalogUnreachableException e) {
       throw e;
     } catch (StowageException e) {
@@ -71,15 +71,21 @@ record SchemaStatementRunner(
         : ((SqlStatement.ChangeSchema) request.statement()).command();
   }
 
-  /** A COMMIT waits while repair copies the transaction's files, if workers have died. */
-  private JobRecord send(SchemaCommand command, JobCatalogClient jobClient) {
-    RetryBackoff repair = new RetryBackoff(FIRST_PAUSE, LONGEST_PAUSE, context.patience());
+  /**
+   * A COMMIT waits while repair copies the transaction's files, if workers have died. A view is
+   * bound again if its columns have changed since.
+   */
+  private JobRecord send(JobCatalogClient jobClient) {
+    RetryBackoff backoff = new RetryBackoff(FIRST_PAUSE, LONGEST_PAUSE, context.patience());
     while (true) {
+      SchemaCommand command = cancellation.polled(() -> context.inPlanningTime(this::command));
       try {
         return jobClient.runSchemaCommand(command);
       } catch (StowageException e) {
-        if (e.state() != SqlState.INSUFFICIENT_RESOURCES
-            || !repair.pauseUnlessExhausted(cancellation)) {
+        boolean mayPass =
+            e.state() == SqlState.INSUFFICIENT_RESOURCES
+                || e.state() == SqlState.SERIALIZATION_FAILURE;
+        if (!mayPass || !backoff.pauseUnlessExhausted(cancellation)) {
           throw e;
         }
       }

@@ -388,9 +388,11 @@ public final class ClientSession implements AutoCloseable {
   @Override
   public void close() {
     outcomes.noteClientGone();
-    openStatements.close();
-    transaction.abandon();
-    names.shutDown();
+    openStatements.close(
+        () -> {
+          transaction.abandon();
+          names.shutDown();
+        });
   }
 
   private static boolean isJob(SqlStatement statement) {

@@ -24,6 +24,7 @@ final class OpenStatements {
   private final Set<OpenStatement> entries = new HashSet<>();
   private @Nullable OpenStatement active;
   private boolean closed;
+  private Runnable afterKeyed = () -> {};
 
   /** One statement. */
   final class OpenStatement {
@@ -82,6 +83,7 @@ final class OpenStatements {
         release = () -> {};
         entries.remove(this);
       }
+      releaseIfDone();
     }
 
     private void leave() {
@@ -123,13 +125,28 @@ final class OpenStatements {
     }
   }
 
-  void close() {
+  /** {@code release} frees what statements with keys, which go on, may need until they end. */
+  void close(Runnable release) {
     List<OpenStatement> left;
     synchronized (this) {
       closed = true;
+      afterKeyed = release;
       left = List.copyOf(entries);
     }
     left.forEach(OpenStatement::leave);
+    releaseIfDone();
+  }
+
+  private void releaseIfDone() {
+    Runnable release;
+    synchronized (this) {
+      if (entries.stream().anyMatch(entry -> entry.keyed)) {
+        return;
+      }
+      release = afterKeyed;
+      afterKeyed = () -> {};
+    }
+    release.run();
   }
 
   private synchronized void activate(OpenStatement entry) {

@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
@@ -203,6 +204,38 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(client.error(rest)).startsWith("40003");
     assertThat(other.run(start + rest)).isEqualTo("COMMIT");
     assertThat(other.run("SELECT count(*) FROM t WHERE k = 1")).isEqualTo("1");
+  }
+
+  @Test
+  void aCopyThatIsLostWithItsCoordinatorLeavesItsKeyFree() {
+    InMemoryTestCluster.TestCoordinator successor = cluster.addCoordinator(1);
+    SessionTestClient again = successor.connect("ann");
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Commit.class,
+            () -> {
+              cluster
+                  .catalog()
+                  .call(
+                      new MembershipCatalogCommand.DeclareCoordinatorDead(
+                          cluster.first().view.self()));
+              successor.tick();
+            });
+    client.run(KEY);
+    assertThat(stateOf(() -> client.copy(COPY, "1\n"))).startsWith("53000");
+    again.run(KEY);
+    assertThat(again.copy(COPY, "1\n")).isEqualTo("COPY 1");
+    assertThat(again.run("TABLE t")).isEqualTo("1");
+  }
+
+  @Test
+  void aKeyedJobKeepsItsTemporaryTablesAfterItsClientHasGone() {
+    client.run("CREATE TEMP TABLE stage AS SELECT 7 AS k");
+    cluster.first().before(JobCatalogCommand.Submit.class, client.session()::close);
+    client.run(KEY + "INSERT INTO t TABLE stage");
+    assertThat(other.run("TABLE t")).isEqualTo("7");
+    assertThat(client.error("TABLE stage")).startsWith("57P01");
   }
 
   @Test

@@ -37,7 +37,20 @@ public record View(
    * @param relation its present name in the catalog
    * @param columns those that it had when the view was created
    */
-  public record Input(String written, String relation, List<InputColumn> columns) {}
+  public record Input(String written, String relation, List<InputColumn> columns) {
+    /** {@code newName} gives a column's name from now on, or empty if it was dropped. */
+    public Input followed(String newRelation, Function<String, Optional<String>> newName) {
+      return new Input(
+          written,
+          newRelation,
+          columns.stream()
+              .map(
+                  column ->
+                      new InputColumn(
+                          column.field(), column.presentName().flatMap(newName), column.used()))
+              .toList());
+    }
+  }
 
   /**
    * A column of an input.
@@ -71,20 +84,7 @@ public record View(
    * @param newName gives a column's name from now on, or empty if it was dropped
    */
   public View withColumnsRenamed(String relation, Function<String, Optional<String>> newName) {
-    return withInput(
-        relation,
-        input ->
-            new Input(
-                input.written(),
-                relation,
-                input.columns().stream()
-                    .map(
-                        column ->
-                            new InputColumn(
-                                column.field(),
-                                column.presentName().flatMap(newName),
-                                column.used()))
-                    .toList()));
+    return withInput(relation, input -> input.followed(relation, newName));
   }
 
   /** The present names of the columns of an input that the view's rows depend on. */
@@ -96,15 +96,11 @@ public record View(
         .flatMap(column -> column.presentName().stream());
   }
 
+  public View withInputs(UnaryOperator<Input> change) {
+    return new View(name, query, timeZone, fields, inputs.stream().map(change).toList(), version);
+  }
+
   private View withInput(String relation, UnaryOperator<Input> change) {
-    return new View(
-        name,
-        query,
-        timeZone,
-        fields,
-        inputs.stream()
-            .map(input -> input.relation().equals(relation) ? change.apply(input) : input)
-            .toList(),
-        version);
+    return withInputs(input -> input.relation().equals(relation) ? change.apply(input) : input);
   }
 }

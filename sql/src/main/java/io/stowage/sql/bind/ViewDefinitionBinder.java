@@ -9,6 +9,7 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import io.stowage.model.type.SqlTimeZone;
+import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -24,7 +25,10 @@ public record ViewDefinitionBinder(StatementBinder binder) {
 
   public View bind(SqlStatement.CreateView create) {
     LazilyParsedQuery query = create.query();
-    LogicalQuery plan = binder.bind(new SqlStatement.Select(create.text(), query));
+    var select = new SqlStatement.Select(create.text(), query);
+    LogicalQuery plan = binder.bind(select);
+    // Normalization drops what the present user and time make needless, which a reader may need.
+    LogicalQuery unfolded = PlanNormalizer.withoutUnusedColumns(binder.plan(select, List.of()));
     requireStorable(create);
     if (plan.nodes()
         .anyMatch(
@@ -48,7 +52,8 @@ public record ViewDefinitionBinder(StatementBinder binder) {
         query.references().entrySet().stream()
             .map(
                 name ->
-                    new View.Input(name.getKey(), name.getValue(), columns(name.getValue(), plan)))
+                    new View.Input(
+                        name.getKey(), name.getValue(), columns(name.getValue(), unfolded)))
             .toList(),
         0);
   }

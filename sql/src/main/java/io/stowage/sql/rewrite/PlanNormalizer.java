@@ -42,6 +42,11 @@ public final class PlanNormalizer {
     return new DraftPlanBuilder(normal).inlines() ? normalize(normal) : normal;
   }
 
+  /** Only drops the columns that nothing refers to, whatever the values of constants. */
+  public static LogicalQuery withoutUnusedColumns(LogicalQuery query) {
+    return new SharedSubplanPushdown(query, DropUnusedColumns::apply).rewrite();
+  }
+
   private static List<UnaryOperator<DraftPlan>> rules(FreshColumnIdAllocator fresh) {
     return List.of(
         PropagateConstants::apply,

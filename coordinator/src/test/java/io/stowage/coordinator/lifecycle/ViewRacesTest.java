@@ -1,0 +1,94 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.JobCatalogCommand;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view must read the columns that it was written for, whatever other sessions do meanwhile. */
+class ViewRacesTest extends InMemoryClusterTestBase {
+  private static final String VIEW = "VIEW v AS SELECT gross FROM t";
+  private static final String SWAP =
+      "ALTER TABLE t RENAME gross TO x; ALTER TABLE t RENAME net TO gross; ALTER TABLE t RENAME x TO net";
+  private static final String REUSE =
+      "ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 5 AS gross";
+
+  private SessionTestClient other;
+
+  @BeforeEach
+  void connectAnother() {
+    client.run("CREATE TABLE t AS SELECT 100 AS gross, 80 AS net");
+    other = elsewhere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SWAP,
+        REUSE,
+        "BEGIN; " + SWAP + "; COMMIT",
+        "BEGIN; " + SWAP + "; " + REUSE + "; COMMIT"
+      })
+  void privateViewsFollowTheRenamesOfOthers(String change) {
+    SessionTestClient temporary = cluster.connect();
+    temporary.run("CREATE TEMPORARY " + VIEW);
+    client.run("BEGIN; CREATE " + VIEW);
+    other.run(change);
+    assertThat(temporary.run("TABLE v")).isEqualTo("100");
+    assertThat(client.run("COMMIT; TABLE v")).isEqualTo("100");
+  }
+
+  @Test
+  void aViewIsNotPublishedAfterItsColumnWasDropped() {
+    client.run("BEGIN; CREATE " + VIEW);
+    other.run("ALTER TABLE t DROP gross; ALTER TABLE t RENAME net TO gross");
+    assertThat(client.error("COMMIT")).startsWith("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SWAP, REUSE, "ALTER TABLE t DROP gross"})
+  void aChangeOfNamesIsNotPublishedUnderAViewThatMissedIt(String change) {
+    other.run("BEGIN; CREATE " + VIEW);
+    client.run("BEGIN; " + change);
+    other.run("COMMIT");
+    assertThat(client.error("COMMENT ON VIEW v IS 'seen late'; COMMIT")).startsWith("40001");
+    assertThat(other.run("TABLE v")).isEqualTo("100");
+  }
+
+  @Test
+  void aViewIsBoundAgainIfItsTableChangesBeforeItIsStored() {
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.RunSchemaCommand.class,
+            () -> other.run("ALTER TABLE t RENAME gross TO x"));
+    client.run("CREATE VIEW v AS TABLE t");
+    assertThat(client.run("SELECT x, net FROM v")).isEqualTo("100|80");
+  }
+
+  @Test
+  void twoSessionsCannotCommitACycle() {
+    client.run(
+        "CREATE VIEW a AS SELECT 1 AS k; CREATE VIEW b AS SELECT 2 AS k; BEGIN; CREATE OR REPLACE VIEW a AS TABLE b");
+    other.run("CREATE OR REPLACE VIEW b AS TABLE a");
+    assertThat(client.error("COMMIT")).startsWith("40001");
+    assertThat(client.run("TABLE b")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 FROM t WHERE current_user = 'ann' OR gross > 0",
+        "SELECT CASE WHEN now() < '3000-01-01' THEN 0 ELSE gross END FROM t",
+        "WITH w AS (SELECT gross FROM t) SELECT 1 FROM w a, w b WHERE current_user = 'bob' AND a.gross > 0",
+        "SELECT 1 WHERE current_user = 'ann' OR EXISTS (SELECT 1 FROM t WHERE gross > 0)"
+      })
+  void aViewNeedsEveryColumnThatItsTextUses(String query) {
+    client.run("CREATE VIEW v (k) AS " + query);
+    assertThat(client.error("ALTER TABLE t DROP gross")).startsWith("2BP01");
+    assertThat(client.run("ALTER TABLE t DROP net")).isEqualTo("ALTER TABLE");
+  }
+}

@@ -22,3 +22,10 @@ confirmed write must be there exactly once. `CatalogFaultEpisodesTest` runs one 
 - `OLD_DISK` catches the planted bug `catalog-member-trusts-disk`.
 
 Processes are killed, but no power is cut, so unsynced writes survive.
+
+## A recorded run
+523 episodes passed, with 78,597 confirmed writes: 50 each of the seeds 1 to 6 on three members and of 7, 8, 10 and 11 on five, and 23 of seed 9 on five.
+The machine had 32 cores and a load of 50 to 130. All members were up a median of 4.0 s after the fault had ended, and at most 18 s after it.
+
+Seed 9 ended in its 24th episode, because a member of another test's cluster took the port of a killed member, which then could not listen. It was
+not run again. Runs in different processes draw their ports without regard for each other.

@@ -30,6 +30,11 @@ class CatalogInterpreterFuzzTest {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
   private static final int QUERIES_PER_SEED = 100;
 
+  /**
+   * A query of the catalogs does not pad its results, so this type is left to the fuzzer of jobs.
+   */
+  private static final String PADDED = "char(3)";
+
   @Test
   void randomQueriesMeanWhatTheyMeanInPostgreSql() throws Exception {
     List<String> failures = new ArrayList<>();
@@ -37,8 +42,10 @@ class CatalogInterpreterFuzzTest {
     try (PostgresServer server = new PostgresServer(PostgresServer.requirePrograms());
         InProcessCluster stowage = new InProcessCluster(1)) {
       stowage.run("SELECT 1");
+      stowage.set("TimeZone", RandomSqlQuery.TIME_ZONE);
       for (int seed = 0; seed < SEEDS; seed++) {
         try (ReferenceDatabase postgres = server.connect()) {
+          postgres.define(List.of("SET TIME ZONE '%s'".formatted(RandomSqlQuery.TIME_ZONE)));
           answered += compare(RecordedChoices.random(seed), postgres, stowage, failures);
         }
       }
@@ -57,7 +64,14 @@ class CatalogInterpreterFuzzTest {
       List<String> failures)
       throws SQLException {
     List<TinyRandomTable> tables =
-        Stream.of("t1", "t2", "t3").map(name -> new TinyRandomTable(name, choices)).toList();
+        Stream.of("t1", "t2", "t3")
+            .map(
+                name ->
+                    Stream.generate(() -> new TinyRandomTable(name, choices))
+                        .filter(table -> !table.plainDefinition().getFirst().contains(PADDED))
+                        .findFirst()
+                        .orElseThrow())
+            .toList();
     StringJoiner with = new StringJoiner(", ", "WITH catalog AS (TABLE pg_am), ", " ");
     for (TinyRandomTable table : tables) {
       postgres.define(table.plainDefinition());
@@ -66,7 +80,13 @@ class CatalogInterpreterFuzzTest {
     int answered = 0;
     for (int number = 0; number < QUERIES_PER_SEED; number++) {
       RandomSqlQuery query =
-          RandomSqlQuery.draw(choices.fork(), QueryFeatureProfile.draw(choices), tables);
+          Stream.generate(
+                  () ->
+                      RandomSqlQuery.draw(
+                          choices.fork(), QueryFeatureProfile.draw(choices), tables))
+              .filter(drawn -> !drawn.sql().contains(PADDED))
+              .findFirst()
+              .orElseThrow();
       QueryAnswer expected = postgres.ask(query.sql());
       QueryAnswer actual = stowage.run(with + "SELECT * FROM (" + query.sql() + ") q").answer();
       boolean refused =
@@ -92,7 +112,7 @@ class CatalogInterpreterFuzzTest {
       for (int i = 1; i <= columns.getColumnCount(); i++) {
         String type = columns.getColumnTypeName(i);
         String size =
-            type.equals("numeric")
+            type.equals("numeric") && columns.getPrecision(i) > 0
                 ? "(%d,%d)".formatted(columns.getPrecision(i), columns.getScale(i))
                 : "";
         query.add("NULL::" + type + size + " AS " + columns.getColumnName(i));

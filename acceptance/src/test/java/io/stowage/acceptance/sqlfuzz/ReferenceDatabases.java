@@ -8,6 +8,7 @@ import io.stowage.acceptance.sqlfuzz.generate.SqlFeature;
 import io.stowage.acceptance.sqlfuzz.generate.TinyRandomTable;
 import io.stowage.bench.reference.DuckDbDatabase;
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * The databases that say what the right answer is. That is PostgreSQL, with one exception.
@@ -25,6 +26,7 @@ final class ReferenceDatabases implements AutoCloseable {
 
   ReferenceDatabases(PostgresServer server, DuckDbDatabase arbiter) throws SQLException {
     postgres = server.connect();
+    postgres.define(List.of("SET TIME ZONE '%s'".formatted(RandomSqlQuery.TIME_ZONE)));
     duckDb = new ReferenceDatabase(arbiter.connect());
   }
 

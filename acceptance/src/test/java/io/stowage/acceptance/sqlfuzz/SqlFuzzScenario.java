@@ -47,6 +47,7 @@ final class SqlFuzzScenario implements AutoCloseable {
         Stream.of("t1", "t2", "t3", "t4").map(name -> new TinyRandomTable(name, choices)).toList();
     workers = choices.between(2, 4);
     stowage = new InProcessCluster(workers);
+    stowage.set("TimeZone", RandomSqlQuery.TIME_ZONE);
     references = new ReferenceDatabases(server, arbiter);
   }
 

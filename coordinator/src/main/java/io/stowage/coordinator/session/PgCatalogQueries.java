@@ -13,6 +13,7 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
@@ -180,7 +181,8 @@ final class PgCatalogQueries implements CatalogSession {
 
     EncodedResult(List<ResultColumn> columns, List<List<Value>> rows) {
       this.columns = columns;
-      RowPageCodec.encode(fields(), rows, ResultRowFormat.VALUES).forEach(pages::add);
+      RowPageCodec.encode(fields(), rows, new ResultRowFormat.Values(SqlTimeZone.current().name()))
+          .forEach(pages::add);
       bytes = pages.stream().mapToLong(page -> page.values().shared().length).sum();
     }
 

@@ -111,7 +111,7 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   private static boolean isNumber(DataType type) {
-    return type.isInteger() || type.kind() == DataType.Kind.DECIMAL || type.equals(DataType.DOUBLE);
+    return type.isInteger() || type.kind() == DataType.Kind.DECIMAL || type.isFloatingPoint();
   }
 
   private static String cell(Field field, Value value) {

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -30,7 +31,9 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
       while (result.next()) {
         StringJoiner row = new StringJoiner("|");
         for (int column = 1; column <= width; column++) {
-          row.add(cell(result.getObject(column)));
+          // The driver would show an instant in the JVM's zone.
+          Object value = result.getObject(column);
+          row.add(cell(value instanceof Timestamp ? result.getString(column) : value));
         }
         rows.add(row.toString());
       }

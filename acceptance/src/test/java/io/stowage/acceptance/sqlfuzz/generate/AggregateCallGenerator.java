@@ -65,6 +65,10 @@ record AggregateCallGenerator(SqlGrammarGenerator grammar, GeneratorScope input)
     if (type == GeneratedSqlType.BOOLEAN) {
       return call.of(choices.oneOf("bool_or", "bool_and"), type);
     }
+    if (type == GeneratedSqlType.UUID) {
+      // PostgreSQL has no min or max of a UUID.
+      return "md5(%s)::uuid".formatted(call.of("max", GeneratedSqlType.TEXT));
+    }
     return choices.oneOf(
         option(3, () -> call.of(choices.oneOf("max", "min"), type)),
         option(when(type.isNumber(), 3), () -> narrow.apply("count(*)" + suffix)),

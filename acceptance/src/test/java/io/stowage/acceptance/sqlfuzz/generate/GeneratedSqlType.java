@@ -17,7 +17,18 @@ enum GeneratedSqlType {
   DOUBLE("double precision", "1::float8", "0.5::float8", "2::float8", "2.25::float8"),
   TEXT("text", "'a'", "'b'", "'ab'", "'B'", "''", "'1'", "'2'"),
   DATE("date", "DATE '2024-02-28'", "DATE '2024-02-29'", "DATE '2024-03-01'"),
-  BOOLEAN("boolean", "true", "false");
+  BOOLEAN("boolean", "true", "false"),
+  /** Around the night in which the clocks of {@link RandomSqlQuery#TIME_ZONE} go forward. */
+  TIMESTAMPTZ(
+      "timestamptz",
+      "TIMESTAMPTZ '2024-03-30 12:00'",
+      "TIMESTAMPTZ '2024-03-31 12:00'",
+      "TIMESTAMPTZ '2024-03-31 13:00'",
+      "TIMESTAMPTZ '2024-03-30 02:30'"),
+  REAL("real", "1::real", "0.1::real", "0.2::real", "2.25::real"),
+  UUID("uuid", "md5('a')::uuid", "md5('b')::uuid", "md5('c')::uuid"),
+  CHAR(
+      "char(3)", "'a'::char(3)", "'a '::char(3)", "'ab'::char(3)", "''::char(3)", "'abc'::char(3)");
 
   private final String sql;
 

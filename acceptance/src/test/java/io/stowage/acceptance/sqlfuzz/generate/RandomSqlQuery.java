@@ -15,6 +15,9 @@ import java.util.Set;
  */
 public record RandomSqlQuery(
     String sql, String fencedSql, boolean ordered, Set<SqlFeature> features) {
+  /** The zone that the queries are meant for, which has summer time. */
+  public static final String TIME_ZONE = "Europe/Berlin";
+
   public static RandomSqlQuery draw(
       RecordedChoices choices, QueryFeatureProfile profile, List<TinyRandomTable> tables) {
     Map<String, GeneratorScope.VisibleTable> byName = new LinkedHashMap<>();

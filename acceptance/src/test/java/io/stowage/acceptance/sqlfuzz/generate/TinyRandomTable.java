@@ -7,6 +7,7 @@ import io.stowage.acceptance.fuzz.generate.SeededRandom;
 import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.ParsedTypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,12 @@ public final class TinyRandomTable {
           new StoredColumn("c", GeneratedSqlType.NUMERIC, DataType.decimal(9, 2)),
           new StoredColumn("c", GeneratedSqlType.DOUBLE, DataType.DOUBLE),
           new StoredColumn("d", GeneratedSqlType.DATE, DataType.DATE),
-          new StoredColumn("d", GeneratedSqlType.BOOLEAN, DataType.BOOLEAN));
+          new StoredColumn("d", GeneratedSqlType.BOOLEAN, DataType.BOOLEAN),
+          new StoredColumn("c", GeneratedSqlType.NUMERIC, ParsedTypeName.BARE_DECIMAL, "numeric"),
+          new StoredColumn("e", GeneratedSqlType.TIMESTAMPTZ, DataType.TIMESTAMPTZ),
+          new StoredColumn("f", GeneratedSqlType.REAL, DataType.REAL),
+          new StoredColumn("u", GeneratedSqlType.UUID, DataType.UUID),
+          new StoredColumn("z", GeneratedSqlType.CHAR, DataType.TEXT, "char(3)"));
 
   private final String name;
   private final List<StoredColumn> columns = new ArrayList<>(KEYS);
@@ -47,9 +53,14 @@ public final class TinyRandomTable {
   private final String layout;
   private final int firstBatch;
 
-  private record StoredColumn(String name, GeneratedSqlType type, DataType storedType) {
-    String declared() {
-      return storedType.equals(DataType.DOUBLE) ? "float8" : storedType.toString();
+  private record StoredColumn(
+      String name, GeneratedSqlType type, DataType storedType, String declared) {
+    StoredColumn(String name, GeneratedSqlType type, DataType storedType) {
+      this(
+          name,
+          type,
+          storedType,
+          storedType.equals(DataType.DOUBLE) ? "float8" : storedType.toString());
     }
   }
 
@@ -64,11 +75,28 @@ public final class TinyRandomTable {
       rows.add(
           row > 0 && !keyed && choices.percent(15) ? choices.among(rows) : drawRow(choices, row));
     }
-    layout =
-        RandomLayoutClauses.forTable(
-            new SeededRandom(choices.between(0, 1 << 30)),
-            columns.stream().map(column -> new Field(column.name(), column.storedType())).toList());
+    layout = drawLayout(choices);
     firstBatch = choices.percent(35) ? choices.between(0, count) : count;
+  }
+
+  /**
+   * {@link RandomLayoutClauses} knows only some types. A column of any other is the key of a simple
+   * layout, or of none.
+   */
+  private String drawLayout(RecordedChoices choices) {
+    List<Field> fields =
+        new ArrayList<>(
+            columns.stream().map(column -> new Field(column.name(), column.storedType())).toList());
+    StoredColumn last = columns.getLast();
+    if (last.type().compareTo(GeneratedSqlType.BOOLEAN) > 0) {
+      if (choices.percent(40)) {
+        return "PARTITIONED BY %s (%2$s) SORTED BY (%2$s)"
+            .formatted(choices.oneOf("HASH", "RANGE"), last.name());
+      }
+      fields.removeLast();
+      fields.add(fields.getLast());
+    }
+    return RandomLayoutClauses.forTable(new SeededRandom(choices.between(0, 1 << 30)), fields);
   }
 
   public String name() {

@@ -7,6 +7,7 @@ import static io.stowage.acceptance.sqlfuzz.generate.SqlGrammarGenerator.when;
 import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
 import io.stowage.acceptance.sqlfuzz.generate.GeneratorScope.VisibleColumn;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Generates values of one type. They stay small, so that nothing overflows by chance. */
 record TypedExpressionGenerator(
@@ -39,7 +40,11 @@ record TypedExpressionGenerator(
                 new AggregateCallGenerator(grammar, scope.groups().orElseThrow().input())
                     .ofGroup(type, scope.groups().orElseThrow())),
         option(
-            when(!aggregable.isEmpty() && type != GeneratedSqlType.BOOLEAN, 1),
+            when(
+                !aggregable.isEmpty()
+                    && type != GeneratedSqlType.BOOLEAN
+                    && type != GeneratedSqlType.UUID,
+                1),
             () -> "max(%s)".formatted(grammar.column(aggregable).sql())),
         grammar.using(
             SqlFeature.WINDOW,
@@ -142,7 +147,50 @@ record TypedExpressionGenerator(
       case TEXT -> text();
       case DATE -> "(%s + %s)".formatted(operand(), operand(GeneratedSqlType.INTEGER));
       case BOOLEAN -> operand();
+      case TIMESTAMPTZ -> instant();
+      case REAL ->
+          "(%s %s %s)".formatted(operand(), grammar.choices.oneOf("+", "-", "*"), operand());
+      case UUID -> "md5(%s)::uuid".formatted(operand(GeneratedSqlType.TEXT));
+      case CHAR -> type.cast("%s || ' '".formatted(operand(GeneratedSqlType.TEXT)));
     };
+  }
+
+  private String instant() {
+    RecordedChoices choices = grammar.choices;
+    return choices.oneOf(
+        option(5, () -> "(%s %s %s)".formatted(operand(), choices.oneOf("+", "-"), interval())),
+        option(
+            1,
+            () ->
+                "date_trunc('day', %s)"
+                    .formatted(choices.percent(50) ? operand() : operand(GeneratedSqlType.DATE))));
+  }
+
+  /** An INTERVAL cannot be stored or united, so it stands only within other expressions. */
+  private String interval() {
+    RecordedChoices choices = grammar.choices;
+    Supplier<String> literal =
+        () ->
+            "INTERVAL '%s'"
+                .formatted(choices.oneOf("1 day", "23 hours", "1 01:00:00", "-1 day 30 hours"));
+    Supplier<String> multiple =
+        () -> "%s * %s".formatted(operand(GeneratedSqlType.INTEGER), literal.get());
+    Supplier<String> difference =
+        () ->
+            "(%s - %s)"
+                .formatted(
+                    operand(GeneratedSqlType.TIMESTAMPTZ), operand(GeneratedSqlType.TIMESTAMPTZ));
+    return choices.oneOf(
+        option(3, literal),
+        option(2, multiple),
+        option(2, difference),
+        option(1, () -> "coalesce(%s, %s)".formatted(multiple.get(), literal.get())),
+        option(1, () -> "greatest(%s, INTERVAL '1 day 00:00:01')".formatted(difference.get())),
+        option(
+            1,
+            () ->
+                "CASE WHEN %s THEN %s ELSE %s END"
+                    .formatted(grammar.predicate(scope.nested()), literal.get(), multiple.get())));
   }
 
   /** Only integers are divided, since the two systems keep different places of other quotients. */
@@ -166,6 +214,16 @@ record TypedExpressionGenerator(
                             ? GeneratedSqlType.NUMERIC
                             : GeneratedSqlType.BIGINT))),
         option(1, () -> GeneratedSqlType.INTEGER.cast(operand(GeneratedSqlType.BOOLEAN))),
+        option(
+            1,
+            () ->
+                GeneratedSqlType.INTEGER.cast(
+                    "extract(%s FROM %s)".formatted(choices.oneOf("day", "hour"), interval()))),
+        option(
+            1,
+            () ->
+                GeneratedSqlType.INTEGER.cast(
+                    "%s IN (0.1, 0.2, 1)".formatted(operand(GeneratedSqlType.REAL)))),
         option(1, () -> "length(%s)".formatted(operand(GeneratedSqlType.TEXT))),
         option(
             1,
@@ -178,6 +236,17 @@ record TypedExpressionGenerator(
     return grammar.choices.oneOf(
         option(3, () -> "(%s || %s)".formatted(operand(), operand())),
         option(2, () -> "concat(%s, %s)".formatted(operand(), operand(GeneratedSqlType.BIGINT))),
+        option(
+            1,
+            () ->
+                type.cast(
+                    operand(
+                        grammar.choices.among(
+                            List.of(
+                                GeneratedSqlType.CHAR,
+                                GeneratedSqlType.UUID,
+                                GeneratedSqlType.TIMESTAMPTZ))))),
+        option(1, () -> type.cast(interval())),
         option(1, () -> "upper(%s)".formatted(operand())),
         option(1, () -> "substr(%s, 1, 1)".formatted(operand())),
         option(2, () -> type.cast(operand(GeneratedSqlType.BIGINT))));

@@ -8,7 +8,8 @@
 
 **Fix.** The binder carries a `TypeDetail` with each expression. A DECIMAL without a declared scale becomes a column of 38 digits with 16 places (10
 for a sum) and `fewestPlaces`. Writes to it use `EXACT_CAST`, which fails with 22003 rather than round. Results and casts to text drop the zeros
-beyond `fewestPlaces`, so 30.15 still shows as 30.15. Widening a column only when a write needs it was rejected: files, statistics, bounds and hashes
+beyond `fewestPlaces`, so 30.15 still shows as 30.15.
+`stowage export` to a local file counts the places that such a column shows, in one more pass, and gives the file that scale. Widening a column only when a write needs it was rejected: files, statistics, bounds and hashes
 all depend on the scale.
 
 **Test.** `numeric.sql` of `ScriptsAgreeWithPostgresTest`. The benchmark's `StowageSystemUnderTest.columns` told quotients from exact columns by their
@@ -16,5 +17,5 @@ scale; it now asks for the places that a column shows, so that sums are still ch
 
 **Cost.** Such columns take 16 bytes in memory and in exchanges. A table that is grouped by a computed DECIMAL no longer records that partitioning,
 since the key is rescaled. Whole digits end at 22 or 28. Format: `Field.padded` and `Field.fewest_places` (version 5), `fewest_places` in requests for
-result pages, and the functions `EXACT_CAST`, `JSON_KEY` and `LOG` in plans. Columns made before version 5 cannot be told from declared ones, and
+result pages, and the functions `EXACT_CAST`, `JSON_KEY`, `LOG` and `REFUSE` in plans. Columns made before version 5 cannot be told from declared ones, and
 still round. So do the columns of Iceberg tables, whose scale is part of their schema.

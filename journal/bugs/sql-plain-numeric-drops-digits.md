@@ -8,7 +8,7 @@
 
 **Fix.** As in [sql-ctas-rounds-later-writes](sql-ctas-rounds-later-writes.md): INSERT, UPDATE, COPY, DEFAULT and casts keep the digits or fail with
 22003. `round(x::numeric, n)` and a further cast to a scale round `x` directly, and so never fail for that. A literal that neither a DECIMAL nor a
-DOUBLE holds is refused.
+DOUBLE holds is refused, and so is a NUMERIC parameter of more than 38 digits.
 
 **Test.** `numeric.sql` of `ScriptsAgreeWithPostgresTest`; `meanings.txt` and `errors.txt` of `SqlCaseFilesTest`; `SessionStatementsTest`.
 

@@ -44,6 +44,25 @@ class SessionStatementsTest {
   }
 
   @Test
+  void theArgumentsOfExecuteAreReadInTheSessionsZone() {
+    run("SET TIME ZONE 'Europe/Berlin'; CREATE TABLE t (at timestamptz)");
+    run("PREPARE add(timestamptz) AS INSERT INTO t VALUES ($1)");
+    for (String midnight :
+        List.of("'2024-01-01 00:00'", "TIMESTAMP '2024-01-01 00:00'", "DATE '2024-01-01'")) {
+      run("EXECUTE add(%s)".formatted(midnight));
+    }
+    assertThat(outcome("SELECT at, count(*) FROM t GROUP BY 1"))
+        .isEqualTo("2024-01-01 00:00:00+01|3");
+  }
+
+  @Test
+  void aNumericParameterIsNotRounded() {
+    run("PREPARE positive(numeric) AS SELECT $1 > 0");
+    assertThat(outcome("EXECUTE positive('1e-30')")).isEqualTo("t");
+    assertThat(outcome("EXECUTE positive('1e-50')")).isEqualTo("22003");
+  }
+
+  @Test
   void aTableThatIsFilledAsItIsMadeKeepsWhatItDeclares() {
     assertThat(
             copy(

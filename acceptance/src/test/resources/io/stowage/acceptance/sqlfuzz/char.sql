@@ -22,3 +22,5 @@ CREATE TABLE scans AS SELECT i % 3 AS device FROM generate_series(1, 3000) i;
 SELECT max(token::text), count('urn:' || token) FROM scans JOIN devices ON id = device;
 SELECT E'a\ud83d';
 SELECT E'\ud83d\ude00';
+SELECT coalesce(code, 'Z ') = 'AB ', coalesce(code, 'Z ') = 'Z' FROM depots ORDER BY id;
+SELECT count(*) FROM (SELECT code FROM depots UNION SELECT 'AB ') q;

@@ -53,3 +53,7 @@ CREATE TABLE points (id int, y float8);
 INSERT INTO points VALUES (1, 0), (2, '-0'), (3, NULL), (4, -1);
 SELECT (SELECT round(max(atan2(y, -x))) FROM generate_series(1, 2) x), (SELECT max((SELECT min((y * x * z)::text) FROM generate_series(1, 2) z)) FROM generate_series(1, 2) x) FROM points ORDER BY id;
 SELECT id, angle FROM points, LATERAL (SELECT round(max(atan2(y, -x))) AS angle FROM generate_series(1, 2) x) q ORDER BY id;
+INSERT INTO rates VALUES (5, 0.123456789);
+SELECT rate * rate FROM rates WHERE id = 5;
+CREATE TABLE huge AS SELECT 123456789012345678901234567890 AS n;
+SELECT n FROM huge;

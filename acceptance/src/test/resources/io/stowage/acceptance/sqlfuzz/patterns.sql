@@ -15,3 +15,4 @@ SELECT payload::jsonb -> 'weight' = '10.00'::jsonb, payload::jsonb -> 'to' = '{"
 SELECT count(*) FROM (SELECT payload::jsonb -> 'weight' AS weight FROM documents) q GROUP BY weight ORDER BY 1;
 SELECT payload::jsonb -> 'to', count(DISTINCT payload::jsonb -> 'weight') FROM documents GROUP BY 1 ORDER BY 2;
 SELECT count(*) FROM (SELECT DISTINCT payload::jsonb -> 'weight' FROM documents) q;
+SELECT count(*), max(coalesce(NULL::jsonb, '{"a":1}')::text) FROM (SELECT payload::jsonb -> 'weight' FROM documents UNION SELECT '9.00'::jsonb) q;

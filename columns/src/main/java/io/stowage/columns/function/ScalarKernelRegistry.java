@@ -21,6 +21,8 @@ import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.time.DateTimeFields;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.type.DataType;
 import java.util.function.Function;
@@ -155,6 +157,10 @@ public final class ScalarKernelRegistry {
           findingText((in, i) -> JsonText.step(in.string(0, i), in.string(1, i)));
       case JSON_TEXT -> findingText((in, i) -> JsonText.unquoted(in.string(0, i)));
       case JSON_ARRAY_LENGTH -> returningLong((in, i) -> JsonText.arrayLength(in.string(0, i)));
+      case REFUSE ->
+          in -> {
+            throw new StowageException(SqlState.INVALID_PARAMETER_VALUE, in.string(0, 0));
+          };
       case SORT_KEY -> PackedArguments.sortKey(call.argument(0).type());
       case STRING_AGG_ENTRY -> writingText(PackedArguments::stringEntry);
       case DOUBLE_PAIR -> writingText(PackedArguments::pair);

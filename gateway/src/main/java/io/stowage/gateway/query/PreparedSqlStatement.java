@@ -201,14 +201,16 @@ final class PreparedSqlStatement {
     if (text.isEmpty()) {
       return new ParameterValue.Typed(Literal.nullOf(declared.get().dataType()));
     }
-    DataType type =
-        declared.get().equals(PgBaseType.NUMERIC.type())
-            ? decimalFor(text.get())
-            : declared.get().dataType();
+    if (declared.get().equals(PgBaseType.NUMERIC.type())) {
+      DataType fitting = decimalFor(text.get());
+      return new ParameterValue.Typed(
+          new Literal(ValueTextFormat.parseExactly(fitting, text.get()), fitting));
+    }
+    DataType type = declared.get().dataType();
     return new ParameterValue.Typed(new Literal(ValueTextFormat.parse(type, text.get()), type));
   }
 
-  /** The narrowest type that holds the number, or else one that rounds or refuses it. */
+  /** The narrowest type that holds the number, or else one that refuses it. */
   private static DataType decimalFor(String text) {
     BigDecimal number = text.length() > MAX_NUMERIC_CHARS ? null : decimalOrNull(text);
     if (number == null) {

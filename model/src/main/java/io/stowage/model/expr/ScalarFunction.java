@@ -200,6 +200,11 @@ public enum ScalarFunction {
    * A count of rows, and a value: that value, or an error if a scalar subquery gave more than one.
    */
   ONLY_ROW,
+  /**
+   * A message, with which it fails as an invalid argument. It stands in a CASE that checks the
+   * arguments of another function.
+   */
+  REFUSE,
   /** The position of its arguments in the hash space, as a BIGINT. */
   KEY_HASH;
 

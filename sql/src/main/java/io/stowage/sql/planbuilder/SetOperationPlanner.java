@@ -17,6 +17,7 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
+import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.TypeCoercion;
 import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
@@ -31,7 +32,8 @@ import java.util.stream.Stream;
  */
 public record SetOperationPlanner(ColumnIdAllocator ids) {
   public RelationPlan union(List<RelationPlan> inputs, boolean all) {
-    LogicalPlan plan = unionAll(inputs);
+    LogicalPlan plan =
+        unionAll(all ? inputs : inputs.stream().map(SetOperationPlanner::comparable).toList());
     return new RelationPlan(
         all ? plan : LogicalPlan.of(Aggregate.of(plan.columns(), List.of()), plan),
         fields(plan.columns(), inputs.stream().map(RelationPlan::fields).toList()));
@@ -41,7 +43,9 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
   public RelationPlan intersectOrExcept(
       RelationPlan left, RelationPlan right, boolean wanted, boolean all) {
     LogicalPlan tagged =
-        unionAll(List.of(tagged(left, Literal.FALSE), tagged(right, Literal.TRUE)));
+        unionAll(
+            List.of(
+                tagged(comparable(left), Literal.FALSE), tagged(comparable(right), Literal.TRUE)));
     List<Column> keys = tagged.columns().subList(0, left.fields().size());
     Column isRight = tagged.columns().getLast();
     LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, tagged);
@@ -94,6 +98,20 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
     ScalarFunction test = wanted ? ScalarFunction.LESS_OR_EQUAL : ScalarFunction.GREATER;
     return List.of(
         ConditionalFunctionResolver.not(isRight), FunctionCall.predicate(test, number, partners));
+  }
+
+  /** Equal values of jsonb may have different texts, and so are given one. */
+  private static RelationPlan comparable(RelationPlan side) {
+    return new RelationPlan(
+        side.plan(),
+        side.fields().stream()
+            .map(
+                field ->
+                    field.detail() == TypeDetail.Simple.JSONB
+                        ? BoundExpression.of(IntervalArithmetic.groupable(field))
+                            .with(field.detail())
+                        : field)
+            .toList());
   }
 
   private static RelationPlan tagged(RelationPlan side, Literal tag) {

@@ -52,7 +52,9 @@ final class DecimalTypeRules {
 
   /** All 38 digits, with as many places as a quotient of this type would have. */
   static DataType widest(DataType type) {
-    return DataType.decimal(MAX, quotient(type, DataType.decimal(1, 0)).scale());
+    // At the full precision, a type no longer says how many whole digits its values have.
+    int room = type.precision() < MAX ? MAX - whole(type) : MAX;
+    return DataType.decimal(MAX, Math.min(room, quotient(type, DataType.decimal(1, 0)).scale()));
   }
 
   /** With one more whole digit, for 9.9 rounds to 10. */

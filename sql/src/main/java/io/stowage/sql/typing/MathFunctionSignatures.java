@@ -2,8 +2,6 @@ package io.stowage.sql.typing;
 
 import static io.stowage.model.type.DataType.DOUBLE;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -12,6 +10,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -149,18 +148,7 @@ final class MathFunctionSignatures {
   /** Bucket 0 is before the first bound, and the one after the last from the second bound on. */
   private static Expr bucket(FunctionArguments a) {
     BoundExpression count = BoundExpression.of(a.integer(3));
-    for (int i = 0; i < a.size(); i++) {
-      boolean isInvalid =
-          a.get(i) instanceof BoundExpression.Typed(Literal(Value value, _), _)
-              && (value instanceof Value.Real(double real)
-                  ? Double.isNaN(real) || (i > 0 && Double.isInfinite(real))
-                  : i == 3 && ScalarFunctionResolver.holds("<=", count, BoundExpression.whole(0)));
-      if (isInvalid) {
-        throw new StowageException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "width_bucket needs numbers, finite bounds and a count above zero");
-      }
-    }
+
     BoundExpression offset =
         ScalarFunctionResolver.call(
             "*", ScalarFunctionResolver.call("-", a.get(0), a.get(1)), count);
@@ -182,7 +170,34 @@ final class MathFunctionSignatures {
             ScalarFunctionResolver.call(">", before, count),
             count,
             before);
-    return TypeCoercion.to(
-        ScalarFunctionResolver.call("+", bucket, BoundExpression.whole(1)), DataType.INTEGER);
+    return FunctionCall.of(
+        ScalarFunction.CASE,
+        DataType.INTEGER,
+        hasNoBuckets(a),
+        FunctionCall.of(
+            ScalarFunction.REFUSE,
+            DataType.INTEGER,
+            Literal.text("width_bucket needs a number, finite bounds and a count above zero")),
+        TypeCoercion.to(
+            ScalarFunctionResolver.call("+", bucket, BoundExpression.whole(1)), DataType.INTEGER));
+  }
+
+  private static Expr hasNoBuckets(FunctionArguments a) {
+    List<Expr> faults =
+        new ArrayList<>(
+            List.of(
+                ComparisonOperatorResolver.compare(
+                    "<=", BoundExpression.of(a.integer(3)), BoundExpression.whole(0))));
+    for (int i = 0; i < 3; i++) {
+      if (a.get(i).is(Kind.DOUBLE) || a.get(i).is(Kind.REAL)) {
+        // NaN sorts above infinity, which only the value may be.
+        faults.add(
+            ComparisonOperatorResolver.compare(
+                i == 0 ? ">" : ">=",
+                ScalarFunctionResolver.call("abs", a.get(i)),
+                BoundExpression.of(LiteralTyping.real(Double.POSITIVE_INFINITY))));
+      }
+    }
+    return ConditionalFunctionResolver.or(faults);
   }
 }

@@ -20,6 +20,8 @@ public final class OpenScaleDecimals {
   /** It holds the 15 digits of any DOUBLE from 1e-6 to 1e18. */
   private static final DataType OF_DOUBLE = DataType.decimal(DataType.MAX_PRECISION, 20);
 
+  private static final DataType PRODUCT = DataType.decimal(DataType.MAX_PRECISION, 20);
+
   private OpenScaleDecimals() {}
 
   /** The type of a table's column that is made of an expression of this type. */
@@ -94,5 +96,19 @@ public final class OpenScaleDecimals {
 
   private static Expr call(ScalarFunction function, Expr text, Expr argument) {
     return FunctionCall.of(function, DataType.TEXT, text, argument);
+  }
+
+  /**
+   * The places of two open scales are more than a product can have. It keeps enough for ten digits
+   * of each.
+   */
+  static BoundExpression product(BoundExpression product) {
+    return product instanceof BoundExpression.Typed(FunctionCall call, TypeDetail.OpenScale detail)
+            && call.type().scale() < PRODUCT.scale()
+            && call.type().scale()
+                < call.argument(0).type().scale() + call.argument(1).type().scale()
+        ? new BoundExpression.Typed(
+            new FunctionCall(call.function(), call.arguments(), PRODUCT), detail)
+        : product;
   }
 }

@@ -72,7 +72,16 @@ public final class TypeCoercion {
   /** The terms, each as the one type that holds them all, as for CASE or UNION. */
   public static List<Expr> unify(List<BoundExpression> terms) {
     DataType type = common(terms);
-    return terms.stream().map(term -> to(term, type)).toList();
+    TypeDetail detail = TypeDetail.common(terms, type);
+    return terms.stream()
+        .map(
+            term ->
+                detail instanceof TypeDetail.Padded
+                    ? PaddedText.trimmed(term)
+                    : term instanceof BoundExpression.Untyped && detail == TypeDetail.Simple.JSONB
+                        ? ScalarFunctionResolver.call("::jsonb", term).value()
+                        : to(term, type))
+        .toList();
   }
 
   /** Converts without asking whether SQL allows it. */

@@ -72,7 +72,11 @@ public sealed interface TypeDetail {
     if (details.contains(Simple.JSONB)) {
       return Simple.JSONB;
     }
-    if (!details.isEmpty() && details.stream().allMatch(Padded.class::isInstance)) {
+    if (details.stream().anyMatch(Padded.class::isInstance)
+        && present.stream()
+            .allMatch(
+                term ->
+                    term instanceof BoundExpression.Untyped || term.detail() instanceof Padded)) {
       return new Padded(OptionalInt.empty());
     }
     return type.kind() == DataType.Kind.DECIMAL ? openScale(present, Math::max) : Simple.NONE;

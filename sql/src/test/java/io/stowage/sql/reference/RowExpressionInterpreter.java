@@ -85,6 +85,9 @@ final class RowExpressionInterpreter {
               first instanceof Value.Real(double real) && Double.isFinite(real)
                   ? new BigDecimal(real, new MathContext(15)).toString()
                   : ValueTextFormat.format(call.argument(0).type(), first));
+      case REFUSE ->
+          throw new StowageException(
+              SqlState.INVALID_PARAMETER_VALUE, ((Value.Text) first).value());
       case ONLY_ROW -> onlyRow(first, last);
       case KEY_HASH -> new Value.Whole(KeyHash.of(values));
       case ADD_DAYS, ADD_MONTHS, ADD_MICROS, DIFFERENCE, EXTRACT, DATE_TRUNC, MAKE_DATE, TO_CHAR ->

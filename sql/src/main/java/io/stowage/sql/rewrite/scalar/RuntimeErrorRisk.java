@@ -51,7 +51,19 @@ public enum RuntimeErrorRisk {
       case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS, CEIL, FLOOR, ROUND, TRUNC, SIN, COS, TAN ->
           OVERFLOW;
       case ADD_DAYS, ADD_MONTHS, ADD_MICROS, DIFFERENCE, LPAD, RPAD, REPEAT -> OVERFLOW;
-      case POWER, SQRT, EXP, LN, LOG10, LOG, ASIN, ACOS, CHR, MAKE_DATE, ONLY_ROW, EXACT_CAST ->
+      case POWER,
+          SQRT,
+          EXP,
+          LN,
+          LOG10,
+          LOG,
+          ASIN,
+          ACOS,
+          CHR,
+          MAKE_DATE,
+          ONLY_ROW,
+          EXACT_CAST,
+          REFUSE ->
           ERROR;
       case DIVIDE, MODULO, SPLIT_PART -> isPositive(last) ? NONE : ERROR;
       case SUBSTRING -> call.arguments().size() == 2 || isPositive(last) ? NONE : ERROR;

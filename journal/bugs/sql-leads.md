@@ -1,0 +1,17 @@
+# Leads on SQL
+
+**Random queries of extreme values failed with 22003 where PostgreSQL answers.** Cleared, but for one cause. PostgreSQL's NUMERIC has any number of
+digits, and a DECIMAL has 38: a result or an intermediate value beyond those is the clear error that the documents promise, and never a wrong value.
+The one place that was found to overflow although no value of the query does is the key of a join, which is
+[fixed](sql-decimal-join-overflows.md). The queries themselves had not been kept, so they were not run again.
+
+**The lists of differences in the documents.** Fixed are the order of a subquery, intervals, CHAR(n), ungrouped columns in the catalogs, jsonb,
+the zone of a DEFAULT, `date_trunc` of a DATE and the type of USING; each has its own file here. What is still listed either ends in an error, or is
+left open by SQL:
+
+- Trailing zeros, and the padding of a CHAR(n) that was mixed with other text. PostgreSQL keeps both with each value.
+  [The attempt](sql-documented-differences.md) keeps them for each expression.
+- The places of a quotient or a very fine product, and the digits after the 15th of a root, logarithm or variance.
+  [A fixed scale for the latter](sql-decimal-math-in-doubles.md) would lose more.
+- A literal beyond 38 digits with few significant ones, such as `1e308`, stays a DOUBLE, since that is how DOUBLEs are written.
+- Which of two equal zeros a group shows, and which expressions are skipped.

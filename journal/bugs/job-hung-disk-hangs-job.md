@@ -6,7 +6,7 @@
 
 **Cause.** A speculative copy needed other tasks of the stage to have ended.
 
-**Fix.** A heartbeat says which stages have a task that holds a core without using processor time, or wait behind such tasks on all cores. A batch that stays so
+**Fix.** A heartbeat says which stages have tasks that all hold a core without using processor time, or wait behind such tasks on all cores. A batch that stays so
 for a minute is run elsewhere, again and again if need be. So is one that is computed but unanswered for a minute on an idle network. We did not judge by
 scanned rows, since a long sort scans none.
 

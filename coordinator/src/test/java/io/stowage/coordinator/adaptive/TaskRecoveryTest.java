@@ -196,9 +196,10 @@ final class TaskRecoveryTest {
           }
 
           @Override
-          public <T> Optional<T> await(BlockingQueue<T> events, Duration patience) {
+          public <T> Optional<T> await(BlockingQueue<T> events, Duration patience)
+              throws InterruptedException {
             nanos += patience.toNanos();
-            return Optional.ofNullable(events.poll());
+            return Optional.ofNullable(events.poll(1, TimeUnit.MILLISECONDS));
           }
         };
     Set<WorkerId> hung = new HashSet<>();

@@ -21,7 +21,7 @@ public record WorkerActivity(
   /**
    * The progress of one worker's tasks of a stage.
    *
-   * @param stalled whether one of them has held a core since the last heartbeat without using it,
+   * @param stalled whether those that hold a core have not used it since the last heartbeat,
    *     or whether such tasks hold all the worker's cores
    */
   public record StageProgress(

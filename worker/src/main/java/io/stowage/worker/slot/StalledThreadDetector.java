@@ -25,15 +25,19 @@ public final class StalledThreadDetector {
     }
   }
 
-  /** How many watched threads have used no processor time since the previous call. */
+  /**
+   * How many threads are watched, if none has used processor time since the previous call, and
+   * otherwise zero. While one computes, the others may just be waiting for a table that they share.
+   */
   public int countStalled() {
+    List<Thread> threads = List.copyOf(cpuNanos.keySet());
     int stalled = 0;
-    for (Thread thread : List.copyOf(cpuNanos.keySet())) {
+    for (Thread thread : threads) {
       long now = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
       if (now >= 0 && Objects.equals(cpuNanos.replace(thread, now), now)) {
         stalled++;
       }
     }
-    return stalled;
+    return stalled == threads.size() ? stalled : 0;
   }
 }

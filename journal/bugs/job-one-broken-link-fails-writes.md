@@ -13,6 +13,7 @@ have one. We chose it over computing the output again, because that needs a seco
 
 **Test.** `BrokenLinksTest`. `TaskRecoveryTest.aSecondRunThatGivesOtherRowsEndsTheAttempt` used one failed fetch to lose a worker. It now kills that worker, and
 checks the same.
+On 12 worker processes with 10 of their 66 pairs cut both ways, 30 mixed jobs were all right. The run on 80 workers has not been made yet.
 
 **Cost.** A whole output is forwarded, although the reader may need a small part, and counts as `retry_bytes`. The ends of one broken link are no longer left
 out of later jobs, so a job can wait six seconds for a link that its worker has not tried in the last 36. No format changed.

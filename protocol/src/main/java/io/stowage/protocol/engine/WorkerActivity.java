@@ -21,8 +21,8 @@ public record WorkerActivity(
   /**
    * The progress of one worker's tasks of a stage.
    *
-   * @param stalled whether those that hold a core have not used it since the last heartbeat,
-   *     or whether such tasks hold all the worker's cores
+   * @param stalled whether those that hold a core have not used it since the last heartbeat, or
+   *     whether such tasks hold all the worker's cores
    */
   public record StageProgress(
       long attempt, int stage, int computedTasks, long scannedRows, boolean stalled) {}

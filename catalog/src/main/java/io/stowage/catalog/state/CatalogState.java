@@ -64,6 +64,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -98,6 +100,8 @@ public final class CatalogState {
   /** The backups that this member is serving. It is no part of the replicated state. */
   private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
 
+  private final Lock repairSearch = new ReentrantLock();
+  private final Lock compactionSearch = new ReentrantLock();
   private volatile CatalogOriginState originState;
   private @Nullable ReplicaRepairFinder repairFinder;
   private @Nullable FragmentedTableFinder fragmentedTableFinder;
@@ -373,7 +377,9 @@ public final class CatalogState {
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.FindFragmentedTables(int limit) ->
-          fragmentedTables(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE));
+          inTurn(
+              compactionSearch,
+              () -> fragmentedTables(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE)));
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           overgrownTables.find(
               tables.versionSets().values(),
@@ -381,7 +387,7 @@ public final class CatalogState {
               nodes.topology().placement().slices(),
               only);
       case CatalogQuery.FindRepairs(int limit, List<CopyRoute> failedRoutes) ->
-          repairs(Math.clamp(limit, 0, MAX_REPAIRS), failedRoutes);
+          inTurn(repairSearch, () -> repairs(Math.clamp(limit, 0, MAX_REPAIRS), failedRoutes));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));
       case CatalogQuery.ListLiveAttempts() ->
@@ -499,7 +505,24 @@ public final class CatalogState {
             MetadataSize::of);
   }
 
-  private Supplier<ReplicaRepairList> repairs(int limit, List<CopyRoute> failedRoutes) {
+  /**
+   * Runs one search through all files at a time, each on the state as it is when its turn comes. A
+   * search that outlasts its deadline is sent again. The repeats then find its results cached,
+   * where side by side they would fill the heap.
+   */
+  private static Supplier<?> inTurn(Lock turn, Supplier<Supplier<?>> search) {
+    return () -> {
+      turn.lock();
+      try {
+        return search.get().get();
+      } finally {
+        turn.unlock();
+      }
+    };
+  }
+
+  private synchronized Supplier<ReplicaRepairList> repairs(
+      int limit, List<CopyRoute> failedRoutes) {
     if (repairFinder == null || repairFinder.topologyVersion() != nodes.version()) {
       repairFinder = new ReplicaRepairFinder(nodes.topology());
     }
@@ -515,7 +538,7 @@ public final class CatalogState {
                 repair -> MetadataSize.of(repair.table()) + MetadataSize.of(repair.file())));
   }
 
-  private Supplier<List<FragmentedTable>> fragmentedTables(int limit) {
+  private synchronized Supplier<List<FragmentedTable>> fragmentedTables(int limit) {
     if (fragmentedTableFinder == null
         || fragmentedTableFinder.topologyVersion() != nodes.version()) {
       fragmentedTableFinder = new FragmentedTableFinder(nodes.topology());

@@ -103,8 +103,12 @@ public final class CompactionFileSelector {
                 .orElse(file.partition());
     List<FileMerge> merges = new ArrayList<>();
     int room = MAX_FILES_PER_JOB;
-    for (List<DataFile> own :
-        groups(files, file -> List.of(partitionOf.apply(file), file.subpartition()))) {
+    List<List<DataFile>> mergeable =
+        groups(files, partitionOf).stream()
+            .flatMap(ofPartition -> groups(ofPartition, DataFile::subpartition).stream())
+            .filter(own -> own.size() > 1 || own.getFirst().deletedRows() > 0)
+            .toList();
+    for (List<DataFile> own : mergeable) {
       if (room > 0) {
         List<FileMerge> more = selectInPartition(partitionOf.apply(own.getFirst()), own, room);
         merges.addAll(more);

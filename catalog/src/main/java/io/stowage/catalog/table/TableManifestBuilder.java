@@ -13,6 +13,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +128,8 @@ final class TableManifestBuilder {
     return next;
   }
 
-  private static Map<List<?>, Long> rowsByPartitionAndSlice(TableManifest manifest) {
+  private static Map<Integer, Map<Optional<Value>, Long>> rowsByPartitionAndSlice(
+      TableManifest manifest) {
     Optional<Scheme> cuts =
         manifest.table().layout().partitioning()
                 instanceof TablePartitioning.Partitioned partitioned
@@ -137,11 +139,10 @@ final class TableManifestBuilder {
         .collect(
             Collectors.groupingBy(
                 file ->
-                    List.of(
-                        cuts.flatMap(scheme -> file.interval().from().map(scheme::partitionOf))
-                            .orElse(file.partition()),
-                        file.subpartition()),
-                Collectors.summingLong(DataFile::rows)));
+                    cuts.flatMap(scheme -> file.interval().from().map(scheme::partitionOf))
+                        .orElse(file.partition()),
+                Collectors.groupingBy(
+                    DataFile::subpartition, Collectors.summingLong(DataFile::rows))));
   }
 
   static TableManifest of(

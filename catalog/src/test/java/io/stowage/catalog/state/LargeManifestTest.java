@@ -26,8 +26,10 @@ import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +108,15 @@ class LargeManifestTest {
     assertThat(catalog.call(new CatalogQuery.ListLiveFiles(Optional.of(all.get(9)))))
         .extracting(DataFile::id)
         .isEqualTo(all.subList(10, all.size()));
+  }
+
+  @Test
+  void theFilesOfALargeTableHaveDifferentHashCodes() {
+    Set<Integer> codes = new HashSet<>();
+    for (int i = 0; i < 100_000; i++) {
+      codes.add(new FileId(i / 10_000, i / 100 % 100, i % 100).hashCode());
+    }
+    assertThat(codes.size()).isGreaterThan(99_000);
   }
 
   private TableManifest whole() {

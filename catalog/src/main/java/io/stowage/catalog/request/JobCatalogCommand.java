@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.job.ChangedFiles;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -79,6 +80,23 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    */
   record Commit(
       long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics)
+      implements JobCatalogCommand<CommitReply> {
+    public Commit with(TableChange other) {
+      return new Commit(job, attempt, other, newcomers, metrics);
+    }
+  }
+
+  /**
+   * Keeps one page of the files of a live attempt's commit. Replies whether it did. It needs
+   * cluster version 5.
+   *
+   * @param round higher for each new set of pages, which replaces the one before
+   */
+  record StageFiles(long attempt, int round, int page, ChangedFiles files)
+      implements JobCatalogCommand<Boolean> {}
+
+  /** A commit whose files are those of so many pages of this round. It needs cluster version 5. */
+  record CommitStaged(Commit commit, int round, int pages)
       implements JobCatalogCommand<CommitReply> {}
 
   /**

@@ -54,6 +54,11 @@ public final class CatalogMemoryLimit {
     return Math.max(heapBytes / 6, (heapBytes - OTHER_BYTES) / 3 * 2);
   }
 
+  /** The capacity of the command that is being applied. */
+  public long capacity() {
+    return capacity;
+  }
+
   /** Sets the capacity for the command that is about to be applied. */
   public void setCapacity(long bytes) {
     capacity = bytes;

@@ -45,6 +45,7 @@ public final class CatalogImage {
               List.of(),
               List.of()),
           List.of(),
+          List.of(),
           JobHistoryImage.EMPTY,
           Map.of(),
           new SchemaImage(List.of(), List.of()));
@@ -76,6 +77,7 @@ public final class CatalogImage {
 
   final ImageHeader head;
   final List<JobRecord> unfinished;
+  final List<JobCatalogCommand.StageFiles> stagedFiles;
   final JobHistoryImage history;
   final Map<String, TableVersionSet> lineages;
   final SchemaImage schemas;
@@ -83,12 +85,14 @@ public final class CatalogImage {
   CatalogImage(
       ImageHeader head,
       List<JobRecord> unfinished,
+      List<JobCatalogCommand.StageFiles> stagedFiles,
       JobHistoryImage history,
       Map<String, TableVersionSet> versionSets,
       SchemaImage schemas) {
     this.schemas = schemas;
     this.head = head;
     this.unfinished = unfinished;
+    this.stagedFiles = stagedFiles;
     this.history = history;
     this.lineages = versionSets;
   }
@@ -150,6 +154,7 @@ public final class CatalogImage {
             head.owners(),
             head.grants()),
         unfinished,
+        List.of(),
         history,
         lineages,
         schemas);

@@ -7,9 +7,11 @@ import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.codec.ImageProto.ImagePart;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
+import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
@@ -37,6 +39,10 @@ final class CatalogImageFormat {
   private static final ProtoCodec<Workspace.WorkspaceImage, ImageProto.Workspace> WORKSPACE =
       new ProtoCodec<>(Workspace.WorkspaceImage.class, ImageProto.Workspace.getDefaultInstance());
 
+  private static final ProtoCodec<JobCatalogCommand.StageFiles, RequestsProto.StageFiles> STAGED =
+      new ProtoCodec<>(
+          JobCatalogCommand.StageFiles.class, RequestsProto.StageFiles.getDefaultInstance());
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   private CatalogImageFormat() {}
@@ -47,6 +53,9 @@ final class CatalogImageFormat {
     out.writeMessageNoTag(ImagePart.newBuilder().setHead(HEAD.toMessage(image.head)).build());
     for (JobRecord job : image.unfinished) {
       out.writeMessageNoTag(ImagePart.newBuilder().setJob(JOB.toMessage(job)).build());
+    }
+    for (JobCatalogCommand.StageFiles page : image.stagedFiles) {
+      out.writeMessageNoTag(ImagePart.newBuilder().setStagedFiles(STAGED.toMessage(page)).build());
     }
     for (var blocks = image.history.toMessages().iterator(); blocks.hasNext(); ) {
       out.writeMessageNoTag(ImagePart.newBuilder().setRecordBlock(blocks.next()).build());
@@ -75,6 +84,7 @@ final class CatalogImageFormat {
     CodedInputStream in = CodedInputStream.newInstance(stream, BUFFER_BYTES);
     CatalogImage.ImageHeader head = HEAD.fromMessage(nextPart(in).getHead());
     List<JobRecord> jobs = new ArrayList<>();
+    List<JobCatalogCommand.StageFiles> staged = new ArrayList<>();
     var history = new JobHistoryImage.Reader();
     Map<String, TableVersionSet> versionSets = new TreeMap<>();
     var tables = new TableVersionSetFormat.Decoder();
@@ -83,6 +93,7 @@ final class CatalogImageFormat {
       ImagePart part = nextPart(in);
       switch (part.getKindCase()) {
         case JOB -> jobs.add(JOB.fromMessage(part.getJob()));
+        case STAGED_FILES -> staged.add(STAGED.fromMessage(part.getStagedFiles()));
         case RECORD_BLOCK -> history.add(part.getRecordBlock());
         case VERSION_SET -> {
           TableVersionSet versionSet = tables.decode(part.getVersionSet());
@@ -97,7 +108,7 @@ final class CatalogImageFormat {
         case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
       }
     }
-    return new CatalogImage(head, jobs, history.image(), versionSets, schemas);
+    return new CatalogImage(head, jobs, staged, history.image(), versionSets, schemas);
   }
 
   private static ImagePart nextPart(CodedInputStream in) throws IOException {

@@ -92,6 +92,7 @@ public final class CatalogState {
   private final ObjectDefinitionStore definitions;
   private final WorkspaceRegistry workspaces;
   private final JobRecordStore jobStore;
+  private final StagedFileStore stagedFiles;
   private final JobCommandProcessor jobs;
   private final OvergrownTableFinder overgrownTables = new OvergrownTableFinder();
   private final ReplicaTracker replicas;
@@ -132,9 +133,17 @@ public final class CatalogState {
             nodes::isAlive);
     accessControl.locations().restore(image.head.locations());
     jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history);
+    stagedFiles = new StagedFileStore(image.stagedFiles);
     jobs =
         new JobCommandProcessor(
-            sequence, nodes, tables, jobStore, garbageHints, accessControl, workspaces);
+            sequence,
+            nodes,
+            tables,
+            jobStore,
+            garbageHints,
+            accessControl,
+            workspaces,
+            stagedFiles);
     replicas =
         new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, jobs.liveAttempts());
   }
@@ -157,6 +166,7 @@ public final class CatalogState {
     return new CatalogImage(
         head,
         List.copyOf(jobStore.unfinished()),
+        stagedFiles.image(),
         jobStore.historyImage(),
         allVersionSets(),
         new CatalogImage.SchemaImage(List.copyOf(definitions.all().values()), workspaces.image()));

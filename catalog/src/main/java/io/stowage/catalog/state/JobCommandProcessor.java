@@ -75,6 +75,7 @@ final class JobCommandProcessor {
   private final GarbageHintLog garbageHints;
   private final AccessControl accessControl;
   private final WorkspaceRegistry workspaces;
+  private final StagedFileStore stagedFiles;
   private final UserQuotaChecker quotas;
   private final SortedMap<Long, JobAttempt> liveAttempts = new TreeMap<>();
 
@@ -85,7 +86,9 @@ final class JobCommandProcessor {
       JobRecordStore jobStore,
       GarbageHintLog garbageHints,
       AccessControl accessControl,
-      WorkspaceRegistry workspaces) {
+      WorkspaceRegistry workspaces,
+      StagedFileStore stagedFiles) {
+    this.stagedFiles = stagedFiles;
     this.workspaces = workspaces;
     this.accessControl = accessControl;
     this.garbageHints = garbageHints;
@@ -122,6 +125,16 @@ final class JobCommandProcessor {
       case JobCatalogCommand.Begin begin -> begin(begin, now);
       case JobCatalogCommand.Commit commit -> commit(commit, now);
       case JobCatalogCommand.StartPublishing start -> startPublishing(start);
+      case JobCatalogCommand.StageFiles page ->
+          liveAttempts.containsKey(page.attempt())
+              && stagedFiles.add(page, workspaces.memory().capacity());
+      // An attempt that has ended has no pages, and its answer needs none.
+      case JobCatalogCommand.CommitStaged staged ->
+          commit(
+              liveAttempts.containsKey(staged.commit().attempt())
+                  ? stagedFiles.assemble(staged)
+                  : staged.commit(),
+              now);
       case JobCatalogCommand.Finish finish -> finish(finish, now);
       case JobCatalogCommand.Abort abort -> abort(abort, now);
       case JobCatalogCommand.TakeOver takeOver -> takeOver(takeOver, now);
@@ -665,6 +678,7 @@ final class JobCommandProcessor {
 
   private void close(JobAttempt attempt) {
     liveAttempts.remove(attempt.number());
+    stagedFiles.remove(attempt.number());
     if (attempt.target().isPresent() && !tables.hasFilesOf(attempt.number())) {
       garbageHints.add(attempt.number());
     }

@@ -25,8 +25,6 @@ import java.util.stream.Stream;
  */
 public final class ManifestPager {
 
-  private static final int BYTES_PER_HOLDER = 24;
-
   private long room;
 
   private ManifestPager(long room) {
@@ -117,15 +115,9 @@ public final class ManifestPager {
           return Optional.of(from.at(from.part(), attempt, i));
         }
         files.add(version.deletionVectors().attach(group.file(i, layout), versionSet::group));
-        room -= bytesOf(files.getLast());
+        room -= MetadataSize.inMessage(files.getLast());
       }
     }
     return Optional.empty();
-  }
-
-  private static long bytesOf(DataFile file) {
-    return MetadataSize.of(file)
-        + (long) BYTES_PER_HOLDER * file.holders().size()
-        + file.deletionVector().map(ManifestPager::bytesOf).orElse(0L);
   }
 }

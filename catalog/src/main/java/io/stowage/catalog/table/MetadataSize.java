@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.job.ChangedFiles;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
@@ -32,11 +33,12 @@ public final class MetadataSize {
   public static final int ENTRY = 100;
 
   /** A file's positions in the arrays of its {@link AttemptFileGroup}. */
-  static final int FILE = 40;
+  public static final int FILE = 40;
 
   /** A list in a reply ends with the item that passes this, far below the limit of a message. */
-  static final long PAGE = 8 << 20;
+  public static final long PAGE = 8 << 20;
 
+  private static final int HOLDER = 24;
   private static final int BOUND = 36;
   private static final int NUMBER = 16;
   private static final int STRING = 56;
@@ -82,6 +84,19 @@ public final class MetadataSize {
         + file.interval().from().map(MetadataSize::of).orElse(0L)
         + file.interval().to().map(MetadataSize::of).orElse(0L)
         + file.subpartition().map(MetadataSize::of).orElse(0L);
+  }
+
+  /** Likewise, with the names of its holders, and with its deletion vector. */
+  public static long inMessage(DataFile file) {
+    return of(file)
+        + (long) HOLDER * file.holders().size()
+        + file.deletionVector().map(MetadataSize::inMessage).orElse(0L);
+  }
+
+  public static long of(ChangedFiles files) {
+    return sum(files.written(), MetadataSize::inMessage)
+        + sum(files.deletions(), deletion -> inMessage(deletion.vector()))
+        + (long) FILE * files.named().size();
   }
 
   public static long ofBounds(List<RoutingPoint> bounds) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.job.ChangedFiles;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.CommitReply;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -193,5 +195,37 @@ class CatalogCommitTest {
     return Scheme.of(
         BY_ID,
         LongStream.of(bounds).mapToObj(bound -> RoutingPoint.of(new Value.Whole(bound))).toList());
+  }
+
+  @Test
+  void aStagedCommitHasTheFilesOfItsOwnRoundOrIsRejected() {
+    CatalogTestDriver.RunningJob job = s.start("t");
+    List<DataFile> files =
+        IntStream.range(0, 3)
+            .mapToObj(task -> file(job, task, RoutingInterval.ALL, w(0), w(1)))
+            .toList();
+    var commit =
+        new JobCatalogCommand.Commit(
+            job.job(),
+            job.attempt(),
+            new TableChange.Create(unpartitioned()),
+            Map.of(),
+            JobMetrics.NONE);
+    var late =
+        new JobCatalogCommand.StageFiles(
+            job.attempt(), 1, 1, new ChangedFiles(files.subList(2, 3), List.of(), List.of()));
+    catalog.call(late);
+    catalog.call(
+        new JobCatalogCommand.StageFiles(
+            job.attempt(), 2, 0, new ChangedFiles(files.subList(0, 1), List.of(), List.of())));
+    assertThat(catalog.call(late)).isFalse();
+    var staged = new JobCatalogCommand.CommitStaged(commit, 2, 2);
+    assertThatThrownBy(() -> catalog.call(staged)).hasMessageContaining("without all its files");
+
+    catalog.call(
+        new JobCatalogCommand.StageFiles(
+            job.attempt(), 2, 1, new ChangedFiles(files.subList(1, 2), List.of(), List.of())));
+    assertThat(catalog.call(staged)).isInstanceOf(CommitReply.Published.class);
+    assertThat(s.files("t")).isEqualTo(files.subList(0, 2));
   }
 }

@@ -164,7 +164,7 @@ class JobCommandProcessorTest {
     catalog.state =
         new CatalogState(
             new CatalogImage(
-                image.head, image.unfinished, onlyKeys, image.lineages, image.schemas));
+                image.head, image.unfinished, List.of(), onlyKeys, image.lineages, image.schemas));
 
     assertThat(catalog.allJobs()).isEmpty();
     JobRecord first = ((SubmitReply.Repeated) submit("a", "k")).job();

@@ -5,19 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
@@ -28,6 +34,7 @@ import io.stowage.protocol.version.SoftwareRelease;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -45,12 +52,14 @@ class LargeManifestTest {
               .map(letter -> new RoutingPoint(List.of(new Value.Text(letter.repeat(30_000)))))
               .toList());
 
+  private int longestRequest;
   private final Catalog inMemory = new InMemoryCatalog(InstantSource.system());
   private final Catalog catalog =
       new Catalog() {
         @Override
         public <R> R call(CatalogRequest<R> request) {
           R reply = inMemory.call(request);
+          longestRequest = Math.max(longestRequest, CatalogRequestCodec.encode(request).length);
           assertThat(CatalogRequestCodec.encodeReply(request, reply).length)
               .isLessThan(RpcTransport.MAX_MESSAGE_BYTES / 4);
           return reply;
@@ -117,6 +126,42 @@ class LargeManifestTest {
       codes.add(new FileId(i / 10_000, i / 100 % 100, i % 100).hashCode());
     }
     assertThat(codes.size()).isGreaterThan(99_000);
+  }
+
+  @Test
+  void aChangeOfAllItsFilesIsCommittedInSmallEntries() {
+    TableManifest before = whole();
+    CatalogTestDriver.RunningJob job = s.start("t", "t");
+    List<TableChange.ChangeRows.Deletion> deletions =
+        IntStream.range(1, before.files().size())
+            .mapToObj(
+                i -> {
+                  DataFile file = before.files().get(i);
+                  var id = new FileId(job.attempt(), i, 0);
+                  return new TableChange.ChangeRows.Deletion(
+                      file.id(), new DataFile(id, file.interval(), 0, 1, 9, 0, file.holders()));
+                })
+            .toList();
+    Table table = before.table();
+    var change =
+        new TableChange.ChangeRows(
+            new TableChange.Append(
+                table.layoutVersion(),
+                table.layout(),
+                List.of(),
+                table.statistics().fields(),
+                List.of()),
+            deletions,
+            List.of(before.files().getFirst().id()),
+            List.of(),
+            List.of(Privilege.DELETE));
+    longestRequest = 0;
+    var commit =
+        new JobCatalogCommand.Commit(job.job(), job.attempt(), change, Map.of(), JobMetrics.NONE);
+    assertThat(new CommitSender(catalog).send(commit, SoftwareRelease.PAGED_FILES_VERSION))
+        .isInstanceOf(CommitReply.Published.class);
+    assertThat(longestRequest).isLessThan(RpcTransport.MAX_MESSAGE_BYTES / 8);
+    assertThat(whole().table().statistics().rows()).isEqualTo(9L * deletions.size());
   }
 
   private TableManifest whole() {

@@ -2,6 +2,7 @@ package io.stowage.coordinator.catalogclient;
 
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
@@ -40,6 +41,7 @@ public final class JobCatalogClient {
   private static final Duration ISOLATION_POLL_INTERVAL = Duration.ofMillis(500);
 
   private final Catalog catalog;
+  private final CommitSender commits;
   private final BatchedJobRequests batchedRequests;
   private final RetryingClusterView clusterView;
   private JobSubmission submission;
@@ -61,6 +63,7 @@ public final class JobCatalogClient {
       BatchedJobRequests batchedRequests,
       RetryingClusterView clusterView) {
     this.catalog = catalog;
+    this.commits = new CommitSender(catalog);
     this.batchedRequests = batchedRequests;
     this.clusterView = clusterView;
     this.submission = submission;
@@ -260,8 +263,9 @@ public final class JobCatalogClient {
   }
 
   public CommitReply commit(long attempt, TableChange change, JobMetrics jobMetrics) {
-    return catalog.call(
-        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics));
+    return commits.send(
+        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics),
+        clusterView.topology().clusterVersion());
   }
 
   public JobRecord finish(JobMetrics jobMetrics) {

@@ -9,9 +9,17 @@ import java.util.function.BiFunction;
  * starts several JVMs.
  */
 public final class SimulationRunner {
-  private static final BiFunction<Long, Boolean, SimulationResult> SCENARIO = load();
+  private static final ClassLoader LOADER = new ShimmingClassLoader();
+  private static final BiFunction<Long, Boolean, SimulationResult> SCENARIO =
+      load("SimulationScenario");
+  private static final BiFunction<Long, Boolean, SimulationResult> MAINTENANCE =
+      load("MaintenanceScenario");
 
   private SimulationRunner() {}
+
+  static synchronized SimulationResult runMaintenance(long seed) {
+    return MAINTENANCE.apply(seed, false);
+  }
 
   static synchronized SimulationResult run(long seed, boolean verbose) {
     return SCENARIO.apply(seed, verbose);
@@ -41,11 +49,11 @@ public final class SimulationRunner {
   }
 
   @SuppressWarnings("unchecked") // The class is the other loader's, so only the JDK's types fit.
-  private static BiFunction<Long, Boolean, SimulationResult> load() {
+  private static BiFunction<Long, Boolean, SimulationResult> load(String scenario) {
     try {
       return (BiFunction<Long, Boolean, SimulationResult>)
-          new ShimmingClassLoader()
-              .loadClass(SimulationRunner.class.getPackageName() + ".scenario.SimulationScenario")
+          LOADER
+              .loadClass(SimulationRunner.class.getPackageName() + ".scenario." + scenario)
               .getConstructor()
               .newInstance();
     } catch (ReflectiveOperationException e) {

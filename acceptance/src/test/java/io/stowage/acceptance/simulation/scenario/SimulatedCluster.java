@@ -5,6 +5,7 @@ import io.stowage.acceptance.simulation.machine.SimulatedDisk;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
@@ -25,6 +26,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -150,13 +153,17 @@ final class SimulatedCluster {
 
   /** Sends a command to the catalog as an operator would, and retries until it is answered. */
   void command(CatalogCommand<?> command) {
+    var _ = operate(remote -> remote.call(command));
+  }
+
+  /** Starts some work of an operator's with the catalog. */
+  Future<?> operate(Consumer<Catalog> work) {
     List<NodeAddress> seeds =
         catalog.nodes().stream().map(process -> address(process.name())).toList();
-    new SimulatedProcess(simulation, network, "operator", Optional.empty())
-        .start(
-            () ->
-                new RemoteCatalog(new RpcTransport(SECRETS), seeds, Duration.ofHours(1))
-                    .call(command));
+    return SimulationScenario.start(
+        new SimulatedProcess(simulation, network, "operator", Optional.empty()),
+        () ->
+            work.accept(new RemoteCatalog(new RpcTransport(SECRETS), seeds, Duration.ofHours(1))));
   }
 
   private static NodeAddress address(String name) {

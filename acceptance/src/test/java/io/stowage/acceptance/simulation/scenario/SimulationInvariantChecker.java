@@ -52,6 +52,8 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   /** By job, the files that it may still read or publish. */
   private final Map<Long, List<DataFile>> pinned = new HashMap<>();
 
+  private List<DataFile> backedUp = List.of();
+
   SimulationInvariantChecker(SimulationEventLoop simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
     this.cluster = cluster;
@@ -91,6 +93,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
         }
       }
       case JobCatalogCommand.Finish finish -> layouts.finished(finish.job());
+      case ReplicaCatalogCommand.PinBackup _ when reply.equals(1) -> backedUp = currentFiles();
       case JobCatalogCommand.TakeOver _ ->
           ((List<?>) reply).forEach(job -> tookOver((JobRecord) job));
       case ReplicaCatalogCommand.AddReplicas _, MembershipCatalogCommand.ReportInventory _ ->
@@ -178,6 +181,16 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
                 !file.readers()
                     .containsAll(file.holders().stream().filter(topology::serves).toList()))
         .map(file -> "a holder of a file never got its deletion vector: " + file);
+  }
+
+  /** Every file of the tables and of the latest backup must be on the disks of two machines. */
+  void checkAnyMachineMayBeLost() {
+    for (DataFile file : Stream.concat(currentFiles().stream(), backedUp.stream()).toList()) {
+      simulation.check(
+          machines(disk -> disk.has(nameOf(file))) >= Copyset.SAFE_COPIES,
+          "the loss of one machine would lose a file",
+          file.id());
+    }
   }
 
   private void checkNoFallback(CatalogCommand<?> command) {

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -44,12 +45,20 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
   /** Longer than every fault that has begun, and than the delay of every message. */
   private static final Duration AFTERMATH = Duration.ofSeconds(35);
 
-  private interface ClientTask {
+  interface ClientTask {
     void run() throws InterruptedException;
   }
 
   @Override
   public SimulationResult apply(Long seed, Boolean verbose) {
+    return resultOf(
+        seed,
+        verbose,
+        simulation -> run(simulation, seed % 2 == 1, seed % 3 == 2 ? TRANSACTORS : List.of()));
+  }
+
+  static SimulationResult resultOf(
+      long seed, boolean verbose, Consumer<SimulationEventLoop> scenario) {
     SimulationEventLoop simulation = SimulationEventLoop.begin(seed, verbose);
     Thread.UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
     Thread.setDefaultUncaughtExceptionHandler(
@@ -59,7 +68,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
                     ? broken
                     : new AssertionError("a thread died of " + e, e)));
     try {
-      run(simulation, seed % 2 == 1, seed % 3 == 2 ? TRANSACTORS : List.of());
+      scenario.accept(simulation);
       return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.empty());
     } catch (AssertionError | RuntimeException e) {
       return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.of(e));
@@ -185,7 +194,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     }
   }
 
-  private static void heal(SimulationEventLoop simulation, SimulationInvariantChecker checker) {
+  static void heal(SimulationEventLoop simulation, SimulationInvariantChecker checker) {
     for (long left = TIME_TO_HEAL.toSeconds(); checker.remainingProblem().isPresent(); left--) {
       if (left == 0) {
         throw new AssertionError(checker.remainingProblem().orElseThrow());
@@ -194,13 +203,13 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     }
   }
 
-  private static void finish(SimulationEventLoop simulation, List<Future<?>> tasks) {
+  static void finish(SimulationEventLoop simulation, List<Future<?>> tasks) {
     if (!simulation.runUntil(() -> tasks.stream().allMatch(Future::isDone), TIME_TO_HEAL)) {
       throw new AssertionError("a client never got an outcome");
     }
   }
 
-  private static Future<?> start(SimulatedProcess process, ClientTask task) {
+  static Future<?> start(SimulatedProcess process, ClientTask task) {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     process.start(
         () -> {

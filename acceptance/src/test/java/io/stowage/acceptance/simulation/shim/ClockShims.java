@@ -157,4 +157,9 @@ public final class ClockShims {
       }
     }
   }
+
+  /** Only for callers that poll, since nothing can end this wait early. */
+  public static void parkNanos(long nanos) throws InterruptedException {
+    sleep(Duration.ofNanos(nanos));
+  }
 }

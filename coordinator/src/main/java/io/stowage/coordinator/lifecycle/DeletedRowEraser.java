@@ -1,14 +1,18 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.TableManifest;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
@@ -28,6 +32,8 @@ import java.util.stream.Collectors;
  * @param jobs runs a further job to its end
  */
 record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
+  private static final int MOST_READINGS = 16;
+
   /** To be called once a statement's own job has succeeded. */
   void complete(StatementRequest request) {
     if (request.statement() instanceof SqlStatement.CompactTable compact
@@ -43,11 +49,26 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
   }
 
   private Set<FileId> filesWithDeletedRows(String table) {
-    return catalog.call(new CatalogQuery.ReadManifest(table)).stream()
+    return manifestOf(table).stream()
         .flatMap(manifest -> manifest.files().stream())
         .filter(file -> file.deletedRows() > 0)
         .map(DataFile::id)
         .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Empty only if the table has been dropped. */
+  private Optional<TableManifest> manifestOf(String table) {
+    int version = catalog.topology().clusterVersion();
+    for (int i = 0; i < MOST_READINGS; i++) {
+      Optional<TableManifest> manifest = ManifestReader.current(catalog, table, version);
+      if (manifest.isPresent() || catalog.tables(List.of(table)).find(table).isEmpty()) {
+        return manifest;
+      }
+    }
+    throw new StowageException(
+        SqlState.SERIALIZATION_FAILURE,
+        "table \"%s\" keeps changing, and may still hold deleted rows; compact it again"
+            .formatted(table));
   }
 
   /** Their tables may have other owners, so these are jobs of the system. */

@@ -1,13 +1,17 @@
 package io.stowage.optimizer;
 
 import io.stowage.model.expr.Column;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.optimizer.property.RequiredProperties;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,6 +45,14 @@ record DraftJobPlan(
         PhysicalToLogical.of(plan.root()),
         finished.stream().collect(Collectors.toMap(id -> id, plan::materialized)),
         Map.of());
+  }
+
+  /** The slices of the table that the job writes, if it declares them. */
+  Optional<Scheme> declaredSlices() {
+    return root.operator() instanceof LogicalWrite write
+            && write.partitioning().orElse(null) instanceof TablePartitioning.Partitioned declared
+        ? Optional.of(declared.slices())
+        : Optional.empty();
   }
 
   boolean hasUndecidedLayouts() {

@@ -72,7 +72,8 @@ final class OptimizerSearchPass {
                 reuse && settings.broadcast(),
                 feedback.unbroadcastable(),
                 feedback.bounds(),
-                settings.inheritBounds()));
+                settings.inheritBounds(),
+                draft.declaredSlices()));
   }
 
   /**

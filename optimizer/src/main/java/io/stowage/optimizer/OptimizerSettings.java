@@ -10,8 +10,9 @@ import io.stowage.optimizer.transform.TransformationMode;
  * @param trustContents whether the plan may rely on the tables' contents, such as unique keys. Any
  *     write to those tables then makes the plan stale.
  * @param budget how many alternatives the search may cost for a large job
- * @param inheritBounds whether a new table may record the range bounds of a table that the plan
- *     reads, which are values of its rows
+ * @param inheritBounds whether the range bounds of a table that the plan reads may divide other
+ *     rows, in an exchange or a new table. They are values of its rows, and where a row lands tells
+ *     of them.
  */
 public record OptimizerSettings(
     PlannerMode planner,

@@ -175,7 +175,9 @@ final class SearchTest {
               DraftJobPlan.of(query).firstFreeColumnId());
       rules =
           new ImplementationRules(
-              memo, new ImplementationRulePolicy(true, true, Set.of(), Optional.empty(), true));
+              memo,
+              new ImplementationRulePolicy(
+                  true, true, Set.of(), Optional.empty(), true, Optional.empty()));
     }
 
     double cost() {

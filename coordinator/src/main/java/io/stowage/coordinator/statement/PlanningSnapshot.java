@@ -18,10 +18,13 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
@@ -35,6 +38,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * The tables and the topology that a statement is planned against.
@@ -140,7 +144,7 @@ public record PlanningSnapshot(
   }
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings wanted) {
-    OptimizerSettings settings = closed.isEmpty() ? wanted : wanted.withoutInheritedBounds();
+    OptimizerSettings settings = hasHiddenBounds() ? wanted.withoutInheritedBounds() : wanted;
     ClusterShape cluster = cluster();
     PlanSizeLimit.check(query, cluster);
     external.prepareFor(query);
@@ -149,6 +153,20 @@ public record PlanningSnapshot(
         settings,
         AdaptiveThresholds.of(cluster.workerMemory()),
         new ExternalData(external.opened(), Optional.empty()));
+  }
+
+  private boolean hasHiddenBounds() {
+    return closed.stream()
+        .flatMap(name -> tables.find(name).stream())
+        .flatMap(
+            table ->
+                Stream.concat(
+                    Stream.of(table.layout()),
+                    table.secondLayouts().stream().map(SecondLayout::layout)))
+        .anyMatch(
+            layout ->
+                layout.partitioning() instanceof TablePartitioning.Partitioned partitioned
+                    && partitioned.scheme().routing() instanceof Routing.Range);
   }
 
   void requireWorker() {

@@ -108,6 +108,9 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
         CREATE TABLE filled (id INTEGER, pin TEXT) PARTITIONED BY RANGE (pin) PARTITIONS 4;
         INSERT INTO filled TABLE mine;
         CREATE TABLE grouped AS SELECT pin, count(*) FROM mine GROUP BY pin;
+        CREATE TABLE own (id INTEGER, pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('open3');
+        INSERT INTO own TABLE mine;
+        UPDATE own SET id = mine.id + 1 FROM mine WHERE mine.pin = own.pin;
         CREATE TABLE again AS TABLE plain""");
     assertThat(eve.run("SELECT layout FROM system.tables")).doesNotContain("secret");
     assertThat(eve.run("SELECT pin FROM ordered")).isEqualTo("open2\nopen4");
@@ -134,6 +137,26 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
             "SELECT * FROM kept JOIN probe USING (k)")) {
       eve.run(query);
       assertThat(eve.lastJob("shuffled_bytes")).as(query).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void theReadersOwnRowsAreNotDividedAtHiddenBounds() {
+    client.run("CREATE OR REPLACE VIEW mine AS SELECT id, pin FROM staff WHERE id <> 3");
+    // Any range partition has either all of these rows or none, and so tells where they belong.
+    eve.run(
+        """
+        SET broadcast = off;
+        CREATE TABLE probe AS SELECT 'a' || i AS pin FROM generate_series(1, 400) g(i)""");
+    for (String own : List.of("probe", "(SELECT DISTINCT pin FROM probe)")) {
+      eve.run(
+          "CREATE OR REPLACE TABLE sorted AS SELECT pin FROM %s p LEFT JOIN mine USING (pin)"
+              .formatted(own));
+      assertThat(
+              eve.run(
+                  "SELECT max(row_count) < 400 OR count(*) = 1 FROM system.partitions WHERE table_name = 'sorted'"))
+          .as(own)
+          .isEqualTo("t");
     }
   }
 

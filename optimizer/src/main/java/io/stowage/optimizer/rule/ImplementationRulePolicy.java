@@ -14,14 +14,17 @@ import java.util.Set;
  * @param unbroadcastable materialized outputs that were measured and found too large to broadcast
  * @param bounds the scheme that replaces the job's open range scheme, once its rows have been
  *     sampled
- * @param inheritBounds whether a new table may record range bounds other than those
+ * @param inheritBounds whether the range bounds of the tables that are read may divide other rows
+ *     too
+ * @param declared the slices that the job's write declares
  */
 public record ImplementationRulePolicy(
     boolean reuse,
     boolean broadcast,
     Set<Integer> unbroadcastable,
     Optional<Scheme> bounds,
-    boolean inheritBounds) {
+    boolean inheritBounds,
+    Optional<Scheme> declared) {
 
   /** The scheme itself, unless it is open and has had its bounds chosen. */
   Scheme closed(Scheme scheme) {
@@ -30,11 +33,12 @@ public record ImplementationRulePolicy(
         : scheme;
   }
 
-  /** Whether a table that declares no partitioning may be given this scheme. */
-  boolean mayRecord(Scheme scheme) {
+  /** Whether rows may be exchanged by this scheme, and a new table may record it. */
+  boolean mayDivideBy(Scheme scheme) {
     return inheritBounds
         || scheme.routing() instanceof Routing.Hash
         || scheme.isOpen()
+        || declared.equals(Optional.of(scheme))
         || bounds.equals(Optional.of(scheme));
   }
 

@@ -1,6 +1,8 @@
 package io.stowage.optimizer.rule;
 
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
@@ -19,6 +21,7 @@ import io.stowage.optimizer.memo.MemoExpression;
 import io.stowage.optimizer.memo.StoredJoinReads;
 import io.stowage.optimizer.property.RequiredDistribution;
 import io.stowage.optimizer.search.AlternativeGenerator;
+import io.stowage.optimizer.search.OperatorAlternative;
 import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.PlanAlternative;
 import java.util.List;
@@ -35,8 +38,10 @@ public final class ImplementationRules implements AlternativeGenerator {
   private final WindowImplementationRule windows;
   private final LimitImplementationRule limits;
   private final SinkImplementationRules sinks;
+  private final ImplementationRulePolicy policy;
 
   public ImplementationRules(Memo memo, ImplementationRulePolicy policy) {
+    this.policy = policy;
     enforcers = new SortAndExchangeEnforcers(memo, policy);
     scans = new ScanRules(memo);
     secondLayouts = new SecondLayoutScanRule(memo.secondLayoutReads());
@@ -51,7 +56,7 @@ public final class ImplementationRules implements AlternativeGenerator {
   @Override
   public List<PlanAlternative> enforcers(OptimizationGoal goal) {
     return goal.mayMove()
-        ? both(enforcers.movements(goal), secondLayouts.movingMissingRows(goal))
+        ? allowed(both(enforcers.movements(goal), secondLayouts.movingMissingRows(goal)))
         : enforcers.sorts(goal);
   }
 
@@ -77,12 +82,31 @@ public final class ImplementationRules implements AlternativeGenerator {
           both(
               joins.alternatives(goal, join, expression.inputs()),
               readsOfStoredJoins(goal, expression));
-      case Aggregate aggregate -> aggregates.alternatives(goal, aggregate, expression.input());
-      case Window window -> windows.alternatives(goal, window, expression.input());
+      case Aggregate aggregate ->
+          allowed(aggregates.alternatives(goal, aggregate, expression.input()));
+      case Window window -> allowed(windows.alternatives(goal, window, expression.input()));
       case Limit limit -> limits.alternatives(goal, limit, expression.input());
       case ResultSink result -> sinks.result(result, expression.input());
       case LogicalWrite write -> sinks.write(write, expression.input());
     };
+  }
+
+  /**
+   * Leaves out the alternatives with an exchange by range bounds that the job's user may not see.
+   */
+  private List<PlanAlternative> allowed(List<PlanAlternative> alternatives) {
+    return policy.inheritBounds()
+        ? alternatives
+        : alternatives.stream().filter(this::isAllowed).toList();
+  }
+
+  private boolean isAllowed(PlanAlternative alternative) {
+    if (!(alternative instanceof OperatorAlternative step)) {
+      return true;
+    }
+    return step.operator() instanceof Exchange(ExchangeKind.Repartition movement)
+        ? policy.mayDivideBy(movement.scheme())
+        : step.inputs().stream().allMatch(this::isAllowed);
   }
 
   private List<PlanAlternative> readsOfStoredJoins(OptimizationGoal goal, MemoExpression join) {

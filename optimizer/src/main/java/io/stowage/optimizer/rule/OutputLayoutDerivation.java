@@ -36,7 +36,7 @@ final class OutputLayoutDerivation {
 
   TablePartitioning partitioning(
       RequiredDistribution.Routed routed, ImplementationRulePolicy policy) {
-    return routed.keys().stream().allMatch(this::has) && policy.mayRecord(routed.scheme())
+    return routed.keys().stream().allMatch(this::has) && policy.mayDivideBy(routed.scheme())
         ? new TablePartitioning.Partitioned(
             routed.scheme(), routed.keys().stream().map(this::fieldOf).toList(), routed.scheme())
         : new TablePartitioning.Unpartitioned(Math.max(2, routed.scheme().partitions()));

@@ -159,9 +159,7 @@ final class ParquetValueConverter {
 
   static StowageException outOfRange(DataType type) {
     return new StowageException(
-        type.isDateOrTime()
-            ? SqlState.DATETIME_FIELD_OVERFLOW
-            : SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
         "a value is out of range for its type " + type);
   }
 
@@ -184,7 +182,7 @@ final class ParquetValueConverter {
               Math.floorDiv(LittleEndianBytes.getLong(bytes, 0), 1000));
       return new Value.Whole(checkedMoment(DataType.TIMESTAMP, micros));
     } catch (ArithmeticException _) {
-      throw outOfRange(DataType.TIMESTAMP);
+      throw momentOutOfRange(DataType.TIMESTAMP);
     }
   }
 
@@ -194,9 +192,9 @@ final class ParquetValueConverter {
         type.equals(DataType.DATE)
             ? FIRST_DAY <= value && value <= LAST_DAY
             : FIRST_MICROSECOND <= value && value < Long.MAX_VALUE;
-    if (!fits) {
-      throw outOfRange(type);
-    }
-    return value;
+    if (!fits) { throw momentOutOfRange(type); } return value; }
+
+  private static StowageException momentOutOfRange(DataType type) {
+    return new StowageException(SqlState.DATETIME_FIELD_OVERFLOW, "a value is out of range for its type " + type);
   }
 }

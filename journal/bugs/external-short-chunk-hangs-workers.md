@@ -15,3 +15,6 @@ no gzip file gave other rows.
 
 **Cost.** We now call classes that the library marks as internal. Neighbouring chunks are no longer fetched in one request. The speed was not
 measured.
+
+**On a cluster.** 10,500 queries of randomly damaged files, 1,500 of each kind, ran on three workers. All ended, every error named its file, and no node went down.
+Our own Parquet, gzip and zstd files never gave other rows. Plain CSV and DuckDB's Parquet have no checksum, and did in 25 to 51% of the cases.

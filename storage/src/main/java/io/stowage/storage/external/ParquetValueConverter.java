@@ -159,8 +159,7 @@ final class ParquetValueConverter {
 
   static StowageException outOfRange(DataType type) {
     return new StowageException(
-        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-        "a value is out of range for its type " + type);
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a value is out of range for its type " + type);
   }
 
   static Vector binaries(ParquetValues stored, DataType type, Function<byte[], Value> meaning) {
@@ -192,9 +191,14 @@ final class ParquetValueConverter {
         type.equals(DataType.DATE)
             ? FIRST_DAY <= value && value <= LAST_DAY
             : FIRST_MICROSECOND <= value && value < Long.MAX_VALUE;
-    if (!fits) { throw momentOutOfRange(type); } return value; }
+    if (!fits) {
+      throw momentOutOfRange(type);
+    }
+    return value;
+  }
 
   private static StowageException momentOutOfRange(DataType type) {
-    return new StowageException(SqlState.DATETIME_FIELD_OVERFLOW, "a value is out of range for its type " + type);
+    return new StowageException(
+        SqlState.DATETIME_FIELD_OVERFLOW, "a value is out of range for its type " + type);
   }
 }

@@ -13,3 +13,4 @@
 refusal and a definite success: `aJobThatIsPublishingCannotBeCancelled`, and `IcebergWriteTest.aJobCannotBeCancelledInTheCatalogDuringItsCommit`.
 
 **Cost.** A job whose store is gone for good ends only when its location is dropped.
+Below cluster version 5, CANCEL JOB still records 40003, and the job's own client is now told that too, where it used to get 57014.

@@ -16,3 +16,6 @@ refused. It dates it after the return, and checks the same.
 
 **Cost.** Each file that is moved is read once more on each of its holders, at up to 64 MB a second for a worker. From cluster version 5 on,
 `DropSurplusReplicas` is applied by the stricter rule.
+
+The script keeps the scrubber away with 400 empty tables. Since the scrubber goes by files, those no longer delay it. The script held before that change
+too, and `RepairAroundFaultsTest`, which replaces it, has no scrubber.

@@ -17,5 +17,7 @@ and now assert the new one: `TransactionsTest.aKeyedJobThatStartsATransactionIsP
 `SqlStatementExecutionTest.rollbackIsAnErrorOnlyAfterAWrite`, and the last lines of `IcebergWriteTest.aRollbackDoesNotPretendToUndoACommit` (now
 `aKeyedTransactionThatIsSentAgainAppendsOnce`).
 
+The promise check's form `driver` took the INSERT for the step that publishes, and so called a transaction confirmed whose COMMIT had failed. It now takes the COMMIT.
+
 **Cost.** A keyed write after a driver's BEGIN now needs its COMMIT, takes three more log entries, and can get 40001. Two keys with writes in one
 transaction or message are refused with 25001.

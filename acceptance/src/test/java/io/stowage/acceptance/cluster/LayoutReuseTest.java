@@ -1,5 +1,7 @@
 package io.stowage.acceptance.cluster;
 
+import java.sql.Connection;
+import java.sql.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -100,11 +102,7 @@ final class LayoutReuseTest {
         () -> repeat(inserts / 2, "INSERT INTO raced SELECT * FROM eights"),
         () -> repeat(inserts / 2, "INSERT INTO raced SELECT * FROM twelves"),
         () ->
-            repeat(
-                1,
-                changes.stream()
-                    .map(change -> "ALTER TABLE raced " + change)
-                    .collect(Collectors.joining(";"))));
+            oneByOne(changes.stream().map(change -> "ALTER TABLE raced " + change).toList()));
 
     assertJoinsInPlace("raced", "eights", (inserts + 1L) * ROWS, (inserts + 1) * SUM_OF_KEYS);
   }
@@ -150,11 +148,7 @@ final class LayoutReuseTest {
     together(
         () -> {
           try {
-            return repeat(
-                1,
-                IntStream.rangeClosed(1, 15)
-                    .mapToObj(replace::formatted)
-                    .collect(Collectors.joining(";")));
+            return oneByOne(IntStream.rangeClosed(1, 15).mapToObj(replace::formatted).toList());
           } finally {
             writing.set(false);
           }
@@ -169,6 +163,16 @@ final class LayoutReuseTest {
         });
 
     assertThat(seen).hasSizeGreaterThan(1).allMatch(state -> state.startsWith(ROWS + "|0|"));
+  }
+
+  /** Each is published by itself, as it would not be if they were sent together. */
+  private static boolean oneByOne(List<String> statements) throws SQLException {
+    try (Connection connection = cluster.connect(); Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+    return true;
   }
 
   private static void create(String table, String partitions) throws SQLException {

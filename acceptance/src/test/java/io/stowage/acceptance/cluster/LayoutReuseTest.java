@@ -1,11 +1,11 @@
 package io.stowage.acceptance.cluster;
 
-import java.sql.Connection;
-import java.sql.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -101,8 +101,7 @@ final class LayoutReuseTest {
     together(
         () -> repeat(inserts / 2, "INSERT INTO raced SELECT * FROM eights"),
         () -> repeat(inserts / 2, "INSERT INTO raced SELECT * FROM twelves"),
-        () ->
-            oneByOne(changes.stream().map(change -> "ALTER TABLE raced " + change).toList()));
+        () -> oneByOne(changes.stream().map(change -> "ALTER TABLE raced " + change).toList()));
 
     assertJoinsInPlace("raced", "eights", (inserts + 1L) * ROWS, (inserts + 1) * SUM_OF_KEYS);
   }
@@ -167,7 +166,8 @@ final class LayoutReuseTest {
 
   /** Each is published by itself, as it would not be if they were sent together. */
   private static boolean oneByOne(List<String> statements) throws SQLException {
-    try (Connection connection = cluster.connect(); Statement statement = connection.createStatement()) {
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
       for (String sql : statements) {
         statement.execute(sql);
       }

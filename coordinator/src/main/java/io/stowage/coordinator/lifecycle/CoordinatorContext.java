@@ -30,6 +30,7 @@ import io.stowage.model.limit.TempQuota;
 import io.stowage.model.table.TableManifest;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
@@ -98,7 +99,11 @@ record CoordinatorContext(
                         request
                             .jobSettings()
                             .timeZone()
-                            .apply(() -> planner.plan(request, input, job))))
+                            .apply(
+                                () ->
+                                    BindingEnvironment.inStatement(
+                                        request.statementStart(),
+                                        () -> planner.plan(request, input, job)))))
         .through(snapshot.views());
   }
 

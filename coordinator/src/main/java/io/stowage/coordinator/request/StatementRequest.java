@@ -15,6 +15,7 @@ import java.util.Optional;
  *
  * @param parsing how long its text took to parse, which counts as planning
  * @param transactionStart what {@code now()} gives, if that is not the time of the statement
+ * @param statementStart what {@code statement_timestamp()} gives, if that is not {@code now()}
  * @param context as in {@link SubmissionFingerprint}
  * @param onlyWrite for the COMMIT of a transaction with one write, that write's fingerprint
  */
@@ -24,6 +25,7 @@ public record StatementRequest(
     List<ParameterValue> parameters,
     Duration parsing,
     Optional<Instant> transactionStart,
+    Optional<Instant> statementStart,
     Optional<String> context,
     Optional<SubmissionFingerprint> onlyWrite) {
   public static final String SYSTEM_SCHEMA = "system.";
@@ -43,6 +45,7 @@ public record StatementRequest(
         statement,
         parameters,
         parsing,
+        Optional.empty(),
         Optional.empty(),
         Optional.empty(),
         Optional.empty());
@@ -72,7 +75,14 @@ public record StatementRequest(
 
   public StatementRequest with(JobSettings other) {
     return new StatementRequest(
-        other, statement, parameters, parsing, transactionStart, context, onlyWrite);
+        other,
+        statement,
+        parameters,
+        parsing,
+        transactionStart,
+        statementStart,
+        context,
+        onlyWrite);
   }
 
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */

@@ -17,6 +17,7 @@ import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
+import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.PasswordHashing;
@@ -28,6 +29,7 @@ import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -413,6 +415,9 @@ public final class ClientSession implements AutoCloseable {
           parameters,
           parsed,
           settings.transactionStart(),
+          inTransaction() && !transaction.isImplicit()
+              ? Optional.of(Instant.now())
+              : Optional.empty(),
           transaction.keysCoverContext()
               ? Optional.of(contextOf(statement, resolved))
               : Optional.empty(),
@@ -488,8 +493,11 @@ public final class ClientSession implements AutoCloseable {
         .<StatementReply>map(
             query ->
                 new StatementReply.Rows(
-                    catalogQueries.run(
-                        request.jobSettings(), query, request.parameters(), cancellation)))
+                    BindingEnvironment.inStatement(
+                        request.statementStart(),
+                        () ->
+                            catalogQueries.run(
+                                request.jobSettings(), query, request.parameters(), cancellation))))
         .orElseGet(() -> executor.execute(request, cancellation));
   }
 

@@ -92,6 +92,7 @@ final class TransactionFingerprint {
                 digest,
                 Duration.ZERO,
                 Optional.empty(),
+                Optional.empty(),
                 contexts,
                 write);
     try {

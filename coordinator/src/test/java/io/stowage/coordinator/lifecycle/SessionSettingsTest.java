@@ -70,6 +70,7 @@ class SessionSettingsTest extends InMemoryClusterTestBase {
     String start = client.run("BEGIN; SELECT now()");
     client.run("CREATE TABLE t AS SELECT now() AS at");
     assertThat(client.run("TABLE t")).isEqualTo(start);
+    assertThat(client.run("SELECT at < statement_timestamp() FROM t")).isEqualTo("t");
     assertThat(client.run("SELECT now() FROM pg_catalog.pg_class LIMIT 1")).isEqualTo(start);
     assertThat(client.run("COMMIT; SELECT now()")).isNotEqualTo(start);
   }

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What a query is bound against: the tables, the parameters' values, the time and the user.
@@ -20,6 +21,17 @@ import java.util.Optional;
  */
 public record BindingEnvironment(
     TableLookup tables, List<BoundExpression> parameters, Instant now, String user) {
+  private static final ScopedValue<Instant> STATEMENT_START = ScopedValue.newInstance();
+
+  /**
+   * Does some binding for a statement that began later than {@code now}, its transaction's start.
+   */
+  public static <T> T inStatement(Optional<Instant> start, Supplier<T> work) {
+    return start.isPresent()
+        ? ScopedValue.where(STATEMENT_START, start.get()).call(work::get)
+        : work.get();
+  }
+
   BoundExpression parameter(SqlToken token) {
     int number = Integer.parseInt(token.value());
     if (number < 1 || number > parameters.size()) {
@@ -34,8 +46,10 @@ public record BindingEnvironment(
    */
   public Optional<BoundExpression> sessionValue(String function) {
     return switch (function) {
-      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" ->
+      case "now", "current_timestamp", "transaction_timestamp" ->
           Optional.of(BoundExpression.of(timestamp()));
+      case "statement_timestamp" ->
+          Optional.of(BoundExpression.of(timestamp(STATEMENT_START.orElse(now))));
       case "localtimestamp" ->
           Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.TIMESTAMP)));
       case "current_date" ->
@@ -47,7 +61,11 @@ public record BindingEnvironment(
   }
 
   private Literal timestamp() {
-    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+    return timestamp(now);
+  }
+
+  private static Literal timestamp(Instant time) {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, time);
     return new Literal(new Value.Whole(micros), DataType.TIMESTAMPTZ);
   }
 }

@@ -32,6 +32,11 @@ public final class CatalogMemoryLimit {
   /** The capacity of a command that is applied without limits. */
   public static final long NONE = 0;
 
+  /** A request of this size is taken however full the catalog is. */
+  public static final long SMALL_REQUEST_BYTES = 4 << 20;
+
+  private static final int REQUEST_COPIES = 16;
+
   /** The heap that is not for objects: the history of jobs, the log's cache, and requests. */
   private static final long OTHER_BYTES = 96 << 20;
 
@@ -57,6 +62,15 @@ public final class CatalogMemoryLimit {
   /** The capacity of the command that is being applied. */
   public long capacity() {
     return capacity;
+  }
+
+  /**
+   * The largest request that a member can take beside so much metadata. It holds one many times
+   * over: as it arrived, decoded, in its log, and on its way to each other member.
+   */
+  public static long largestRequest(long heapBytes, long usedBytes) {
+    return Math.max(
+        SMALL_REQUEST_BYTES, (heapBytes - OTHER_BYTES / 2 - usedBytes) / REQUEST_COPIES);
   }
 
   /** Sets the capacity for the command that is about to be applied. */
@@ -161,7 +175,7 @@ public final class CatalogMemoryLimit {
     }
   }
 
-  private long usedBytes() {
+  public long usedBytes() {
     return objects.tables().heapBytes()
         + objects.definitions().heapBytes()
         + (long) MetadataSize.ENTRY * objects.accessControl().countGrants()

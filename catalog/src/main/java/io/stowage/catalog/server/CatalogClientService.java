@@ -9,6 +9,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
@@ -131,6 +132,7 @@ final class CatalogClientService {
   }
 
   private CatalogReply answerHere(CatalogCall call) {
+    requireRoomForRequest(call.getRequest().size());
     CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
     return runningMember
         .get()
@@ -225,5 +227,27 @@ final class CatalogClientService {
 
   private static CatalogReply answered(ByteString answer) {
     return CatalogReply.newBuilder().setAnswer(answer).build();
+  }
+
+  /** A refusal here changes nothing, so the members need not agree on it. */
+  private void requireRoomForRequest(int bytes) {
+    if (bytes <= CatalogMemoryLimit.SMALL_REQUEST_BYTES) {
+      return;
+    }
+    long largest =
+        runningMember
+            .get()
+            .flatMap(member -> member.replica().currentState())
+            .map(
+                state ->
+                    CatalogMemoryLimit.largestRequest(
+                        Runtime.getRuntime().maxMemory(), state.usedBytes()))
+            .orElse(Long.MAX_VALUE);
+    if (bytes > largest) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a request of %,d bytes is more than the catalog has room for; use a shorter statement or fewer files, or give its members more memory"
+              .formatted(bytes));
+    }
   }
 }

@@ -244,6 +244,11 @@ public final class CatalogState {
     return (R) answer.get();
   }
 
+  /** The heap that tables, views and grants take. */
+  public synchronized long usedBytes() {
+    return workspaces.memory().usedBytes();
+  }
+
   /** Empty until a node has registered. It never falls, and reading it takes no lock. */
   public OptionalInt clusterVersion() {
     int version = nodes.clusterVersion();

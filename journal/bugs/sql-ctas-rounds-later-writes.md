@@ -6,8 +6,7 @@
 
 **Cause.** The column got the narrowest type of its expression, and nothing recorded that the user had not written that scale.
 
-**Fix.** The binder carries a `TypeDetail` with each expression. A DECIMAL without a declared scale becomes a column of 38 digits with 16 places (10
-for a sum) and `fewestPlaces`. Writes to it use `EXACT_CAST`, which fails with 22003 rather than round. Results and casts to text drop the zeros
+**Fix.** The binder carries a `TypeDetail` with each expression. A DECIMAL without a declared scale becomes a column of 38 digits with 16 places (10 for a sum of BIGINTs) and `fewestPlaces`. Writes to it use `EXACT_CAST`, which fails with 22003 rather than round. Results and casts to text drop the zeros
 beyond `fewestPlaces`, so 30.15 still shows as 30.15.
 `stowage export` to a local file counts the places that such a column shows, in one more pass, and gives the file that scale. Widening a column only when a write needs it was rejected: files, statistics, bounds and hashes
 all depend on the scale.

@@ -57,3 +57,6 @@ INSERT INTO rates VALUES (5, 0.123456789);
 SELECT rate * rate FROM rates WHERE id = 5;
 CREATE TABLE huge AS SELECT 123456789012345678901234567890 AS n;
 SELECT n FROM huge;
+CREATE TABLE chosen AS SELECT CASE WHEN id = 1 THEN price END AS a, first_value(price) OVER () AS b, nullif(price, 0) AS c, coalesce(price, price) AS d, sum(price) OVER () AS e FROM prices;
+UPDATE chosen SET a = 0.125, b = 0.125, c = 0.125, d = 0.125, e = 10 / 7.0;
+SELECT DISTINCT a, b, c, d, e FROM chosen;

@@ -48,7 +48,8 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
     if (call.withinGroup().isPresent() && !AggregateFunctionResolver.isOrdered(name)) {
       throw error(SqlState.UNDEFINED_FUNCTION, name + " takes no WITHIN GROUP");
     }
-    return call.over().map(this::windowed).orElseGet(this::aggregate);
+    BoundExpression result = call.over().map(this::windowed).orElseGet(this::aggregate);
+    return result.with(result.detail().computed());
   }
 
   private BoundExpression scalar(String name) {

@@ -140,6 +140,7 @@ public final class ConditionalFunctionResolver {
       value = BoundExpression.of(TypeCoercion.typedLike(value, typed.type()));
     }
     return choose(
-        new FunctionArguments("nullif", List.of(equal, BoundExpression.Untyped.NULL, value)));
+            new FunctionArguments("nullif", List.of(equal, BoundExpression.Untyped.NULL, value)))
+        .with(value.detail());
   }
 }

@@ -50,11 +50,14 @@ final class DecimalTypeRules {
     return of(whole, Math.max(a.scale(), Math.clamp(MAX - whole, FEWEST_PLACES, USUAL_PLACES)));
   }
 
-  /** All 38 digits, with as many places as a quotient of this type would have. */
+  /** All 38 digits, with places for a quotient unless the whole digits may need them. */
   static DataType widest(DataType type) {
     // At the full precision, a type no longer says how many whole digits its values have.
-    int room = type.precision() < MAX ? MAX - whole(type) : MAX;
-    return DataType.decimal(MAX, Math.min(room, quotient(type, DataType.decimal(1, 0)).scale()));
+    int room =
+        type.precision() < MAX
+            ? MAX - whole(type)
+            : type.scale() == 0 ? FEWEST_PLACES : USUAL_PLACES;
+    return DataType.decimal(MAX, Math.max(type.scale(), Math.min(room, USUAL_PLACES)));
   }
 
   /** With one more whole digit, for 9.9 rounds to 10. */

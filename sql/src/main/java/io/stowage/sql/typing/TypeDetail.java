@@ -43,6 +43,11 @@ public sealed interface TypeDetail {
   /** A CHAR(n), held without trailing spaces. */
   record Padded(OptionalInt length) implements TypeDetail {}
 
+  /** That of a function's result, for which nobody has declared a scale. */
+  default TypeDetail computed() {
+    return this == Simple.DECLARED_SCALE ? Simple.NONE : this;
+  }
+
   static TypeDetail of(Field field) {
     FieldConstraints rules = field.rules();
     return rules.fewestPlaces().isPresent()
@@ -67,7 +72,8 @@ public sealed interface TypeDetail {
     List<TypeDetail> details = present.stream().map(BoundExpression::detail).distinct().toList();
     if (details.size() == 1
         && present.stream().map(BoundExpression::typeName).distinct().count() == 1) {
-      return details.getFirst();
+      // As in PostgreSQL, a scale stays declared only if no branch is a bare NULL.
+      return present.size() < terms.size() ? details.getFirst().computed() : details.getFirst();
     }
     if (details.contains(Simple.JSONB)) {
       return Simple.JSONB;

@@ -15,3 +15,6 @@ left open by SQL:
   [A fixed scale for the latter](sql-decimal-math-in-doubles.md) would lose more.
 - A literal beyond 38 digits with few significant ones, such as `1e308`, stays a DOUBLE, since that is how DOUBLEs are written.
 - Which of two equal zeros a group shows, and which expressions are skipped.
+
+**The fuzzer's run.** With the new types, `scripts/fuzz-sql 1000 15000` and `scripts/fuzz-sql 1150 20000` both passed: 34,779 queries were judged, and none was
+wrong, refused, an internal error or slow to plan. They ran before the last change to the columns of CREATE TABLE AS. A run of 100,000 on the final code is still to be made.

@@ -11,6 +11,6 @@ messages, so a single statement is still one job, and survives a lost connection
 
 **Test.** `SqlClientsTest.whatIsSentTogetherIsOneTransactionUnderOneKey` and `TransactionsTest.theStepsBeforeASyncAreOneTransaction`.
 
-Two tests of `LayoutReuseTest` joined statements with semicolons and relied on each being published by itself. They now send them one by one, with the same checks.
+Two tests of `LayoutReuseTest` and one of `SecondLayoutClusterTest` joined statements with semicolons and relied on each being published by itself. They now send them one by one, with the same checks.
 
 **Cost.** A batch takes two more log entries, and can get 40001. An Execute that nothing follows waits a second before it runs.

@@ -53,8 +53,10 @@ class SecondLayoutClusterTest {
                   threads,
                   over,
                   () -> {
-                    cluster.execute(REFRESH + ";" + REFRESH);
-                    cluster.execute("ALTER TABLE parcels DROP LAYOUT by_barcode;" + ADD);
+                    cluster.execute(REFRESH);
+                    cluster.execute(REFRESH);
+                    cluster.execute("ALTER TABLE parcels DROP LAYOUT by_barcode");
+                    cluster.execute(ADD);
                   }));
       try {
         for (int batch = 6; batch < 16; batch++) {

@@ -94,7 +94,8 @@ class RangeGrowthTest extends InMemoryClusterTestBase {
 
   @Test
   void aSplitWaitsForATransactionThatHasWrittenToTheTable() {
-    client.run("CREATE TABLE t " + RANGES + " AS " + keys(0, 170_000, 1));
+    client.run("CREATE TABLE t " + RANGES + " AS " + keys(0, 60_000, 1));
+    client.run("INSERT INTO t " + keys(60_000, 170_000, 1));
     client.run("BEGIN; INSERT INTO t VALUES (170000)");
     maintain();
     assertThat(client.run("COMMIT")).isEqualTo("COMMIT");

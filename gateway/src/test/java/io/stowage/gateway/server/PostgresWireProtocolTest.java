@@ -309,7 +309,7 @@ final class PostgresWireProtocolTest {
         bind(),
         message('S'));
     assertThat(client.answers()).isEqualTo("1 t T 2 Z:T");
-    server.shiftingName = "other";
+    server.shifting = DataType.DOUBLE;
     client.send(execute(0), message('S'));
     assertThat(client.answers()).isEqualTo("D C Z:T");
   }

@@ -12,6 +12,6 @@ the file that made the table. Names are resolved under each schema of the path. 
 A reader still waits for `CREATE OR REPLACE` in a later file, as docs/commands.md has always said. Letting the existence of the table decide would give such files last night's rows from their second night on.
 
 **Test.** `JobDependencyGraphTest`, `CommandOutcomesTest.aTableIsSavedBeforeItsFileReplacesIt` and `RandomNightsTest`. The older cases of the first that expected an order to change within one file
-asserted the bug. They now put the same statements into several files and expect the same order, but for the one with `DROP TABLE IF EXISTS`, which expects the refusal. The tutorial's night became two files for the same reason.
+asserted the bug. They now put the same statements into several files and expect the same order, but for the one with `DROP TABLE IF EXISTS`, which expects the refusal. Two more now expect further jobs to be waited for. The tutorial's night became two files for the same reason.
 
 **Cost.** A single file that reads a table before it creates it now fails, or reads the old table, as in PostgreSQL.

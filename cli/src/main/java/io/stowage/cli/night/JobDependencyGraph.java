@@ -165,17 +165,25 @@ public final class JobDependencyGraph {
     }
   }
 
-  /** A table that is made from its own old rows is read in the order given, which has no cycles. */
+  /** An early read that cannot wait keeps the order given, which has no cycles. */
   private void breakCycles() {
     for (int before = -1; awaited.size() != before; ) {
       before = awaited.size();
-      awaited
-          .entrySet()
-          .removeIf(
-              early ->
-                  Iterables.contains(
-                      topologicalOrder(List.of(early.getValue())), early.getKey().job()));
+      awaited.entrySet().removeIf(early -> cannotWait(early.getKey(), early.getValue()));
     }
+  }
+
+  private boolean cannotWait(Read early, int filler) {
+    return Iterables.contains(topologicalOrder(List.of(filler)), early.job())
+        || isMadeFromItsOldRows(early.object(), filler);
+  }
+
+  /** Then the night only changes a table that exists, and earlier readers mean its old rows. */
+  private boolean isMadeFromItsOldRows(String object, int filler) {
+    int firstWriter = writers.get(object).getFirst();
+    return Iterables.any(
+        Traverser.<Integer>forGraph(this::needs).breadthFirst(filler),
+        job -> job <= firstWriter && read.get(job).contains(object));
   }
 
   private List<JobWithDependencies> steps() {

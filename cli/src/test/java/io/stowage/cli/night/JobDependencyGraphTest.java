@@ -51,7 +51,7 @@ final class JobDependencyGraphTest {
         "CREATE SCHEMA s; CREATE TABLE s.a (n INTEGER); ALTER TABLE s.a RENAME TO b; CREATE TABLE c AS TABLE stored; INSERT INTO s.b VALUES (1)";
     assertThat(steps(ImmutableMultimap.of("stored", "s.b"), script))
         .extracting(step -> new TreeSet<>(step.needs()) + " " + step.follows())
-        .containsExactly("[] []", "[0] []", "[0, 1] []", "[2] []", "[0, 2] [3]");
+        .containsExactly("[] []", "[0] []", "[0, 1] []", "[0, 2] []", "[0, 2] [3]");
   }
 
   @Test
@@ -59,7 +59,7 @@ final class JobDependencyGraphTest {
     assertThat(
             order(
                 "CREATE TABLE a AS TABLE base; INSERT INTO base SELECT * FROM base; CREATE TABLE b AS TABLE base; DROP TABLE base"))
-        .containsExactly("a [] []", "base [] [0]", "b [1] []", "base [1] [0, 2]");
+        .containsExactly("a [] []", "base [] [0]", "b [1] []", "base [1] [0, 1, 2]");
   }
 
   @Test
@@ -108,6 +108,9 @@ final class JobDependencyGraphTest {
 
   @Test
   void aTableMadeFromItsOwnRowsIsReadInTheOrderGiven() {
+    assertThat(
+            order(SAVE, "CREATE TABLE next AS TABLE t", "CREATE OR REPLACE TABLE t AS TABLE next"))
+        .containsExactly("archive [] []", "next [] []", "t [1] [0, 1]");
     assertThat(order("CREATE TABLE a AS TABLE base", "CREATE OR REPLACE TABLE base AS TABLE base"))
         .containsExactly("a [] []", "base [] [0]");
     assertThat(

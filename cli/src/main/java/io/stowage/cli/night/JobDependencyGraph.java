@@ -183,7 +183,7 @@ public final class JobDependencyGraph {
     int firstWriter = writers.get(object).getFirst();
     return Iterables.any(
         Traverser.<Integer>forGraph(this::needs).breadthFirst(filler),
-        job -> job <= firstWriter && read.get(job).contains(object));
+        job -> job <= firstWriter && objects.queriesBeforeWriting(job, object));
   }
 
   private List<JobWithDependencies> steps() {

@@ -63,7 +63,22 @@ final class ScriptObjectUse {
     return closure(viewInputs, readingsOf(job).flatMap(it -> it.reads().stream()).toList());
   }
 
-  /** Those, the inputs of the views that it changes, and the schemas of all that it uses. */
+  /** A transaction that creates a table and then reads it does not read the old rows. */
+  boolean queriesBeforeWriting(int job, String object) {
+    for (Readings readings : jobs.get(job)) {
+      List<SqlStatement> all = readings.underEachSchema();
+      if (closure(viewInputs, all.stream().flatMap(it -> it.reads().stream()).toList())
+          .contains(object)) {
+        return true;
+      }
+      if (all.getFirst().changes().contains(object)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** What it queries, the inputs of the views that it changes, and the schemas of all that it uses. */
   Set<String> readBy(int job) {
     Set<String> read = queriedBy(job);
     List<String> used =

@@ -91,6 +91,16 @@ final class JobDependencyGraphTest {
         .containsExactly("base [] []", "a [0] []", "b [0, 1] []");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SAVE + "CREATE OR REPLACE TABLE t AS TABLE raw",
+        "BEGIN; CREATE TABLE t AS TABLE raw; UPDATE t SET k = k + 1; COMMIT"
+      })
+  void aReaderWaitsAlsoForAFileThatSavesOrEditsWhatItMakes(String file) {
+    assertThat(order("CREATE TABLE a AS TABLE t", file).getLast()).startsWith("a ");
+  }
+
   @Test
   void aReaderOfWhatALaterFileMayDropAndThenCreatesIsRefused() {
     assertThatThrownBy(
@@ -116,6 +126,11 @@ final class JobDependencyGraphTest {
     assertThat(
             order("CREATE TABLE a AS TABLE base", "DROP TABLE base; CREATE TABLE base AS TABLE a"))
         .containsExactly("a [] []", "base [] [0]", "base [0, 1] []");
+    assertThat(
+            order(
+                "CREATE TABLE a AS TABLE base",
+                "CREATE TABLE b AS TABLE base; CREATE OR REPLACE TABLE base AS TABLE b"))
+        .containsExactly("a [] []", "b [] []", "base [1] [0, 1]");
   }
 
   @Test
@@ -200,7 +215,7 @@ final class JobDependencyGraphTest {
     return steps(NO_VIEWS, files).stream()
         .map(
             step ->
-                step.job().statements().getFirst().writes().orElseThrow()
+                step.job().title().split(" ", 2)[0]
                     + " "
                     + new TreeSet<>(step.needs())
                     + " "

@@ -533,7 +533,28 @@ public final class TaskDispatcher {
             startable(
                 stuck.stream().filter(run -> !run.isAvailable(data)).distinct().toList(),
                 run -> run.runners() == Collections.frequency(stuck, run))));
+    hung.forEach(this::requireNoCopyInput);
     return false;
+  }
+
+  /**
+   * A chunk of a COPY has one holder, so only another attempt can go round it. That attempt must
+   * leave the worker out, which takes two reports.
+   */
+  private void requireNoCopyInput(WorkerTaskBatch hung) {
+    if (hung.tasks().stream()
+        .filter(run -> !run.isAvailable(data) && run.runners() == 1)
+        .flatMap(run -> run.assignment().inputs().values().stream())
+        .anyMatch(
+            input ->
+                input instanceof AssignedInput.Files own
+                    && own.files().stream().anyMatch(file -> file.id().attempt() == attempt))) {
+      WorkerId worker = hung.worker();
+      execution.clusterLoad().reportUnreachable(worker, data.incarnationOf(worker), -attempt);
+      throw new WorkersUnavailableException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "%s makes no progress with its part of the input; check its disk".formatted(worker));
+    }
   }
 
   private List<TaskExecution> repeatable(List<WorkerTaskBatch> batches) {

@@ -70,8 +70,10 @@ final class PlanRunnerFixture implements AutoCloseable {
 
   final WorkerLoadMonitor load = new WorkerLoadMonitor();
 
+  /** The number of the latest attempt. */
+  long attempts;
+
   private final ClusterTopology topology;
-  private long attempts;
 
   /** Stands between the runner and the workers. */
   interface Interceptor {

@@ -184,6 +184,27 @@ final class TaskRecoveryTest {
   @Test
   @Timeout(120)
   void theOnlyTaskOfAStageIsRunElsewhereForAsLongAsItHangs() throws InterruptedException {
+    var _ = makeSmallTableAndHang(2);
+
+    assertThat(fixture.run("SELECT k FROM small WHERE k % 1000 = 7").rows()).containsExactly("7");
+  }
+
+  @Test
+  @Timeout(120)
+  void aTaskThatHangsOnTheOnlyCopyOfItsAttemptsOwnInputEndsTheAttempt() throws InterruptedException {
+    Set<WorkerId> hung = makeSmallTableAndHang(1);
+    // The table now looks like the chunks of a COPY.
+    fixture.changeFiles("small", file -> file.heldBy(List.of(file.holders().getFirst())));
+    fixture.attempts--;
+
+    assertThatThrownBy(() -> fixture.run("SELECT k FROM small WHERE k % 1000 = 7"))
+        .isInstanceOf(WorkersUnavailableException.class)
+        .hasMessageContaining("makes no progress");
+    assertThat(fixture.load.recentlyUnreachable(_ -> 0)).containsExactlyElementsOf(hung);
+  }
+
+  /** The first workers that get a task afterwards hang, and time passes at once. */
+  private Set<WorkerId> makeSmallTableAndHang(int workers) throws InterruptedException {
     fixture.run(
         "CREATE TABLE small UNPARTITIONED PARTITIONS 1 AS SELECT k FROM generate_series(1, 1000) g(k)");
     fixture.clock =
@@ -205,7 +226,7 @@ final class TaskRecoveryTest {
     Set<WorkerId> hung = new HashSet<>();
     fixture.interceptor =
         (stage, tasks, send) -> {
-          if (hung.size() == 2) {
+          if (hung.size() == workers) {
             return send.get();
           }
           hung.add(tasks.getFirst().worker());
@@ -216,8 +237,7 @@ final class TaskRecoveryTest {
               new WorkerLoad(NetworkLinkLoad.IDLE, 1, true, false, List.of(), activity));
           return new CompletableFuture<>();
         };
-
-    assertThat(fixture.run("SELECT k FROM small WHERE k % 1000 = 7").rows()).containsExactly("7");
+    return hung;
   }
 
   @ParameterizedTest

@@ -3,7 +3,6 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.reply.SecondLayoutSummary;
-import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
@@ -12,6 +11,8 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.StoredJoin;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -37,8 +39,7 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
   /** To be called once a statement's own job has succeeded. */
   void complete(StatementRequest request) {
     if (request.statement() instanceof SqlStatement.CompactTable compact
-        && !compact.minor()
-        && compact.secondLayout().isEmpty()) {
+ && compact.erasesDeletedRows()) {
       Set<FileId> left = filesWithDeletedRows(compact.table());
       while (!left.isEmpty()) {
         jobs.accept(request.withoutKey());
@@ -71,25 +72,39 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
             .formatted(table));
   }
 
-  /** Their tables may have other owners, so these are jobs of the system. */
-  private void emptyStaleJoinsOf(String table) {
-    for (SecondLayoutSummary layout :
-        catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty()))) {
+  private void emptyStaleJoinsOf(String name) {
+    Optional<Long> version = catalog.tables(List.of(name)).find(name).map(Table::layoutVersion);
+    // A join still names its partner as it was called at the time.
+    Predicate<StoredJoin> hasAsPartner =
+        join -> version.equals(Optional.of(join.partner().layoutVersion()));
+    for (SecondLayoutSummary layout : catalog.allSecondLayouts().toList()) {
       if (layout.bytes() > 0
+          && (layout.tables().anyMatch(name::equals)
+              || layout.layout().join().filter(hasAsPartner).isPresent())
           && layout.layout().isJoin()
-          && layout.tables().anyMatch(table::equals)
           && layout.isStaleJoin(catalog.tables(layout.tables().collect(Collectors.toSet())))) {
-        String sql =
-            "ALTER TABLE %s COMPACT LAYOUT %s"
-                .formatted(
-                    SqlIdentifiers.quoteTable(layout.table()),
-                    SqlIdentifiers.quote(layout.layout().name()));
-        jobs.accept(
-            new StatementRequest(
-                JobSettings.defaultsFor(UserIdentity.SYSTEM),
-                StatementParser.parseOne(sql),
-                List.of(),
-                Duration.ZERO));
+        empty(layout);
+      }
+    }
+  }
+
+  /** Its table may have another owner, so this is a job of the system. */
+  private void empty(SecondLayoutSummary join) {
+    String sql =
+        "ALTER TABLE %s COMPACT LAYOUT %s"
+            .formatted(
+                SqlIdentifiers.quoteTable(join.table()), SqlIdentifiers.quote(join.layout().name()));
+    try {
+      jobs.accept(
+          new StatementRequest(
+              JobSettings.defaultsFor(UserIdentity.SYSTEM),
+              StatementParser.parseOne(sql),
+              List.of(),
+              Duration.ZERO));
+    } catch (StowageException e) {
+      // It may have been dropped meanwhile, as the system does with stale joins of its own.
+      if (e.state() != SqlState.UNDEFINED_OBJECT && e.state() != SqlState.UNDEFINED_TABLE) {
+        throw e;
       }
     }
   }

@@ -12,7 +12,9 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -40,6 +42,9 @@ final class TransactionWrites {
   private final Function<StatementRequest, StatementReply> job;
   private final TransactionChanges changes = new TransactionChanges();
   private final TransactionFingerprint fingerprint = new TransactionFingerprint();
+
+  /** For each table, a COMPACT that is to erase its deleted rows. */
+  private final Map<String, StatementRequest> erasures = new LinkedHashMap<>();
 
   /** The key as the client set it, and how many have been made of it. */
   private String givenKey = "";
@@ -141,6 +146,20 @@ final class TransactionWrites {
    * Publishes the private writes. {@code settings} are those of the session, in its whole scope.
    */
   void commit(JobSettings settings, boolean withContext) {
+    publishWorkspace(settings, withContext);
+    erasures.values().forEach(this::repeatErasure);
+  }
+
+  /** The stored joins that hold the deleted rows are stale only now that those are published. */
+  private void repeatErasure(StatementRequest compact) {
+    try {
+      var _ = job.apply(compact.with(inWorkspace(compact.jobSettings(), 0)).withoutKey());
+    } catch (StowageException _) {
+      // An error of COMMIT would say that nothing was published. It is in system.jobs.
+    }
+  }
+
+  private void publishWorkspace(JobSettings settings, boolean withContext) {
     if (first.isEmpty()) {
       if (workspace.number() != 0) {
         workspace.closeBy(
@@ -208,6 +227,10 @@ final class TransactionWrites {
 
   private StatementReply write(StatementRequest request) {
     fingerprint.add(request);
+    if (request.statement() instanceof SqlStatement.CompactTable compact
+        && compact.erasesDeletedRows()) {
+      erasures.put(compact.table(), request);
+    }
     if (!isKeyLookedUp) {
       var _ = becomesRepeat();
     }

@@ -3,14 +3,18 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Layouts that store a join: added by hand, read, made stale, and chosen by the system. */
@@ -268,8 +272,9 @@ class StoredJoinTest extends InMemoryClusterTestBase {
   }
 
   /** A sixth of the shipments have a price of zero, and nine legs in ten have no van. */
-  @Test
-  void theRightJoinIsPutBackIfOneTableIsReadTwice() {
+  @ParameterizedTest
+  @CsvSource({"naive, 0", "aware, 2"})
+  void theRightJoinIsPutBackIfOneTableIsReadTwice(String planner, int stalePlans) {
     String query =
         "SELECT s.id, count(*) FROM legs a JOIN shipments s ON a.shipment = s.id JOIN legs b ON b.shipment = s.id GROUP BY 1 ORDER BY 1 LIMIT 1";
     client.run(
@@ -277,10 +282,17 @@ class StoredJoinTest extends InMemoryClusterTestBase {
         CREATE OR REPLACE TABLE legs PARTITIONED BY HASH (id) AS SELECT i AS id, i % 50000 AS shipment FROM generate_series(1, 100000) g(i);
         CREATE OR REPLACE TABLE shipments PARTITIONED BY HASH (price) AS SELECT i AS id, i % 1100 AS price FROM generate_series(1, 50000) g(i);
         ALTER TABLE shipments ADD LAYOUT j (id, price) JOIN legs ON id = legs.shipment PARTITIONED BY HASH (id);
-        SET planner = naive
         """);
+    client.run("SET planner = " + planner);
+    AtomicInteger begins = new AtomicInteger();
+    cluster.first().interceptor =
+        (request, call) ->
+            request instanceof JobCatalogCommand.Begin && begins.getAndIncrement() < stalePlans
+                ? new BeginReply.Stale(List.of("legs"))
+                : call.get();
 
     assertThat(client.run(query)).isEqualTo("1|4");
+    begins.set(0);
     assertThat(client.run(query.replace(", count(*)", "").replace("GROUP BY 1", "")))
         .isEqualTo("1");
   }
@@ -298,6 +310,45 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     client.run("ALTER TABLE legs REFRESH LAYOUT by_depot");
     assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
     assertThat(client.run(QUERY)).isEqualTo(withoutLayouts(QUERY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; COMMIT",
+        "ALTER TABLE shipments RENAME TO old; DELETE FROM old WHERE id = 7; ALTER TABLE old COMPACT"
+      })
+  void thePartnersRowsAreErasedAlsoInATransactionOrUnderAnotherName(String erasure) {
+    client.run(ADD);
+    client.run(erasure);
+
+    assertThat(cluster.manifest("legs").part(new TablePart.InLayout("by_depot")).files()).isEmpty();
+  }
+
+  @Test
+  void anErasureThatIsRolledBackLeavesTheJoin() {
+    client.run(ADD);
+    client.run("BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ROLLBACK");
+
+    assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
+  }
+
+  @Test
+  void compactingThePartnerSucceedsIfTheJoinIsDroppedMeanwhile() {
+    client.run(ADD);
+    client.run("DELETE FROM shipments WHERE id = 7");
+    SessionTestClient other = elsewhere();
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof CatalogQuery.ListSecondLayouts
+              || request instanceof CatalogQuery.ListSecondLayoutsAfter) {
+            other.run("ALTER TABLE legs DROP LAYOUT IF EXISTS by_depot");
+          }
+          return reply;
+        };
+
+    assertThat(client.run("ALTER TABLE shipments COMPACT")).isEqualTo("ALTER TABLE");
   }
 
   @Test

@@ -173,7 +173,12 @@ public sealed interface SqlStatement {
 
   /** ALTER TABLE ... COMPACT [LAYOUT name] [MINOR]. */
   record CompactTable(String text, String table, Optional<String> secondLayout, boolean minor)
-      implements SqlStatement {}
+      implements SqlStatement {
+    /** Whether it promises that no deleted row of the table stays on disk. */
+    public boolean erasesDeletedRows() {
+      return !minor && secondLayout.isEmpty();
+    }
+  }
 
   /** A statement about one second layout of a table. */
   sealed interface ChangeSecondLayout extends SqlStatement {

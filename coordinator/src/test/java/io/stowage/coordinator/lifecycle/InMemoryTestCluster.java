@@ -17,10 +17,14 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.local.InProcessEngine;
@@ -39,6 +43,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A catalog, production workers and any number of coordinators, in one process and without sockets.
@@ -56,6 +61,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   /** The workers that fail the copies which a coordinator orders. */
   final Set<WorkerId> takingNoCopies = ConcurrentHashMap.newKeySet();
+
+  /** Whether the worker whose rows a coordinator reads next dies just before. */
+  final AtomicBoolean killsNextHolderOfRows = new AtomicBoolean();
 
   /**
    * Stands between a coordinator and the catalog. It may act before or after a call, or lose it.
@@ -205,6 +213,15 @@ public final class InMemoryTestCluster implements AutoCloseable {
         return takingNoCopies.contains(to)
             ? CompletableFuture.completedFuture(false)
             : super.copy(file, from, to);
+      }
+
+      @Override
+      public Stream<EncodedResultRows> read(
+          TaskOutput output, List<DataType> types, ResultRowFormat form) {
+        if (killsNextHolderOfRows.getAndSet(false)) {
+          killAndDeclareDead(output.worker());
+        }
+        return super.read(output, types, form);
       }
 
       @Override

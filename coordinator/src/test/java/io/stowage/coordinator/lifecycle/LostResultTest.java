@@ -7,6 +7,7 @@ import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.table.WorkerId;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,5 +29,16 @@ class LostResultTest extends InMemoryClusterTestBase {
     read.writeBytes(SessionTestClient.copied(rows));
 
     assertThat(read.toString(StandardCharsets.UTF_8).equals(whole)).isTrue();
+  }
+
+  @Test
+  void theMedianThatASplitLooksForIsComputedAgainToo() {
+    makeT("PARTITIONED BY RANGE (k) BOUNDS (500)");
+    cluster.killsNextHolderOfRows.set(true);
+
+    client.run("ALTER TABLE t SPLIT PARTITION 0");
+
+    assertThat(cluster.killsNextHolderOfRows).isFalse();
+    assertThat(client.run("SELECT count(*), sum(k) FROM t")).isEqualTo("1000|500500");
   }
 }

@@ -15,6 +15,7 @@ import io.stowage.storage.fixture.FileStoreFixture;
 import io.stowage.storage.fixture.RandomRowGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -72,6 +73,23 @@ class ParquetRoundTripTest {
       try (DataFileScanner scan =
           store.scan(FileStoreFixture.spec(FileStoreFixture.shape(types), Literal.TRUE), file)) {
         assertThat(Objects.requireNonNull(scan.next()).retainedBytes()).isLessThan(3 << 20);
+      }
+    }
+  }
+
+  @Test
+  void aScanCountsTheIndexThatItKeepsAlive() throws IOException {
+    List<DataType> types = Collections.nCopies(200, DataType.TEXT);
+    List<Value> row = Collections.nCopies(types.size(), new Value.Text("sixteen letters."));
+    try (FileStoreFixture store = new FileStoreFixture()) {
+      DataFile file = store.write(types, List.of(Batch.ofRows(types, List.of(row))));
+      PreparedScan spec = FileStoreFixture.spec(FileStoreFixture.shape(types), Literal.TRUE);
+      DataFileScanFactory scans = new DataFileScanFactory(store.store());
+      scans.open(spec, file).close();
+
+      // The index now comes from the cache, so no buffer has been filled.
+      try (DataFileScanner scan = scans.open(spec, file)) {
+        assertThat(scan.retainedBytes()).isGreaterThan(types.size() * 2L * 16);
       }
     }
   }

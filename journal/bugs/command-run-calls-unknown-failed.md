@@ -8,4 +8,4 @@
 
 **Fix.** An unanswered sending stays `unknown` until the cluster has answered the job itself. `stowage sql` says so in its error too.
 
-**Test.** `CommandOutcomesTest.aJobWhoseAnswerNeverComesIsUnknownAndHoldsBackWhatWouldDestroyItsInput`.
+**Test.** `CommandOutcomesTest.aJobWhoseAnswerNeverComesIsUnknownAndHoldsBackWhatWouldChangeItsInput`.

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -147,10 +148,48 @@ final class CommandOutcomesTest {
     assertThat(cluster.column("TABLE archive")).containsExactly("5");
   }
 
+  @ParameterizedTest
+  @Timeout(180)
+  @ValueSource(
+      strings = {
+        "CREATE TABLE s AS TABLE t; CREATE INDEX ON s (k); DROP TABLE s",
+        "BEGIN; CREATE TABLE s AS TABLE t; CREATE INDEX ON s (k); DROP TABLE s; COMMIT",
+        "BEGIN; CREATE TABLE s AS TABLE t; EXPLAIN ANALYZE SELECT * FROM s; DROP TABLE s; COMMIT"
+      })
+  void aNightIsResumedThoughItLooksAtTablesThatItHasDropped(String night) throws Exception {
+    cluster.stowage("run", "--night", "monday", write(night)).succeeded();
+    cluster.stowage("run", "--night", "monday", write(night)).succeeded();
+  }
+
   @Test
-  void aJobWhoseAnswerNeverComesIsUnknownAndHoldsBackWhatWouldDestroyItsInput() throws Exception {
+  void aNightIsResumedThoughItsFileHasBeenReformatted() throws Exception {
+    String night = "INSERT INTO t VALUES (2); TABLE t; INSERT INTO t VALUES (3), (4);";
+    cluster.stowage("run", "--night", "monday", write(night)).succeeded();
+
+    write(night.replace(" t", " /* stock */\n  T") + "INSERT INTO t VALUES (5)");
+    cluster.stowage("run", "--night", "monday", folder.resolve("night.sql")).succeeded();
+
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void aScriptThatLeavesItsWritesUncommittedFails() throws SQLException {
+    assertThat(cluster.stowage("sql", "-c", "BEGIN; DELETE FROM t; SELECT 1").failed())
+        .contains("has no COMMIT");
+    assertThat(cluster.column(ROWS)).hasSize(2);
+
+    cluster
+        .stowage("sql", "-c", "BEGIN; DELETE FROM t", "-c", "COMMIT; BEGIN; TABLE t")
+        .succeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE t", "INSERT INTO t VALUES (2)"})
+  void aJobWhoseAnswerNeverComesIsUnknownAndHoldsBackWhatWouldChangeItsInput(String change)
+      throws Exception {
     String night =
-        "INSERT INTO archive SELECT max(length(md5(i::text))) FROM t, generate_series(1, 100000000000) g (i); TRUNCATE t";
+        "INSERT INTO archive SELECT max(length(md5(i::text))) FROM t, generate_series(1, 100000000000) g (i); "
+            + change;
     var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
     try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
       var steps =

@@ -72,6 +72,7 @@ public final class SqlShellCommand extends CliSubcommand {
       for (String script : scripts) {
         runner.run(script);
       }
+      runner.requireCommitted();
     }
     return OK;
   }

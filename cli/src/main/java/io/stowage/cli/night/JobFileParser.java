@@ -84,14 +84,23 @@ public final class JobFileParser {
       int start = own.getFirst().start();
       line += (int) text.substring(counted, start).chars().filter(c -> c == '\n').count();
       counted = start;
-      requireSupport(statement, own);
-      add(statement);
+      SqlStatement sent = asQueryIfIndex(statement);
+      requireSupport(sent, own);
+      add(sent);
     }
     if (inTransaction()) {
       line = firstLineOfJob;
       throw refusal("this BEGIN has no COMMIT");
     }
     return jobs;
+  }
+
+  /** CREATE INDEX only checks its table. As a query it has a key, and so is not repeated. */
+  private static SqlStatement asQueryIfIndex(SqlStatement statement) {
+    return statement instanceof SqlStatement.OnConnection on
+            && on.command() instanceof ConnectionCommand.IgnoredIndex index
+        ? StatementParser.parseOne(index.keys().text() + " LIMIT 0")
+        : statement;
   }
 
   private void add(SqlStatement statement) {
@@ -189,9 +198,6 @@ public final class JobFileParser {
       case SqlStatement.Planned _, SqlStatement.Explain _, SqlStatement.Begin _ -> true;
       case SqlStatement.Savepoint savepoint ->
           inTransaction() && savepoint.action() != SqlStatement.Savepoint.Action.ROLL_BACK_TO;
-      case SqlStatement.OnConnection on
-          when on.command() instanceof ConnectionCommand.IgnoredIndex ->
-          true;
       default -> statement.writes().isPresent() || hasNoEffect(statement);
     };
   }

@@ -42,6 +42,9 @@ public record JobGraphRunner(
       for (JobDependencyGraph.JobWithDependencies step : steps) {
         List<CompletableFuture<JobEndState>> needed =
             step.prerequisites().stream().map(endStates::get).toList();
+        // A reader whose outcome is unknown may still be waiting to start.
+        List<CompletableFuture<JobEndState>> readers =
+            step.follows().stream().map(endStates::get).toList();
         CompletableFuture<?>[] awaited =
             Stream.concat(step.needs().stream(), step.follows().stream())
                 .map(endStates::get)
@@ -51,6 +54,8 @@ public record JobGraphRunner(
                 .thenApplyAsync(
                     _ ->
                         needed.stream().allMatch(need -> need.join() == JobEndState.DONE)
+                                && readers.stream()
+                                    .noneMatch(it -> it.join() == JobEndState.UNKNOWN)
                             ? submit(step.job())
                             : new Result(
                                 JobEndState.SKIPPED, "a job that must come before it is not done"),

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.PGConnection;
 
@@ -32,6 +33,9 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   private static final Pattern QUERY_HAS_RUN =
       Pattern.compile(
           "job \\d+( has run this query under the same key|, which has this key, has been committed)");
+
+  private static final Pattern KEY_HAS_OTHER_TEXT =
+      Pattern.compile("job key \".*\" belongs to job (\\d+), which has a different statement");
 
   private final CoordinatorConnector coordinators;
 
@@ -121,37 +125,54 @@ public final class RetryingJobSubmitter implements AutoCloseable {
 
   private long send(Connection connection, ScriptJob job) throws SQLException, IOException {
     long rows = 0;
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
+    try {
       for (SqlStatement next : job.statements()) {
-        if (next instanceof Select query) {
-          rows += countRows(connection, query);
-        } else {
-          statement.execute(next.text());
-          rows += Math.max(0, statement.getLargeUpdateCount());
-        }
+        rows += execute(connection, next);
       }
     } catch (SQLException e) {
       connection.close();
+      if (job.key().isEmpty() && wasDoneInAnotherSpelling(e)) {
+        return 0;
+      }
       throw e;
     }
     idle.add(connection);
     return rows;
   }
 
-  /** Nobody reads a query's rows here, and as a result set the driver would hold them all. */
-  private static long countRows(Connection connection, Select query)
+  private static long execute(Connection connection, SqlStatement next)
       throws SQLException, IOException {
-    try {
-      return connection
-          .unwrap(PGConnection.class)
-          .getCopyAPI()
-          .copyOut("COPY (" + query.text() + ") TO STDOUT", OutputStream.nullOutputStream());
+    try (Statement statement = connection.createStatement()) {
+      if (next instanceof Select query) {
+        // Nobody reads its rows here, and as a result set the driver would hold them all.
+        return connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (" + query.text() + ") TO STDOUT", OutputStream.nullOutputStream());
+      }
+      statement.setEscapeProcessing(false);
+      statement.execute(next.text());
+      return Math.max(0, statement.getLargeUpdateCount());
     } catch (SQLException e) {
-      if (QUERY_HAS_RUN.matcher(SqlErrorClassifier.messageOf(e)).lookingAt()) {
+      if ((next instanceof Select || next instanceof SqlStatement.Explain)
+          && QUERY_HAS_RUN.matcher(SqlErrorClassifier.messageOf(e)).lookingAt()) {
         return 0;
       }
       throw e;
+    }
+  }
+
+  /** A job's key ignores spaces, comments and case, but the cluster compares the exact text. */
+  private boolean wasDoneInAnotherSpelling(SQLException error) throws SQLException {
+    Matcher other = KEY_HAS_OTHER_TEXT.matcher(SqlErrorClassifier.messageOf(error));
+    if (!other.lookingAt()) {
+      return false;
+    }
+    String query = "SELECT 1 FROM system.jobs WHERE state = 'done' AND id = " + other.group(1);
+    try (Connection connection = coordinators.connect();
+        Statement statement = connection.createStatement();
+        ResultSet done = statement.executeQuery(query)) {
+      return done.next();
     }
   }
 }

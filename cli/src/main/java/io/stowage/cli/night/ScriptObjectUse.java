@@ -8,7 +8,6 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.lexer.TokenCursor;
-import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
@@ -78,7 +77,9 @@ final class ScriptObjectUse {
     return false;
   }
 
-  /** What it queries, the inputs of the views that it changes, and the schemas of all that it uses. */
+  /**
+   * What it queries, the inputs of the views that it changes, and the schemas of all that it uses.
+   */
   Set<String> readBy(int job) {
     Set<String> read = queriedBy(job);
     List<String> used =
@@ -189,16 +190,8 @@ final class ScriptObjectUse {
             .map(schema -> schema.equals("$user") ? cluster.user() : schema)
             .filter(schema -> !schema.isEmpty() && !ObjectNames.isReserved(schema))
             .map(schema -> new NameResolution(Map.of(), Optional.of(schema)))
-            .map(resolution -> named(StatementParser.resolve(statement, resolution)))
+            .map(resolution -> StatementParser.resolve(statement, resolution))
             .toList();
-    return new Readings(readings.isEmpty() ? List.of(named(statement)) : readings);
-  }
-
-  /** CREATE INDEX only checks its table, as a query would. */
-  private static SqlStatement named(SqlStatement statement) {
-    return statement instanceof SqlStatement.OnConnection on
-            && on.command() instanceof ConnectionCommand.IgnoredIndex index
-        ? index.keys()
-        : statement;
+    return new Readings(readings.isEmpty() ? List.of(statement) : readings);
   }
 }

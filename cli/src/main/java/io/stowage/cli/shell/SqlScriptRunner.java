@@ -2,6 +2,7 @@ package io.stowage.cli.shell;
 
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.progress.JobProgressBar;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.SqlStatement;
@@ -20,6 +21,7 @@ public final class SqlScriptRunner {
   private final BaseConnection connection;
   private final PrintWriter out;
   private final JobProgressBar progress;
+  private boolean hasUncommittedWrites;
   private OutputFormat format;
 
   public SqlScriptRunner(
@@ -52,13 +54,26 @@ public final class SqlScriptRunner {
   }
 
   private void runStatement(String sql) throws SQLException, IOException {
-    switch (parse(sql)) {
+    SqlStatement statement = parse(sql);
+    switch (statement) {
       case SqlStatement.CopyOut _ -> connection.getCopyAPI().copyOut(sql, out);
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
           report("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
       case SqlStatement.Select _ when connection.getTransactionState() == TransactionState.IDLE ->
           stream(sql);
       default -> execute(sql);
+    }
+    hasUncommittedWrites =
+        connection.getTransactionState() != TransactionState.IDLE
+            && (hasUncommittedWrites || !statement.changes().isEmpty());
+  }
+
+  /** Call it after the last script. Closing the connection undoes what is not committed. */
+  public void requireCommitted() {
+    if (hasUncommittedWrites) {
+      throw new StowageException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "the last BEGIN has no COMMIT, so its transaction was rolled back");
     }
   }
 

@@ -39,7 +39,7 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
   /** To be called once a statement's own job has succeeded. */
   void complete(StatementRequest request) {
     if (request.statement() instanceof SqlStatement.CompactTable compact
- && compact.erasesDeletedRows()) {
+        && compact.erasesDeletedRows()) {
       Set<FileId> left = filesWithDeletedRows(compact.table());
       while (!left.isEmpty()) {
         jobs.accept(request.withoutKey());
@@ -93,7 +93,8 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
     String sql =
         "ALTER TABLE %s COMPACT LAYOUT %s"
             .formatted(
-                SqlIdentifiers.quoteTable(join.table()), SqlIdentifiers.quote(join.layout().name()));
+                SqlIdentifiers.quoteTable(join.table()),
+                SqlIdentifiers.quote(join.layout().name()));
     try {
       jobs.accept(
           new StatementRequest(

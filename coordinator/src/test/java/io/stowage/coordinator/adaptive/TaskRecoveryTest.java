@@ -191,7 +191,8 @@ final class TaskRecoveryTest {
 
   @Test
   @Timeout(120)
-  void aTaskThatHangsOnTheOnlyCopyOfItsAttemptsOwnInputEndsTheAttempt() throws InterruptedException {
+  void aTaskThatHangsOnTheOnlyCopyOfItsAttemptsOwnInputEndsTheAttempt()
+      throws InterruptedException {
     Set<WorkerId> hung = makeSmallTableAndHang(1);
     // The table now looks like the chunks of a COPY.
     fixture.changeFiles("small", file -> file.heldBy(List.of(file.holders().getFirst())));

@@ -328,7 +328,8 @@ class StoredJoinTest extends InMemoryClusterTestBase {
   @Test
   void anErasureThatIsRolledBackLeavesTheJoin() {
     client.run(ADD);
-    client.run("BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ROLLBACK");
+    client.run(
+        "BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ROLLBACK");
 
     assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
   }

@@ -12,6 +12,8 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -35,8 +37,9 @@ import java.util.stream.Stream;
 final class InProcessCatalogGroup implements AutoCloseable {
   /**
    * A port is free until its member starts and while it is stopped, but no other group's to take.
+   * So each is claimed by holding the UDP port of its number, which other processes see too.
    */
-  private static final Set<Integer> DRAWN = ConcurrentHashMap.newKeySet();
+  private static final Set<DatagramSocket> CLAIMS = ConcurrentHashMap.newKeySet();
 
   final ClusterSecrets secrets = ClusterSecrets.generate();
   final RpcTransport transport = new RpcTransport(secrets);
@@ -202,14 +205,19 @@ final class InProcessCatalogGroup implements AutoCloseable {
     transport.close();
   }
 
-  /** Below the ports that outgoing connections take, so that it is still free after a restart. */
+  /**
+   * Below the ports of local clusters and of outgoing connections, so that it is still free after a
+   * restart.
+   */
   private static NodeAddress freeAddress() {
     for (int tries = 0; tries < 100; tries++) {
-      try (ServerSocket socket =
-          new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 15_000))) {
-        if (DRAWN.add(socket.getLocalPort())) {
-          return NodeAddress.loopback(socket.getLocalPort());
-        }
+      int port = ThreadLocalRandom.current().nextInt(10_000, 15_000);
+      try {
+        // The claim comes first, since even a probe could keep another group's member from
+        // starting.
+        CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        new ServerSocket(port).close();
+        return NodeAddress.loopback(port);
       } catch (IOException _) {
         // Taken; draw another.
       }

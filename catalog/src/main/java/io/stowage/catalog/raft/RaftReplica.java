@@ -220,6 +220,23 @@ public final class RaftReplica implements AutoCloseable {
     }
   }
 
+  public boolean isCandidate() {
+    return division.getInfo().isCandidate();
+  }
+
+  /**
+   * Makes a candidate a follower, which will stand again. Ratis ends an election for good if it
+   * cannot write its term, and yet stays a candidate.
+   */
+  public void standDown() {
+    try {
+      gate.betweenMessages(
+          () -> server.appendEntries(RejoinLogSender.under(term(), group, group.self()).build()));
+    } catch (IOException _) {
+      // The caller tries again while this member is a candidate.
+    }
+  }
+
   /**
    * Stops this replica if its folder has gone, since writes to an open file would still succeed.
    * Replaces a snapshot that has turned out to be damaged. To be called a few times a second.

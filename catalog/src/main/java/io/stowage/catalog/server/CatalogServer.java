@@ -26,6 +26,7 @@ public final class CatalogServer implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(CatalogServer.class.getName());
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  private static final Duration LONGEST_CANDIDACY = Duration.ofSeconds(10);
   private static final String LOADING = "loading its log";
 
   private final CatalogConfig config;
@@ -193,7 +194,12 @@ public final class CatalogServer implements AutoCloseable {
   /** Returns when the replica has stopped. */
   private void watch(RaftReplica replica) throws IOException, InterruptedException {
     var fitness = new LeaderFitnessCheck();
+    int roundsAsCandidate = 0;
     while (!closed && replica.isAlive()) {
+      roundsAsCandidate = replica.isCandidate() ? roundsAsCandidate + 1 : 0;
+      if (roundsAsCandidate > LONGEST_CANDIDACY.dividedBy(WATCH_INTERVAL)) {
+        replica.standDown();
+      }
       clock.refresh();
       replica.checkFiles();
       Optional<String> unfit = fitness.observe(clock.takeWasAsked(), replica.firstUnsyncedEntry());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
@@ -32,6 +33,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -304,6 +306,36 @@ class CatalogServerTest {
       assertThat(names(group)).containsExactly("t");
       assertThat(group.catalog.allJobs()).hasSize(61);
       assertThat(group.folder(1).resolve("damaged")).exists();
+    }
+  }
+
+  @Test
+  void candidatesThatCouldNotWriteTheirTermStandAgain() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));
+      int leader = group.leader();
+      List<Integer> followers = List.of((leader + 1) % 3, (leader + 2) % 3);
+      List<Path> drafts = new ArrayList<>();
+      for (int member : followers) {
+        // Ratis cannot write the draft of its term file while a folder has that name.
+        drafts.add(group.files(member, "raft-meta").getFirst().resolveSibling("raft-meta.tmp"));
+        Files.createDirectories(drafts.getLast().resolve("full"));
+      }
+      group.stop(leader);
+      // If this is too short for an election to fail, the test proves less, but still passes.
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+      for (Path draft : drafts) {
+        MoreFiles.deleteRecursively(draft);
+      }
+
+      // Either they elect a leader, or one has failed to write a vote and is rejoining.
+      InProcessCatalogGroup.await(
+          () ->
+              followers.stream()
+                  .flatMap(member -> group.catalog.describe(group.seeds.get(member)).stream())
+                  .anyMatch(status -> !status.getDetail().contains("to elect a leader")));
+      group.start(leader);
+      assertThat(names(group)).containsExactly("t");
     }
   }
 

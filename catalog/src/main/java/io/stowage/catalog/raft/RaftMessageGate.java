@@ -1,7 +1,10 @@
 package io.stowage.catalog.raft;
 
 import com.google.common.base.Throwables;
+import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
@@ -20,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -45,14 +49,20 @@ public final class RaftMessageGate {
   private final RaftServer server;
   private final RatisStateMachine machine;
   private final Supplier<RejoinStatus> status;
+  private final RaftLogPosition committed;
   private final Lock turn = new ReentrantLock(true);
 
   interface Step<T> {
     T run() throws IOException;
   }
 
+  /** This member had applied its log up to {@code committed} before it started. */
   RaftMessageGate(
-      RaftServer.Division division, RatisStateMachine machine, Supplier<RejoinStatus> status) {
+      RaftServer.Division division,
+      RatisStateMachine machine,
+      Supplier<RejoinStatus> status,
+      RaftLogPosition committed) {
+    this.committed = committed;
     this.division = division;
     this.machine = machine;
     this.status = status;
@@ -120,6 +130,15 @@ public final class RaftMessageGate {
   }
 
   private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    // A deposed leader may well have other entries, and Ratis turns it away.
+    if (request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+      if (request.hasPreviousLog()) {
+        requireSameHistory(TermIndex.valueOf(request.getPreviousLog()));
+      }
+      for (LogEntryProto entry : request.getEntriesList()) {
+        requireSameHistory(TermIndex.valueOf(entry));
+      }
+    }
     AppendEntriesReplyProto reply;
     try {
       reply = server.appendEntries(request.hasPreviousLog() ? request : withoutCommit(request));
@@ -136,6 +155,23 @@ public final class RaftMessageGate {
     return reply;
   }
 
+  /**
+   * Stops this member for good if the sender has a later term's entry in place of a committed one.
+   * That happens when a right disk comes back to members that have gone on from old ones. Ratis
+   * forgets at a start what was committed, and would overwrite what may be its last copy.
+   */
+  private void requireSameHistory(TermIndex sent) throws IOException {
+    if (sent.getIndex() <= committed.index() && sent.getTerm() > committed.term()) {
+      var contradiction =
+          new StowageException(
+              SqlState.PROTOCOL_VIOLATION,
+              "another member's log contradicts the %d entries that this one has applied, so one of the two has gone back in time; if this disk is the right one, stop all members and replace the folder `raft` of the others with a copy of this one's; otherwise empty this member's folder"
+                  .formatted(committed.index()));
+      machine.fail(contradiction);
+      throw new IOException(contradiction.getMessage());
+    }
+  }
+
   /** Where no previous entry is named, Ratis commits one entry more than it has compared. */
   private static AppendEntriesRequestProto withoutCommit(AppendEntriesRequestProto request) {
     return request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
@@ -150,7 +186,9 @@ public final class RaftMessageGate {
             .setLeaderTerm(request.getLeaderTerm());
     // The log may be changed only once this member follows the sender.
     if (append(heartbeat.build()).getResult() != AppendResult.NOT_LEADER) {
-      reconcileLogWith(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+      TermIndex snapshotEnd = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+      requireSameHistory(snapshotEnd);
+      reconcileLogWith(snapshotEnd);
       snapshots.prepareToReceive(request.getSnapshotChunk());
     }
     InstallSnapshotReplyProto reply = server.installSnapshot(request);

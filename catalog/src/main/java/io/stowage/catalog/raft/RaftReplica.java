@@ -104,8 +104,9 @@ public final class RaftReplica implements AutoCloseable {
     Path groupFolder = groupFolder(group, folder);
     termFile = RaftFolderRecovery.termFile(groupFolder);
     var snapshots = new RaftSnapshotStorage(groupFolder);
+    HighWaterMarkFile applied;
     try {
-      var applied = new HighWaterMarkFile(groupFolder.resolve("applied"), "log");
+      applied = new HighWaterMarkFile(groupFolder.resolve("applied"), "log");
       startedEmpty =
           RaftFolderRecovery.recover(groupFolder, snapshots, applied.highest())
               .equals(RaftLogPosition.EMPTY);
@@ -132,7 +133,9 @@ public final class RaftReplica implements AutoCloseable {
       server.close();
       throw explain(e, folder);
     }
-    gate = new RaftMessageGate(division, machine, status);
+    TermIndex lastApplied =
+        applied.highest() == 0 ? null : division.getRaftLog().getTermIndex(applied.highest());
+    gate = new RaftMessageGate(division, machine, status, orSnapshotEnd(lastApplied));
   }
 
   /**
@@ -274,6 +277,7 @@ public final class RaftReplica implements AutoCloseable {
     if (!leads()) {
       return Optional.empty();
     }
+    machine.state().requireTrusted();
     var message = RatisStateMachine.ENTRY.toMessage(machine.entryFor(command, now));
     requireFinalized(message);
     byte[] entry = message.toByteArray();

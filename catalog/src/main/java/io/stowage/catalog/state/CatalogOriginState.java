@@ -56,7 +56,7 @@ record CatalogOriginState(
     if (forgotten != 0) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,
-          "the catalog has gone back in time, as on old disks, and has forgotten writes: a node knows of its change number %d, and it does not; nothing is answered or deleted until you bring back the right disks or run `stowage catalog restore`; to accept the loss, restore what `stowage catalog backup` writes now"
+          "the catalog has gone back in time, as on old disks, and has forgotten writes: a node knows of its change number %d, and it does not; nothing is answered or deleted until you give every member the log of a right disk (see docs/catalog.md) or run `stowage catalog restore`; to accept the loss, restore what `stowage catalog backup` writes now"
               .formatted(forgotten));
     }
     if (predecessor.isPresent()) {

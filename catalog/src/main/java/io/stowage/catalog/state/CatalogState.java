@@ -269,6 +269,11 @@ public final class CatalogState {
     }
   }
 
+  /** Throws if this catalog has stopped itself, which no command can undo. */
+  public void requireTrusted() {
+    originState.requireTrusted();
+  }
+
   public boolean recordsRollbacks() {
     return clusterVersion().orElse(0) >= SoftwareRelease.ROLLBACK_DETECTION_VERSION;
   }

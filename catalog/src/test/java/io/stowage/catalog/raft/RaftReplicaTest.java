@@ -196,6 +196,33 @@ class RaftReplicaTest {
   }
 
   @Test
+  void aSnapshotThatContradictsAppliedEntriesReplacesNothing() throws IOException {
+    append(1, 0, 0, 9);
+    send(
+        RejoinLogSender.under(1, GROUP, 0)
+            .setPreviousLog(TermIndex.valueOf(1, 9).toProto())
+            .setLeaderCommit(9));
+    restart();
+    assertThatThrownBy(() -> install(2, 5, image())).hasMessageContaining("gone back in time");
+    restart();
+    assertThat(replica.logEnd()).isEqualTo(new RaftLogPosition(1, 9));
+  }
+
+  @Test
+  void aDeposedLeadersOtherEntriesStopNothing() throws IOException {
+    append(1, 0, 0, 9);
+    send(
+        RejoinLogSender.under(3, GROUP, 0)
+            .setPreviousLog(TermIndex.valueOf(1, 9).toProto())
+            .setLeaderCommit(9));
+    restart();
+    replica.fence(4);
+    var late = RejoinLogSender.under(2, GROUP, 0).setPreviousLog(TermIndex.valueOf(2, 9).toProto());
+    replica.gate().onAppendEntries(ByteBuffer.wrap(late.build().toByteArray()));
+    assertThat(replica.isAlive()).isTrue();
+  }
+
+  @Test
   void aReadThatFailsCutsNothingOff() throws IOException {
     append(1, 0, 0, 3);
     append(2, 1, 4, 5);

@@ -1,9 +1,11 @@
 package io.stowage.catalog.server;
 
 import static io.stowage.catalog.client.CatalogTestDriver.w;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -14,6 +16,7 @@ import io.stowage.model.access.AccessCommand;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +56,63 @@ class CatalogRollbackTest {
       assertThat(coordinator(group).allTables()).hasSize(1);
       assertThat(group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(lost))).dead())
           .isEmpty();
+    }
+  }
+
+  @Test
+  void aRightDiskThatComesBackIsNotOverwrittenByTheStoppedCatalog() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      coordinator(group).topology();
+      group.stop(0, 2);
+      group.keepDisk(0);
+      group.start(0, 2);
+      group.awaitUp();
+      group.stop(2);
+      for (int table = 0; table < 50; table++) {
+        s.write("t" + table, w(0), w(1));
+      }
+      coordinator(group).topology();
+      group.stop(0, 1);
+      Path right = root.resolve("right");
+      InProcessCatalogGroup.copyTree(group.folder(0), right);
+      group.rollBack(0);
+      group.wipe(1);
+      group.start(0, 1, 2);
+      group.awaitUp();
+      assertThatThrownBy(coordinator(group)::topology).hasMessageContaining(STOPPED);
+
+      group.stop(0, 1, 2);
+      group.wipe(0);
+      Files.move(right, group.folder(0));
+      group.start(0, 1, 2);
+      assertThat(group.awaitFatalError(0)).hasMessageContaining(STOPPED);
+
+      group.stop(0, 1, 2);
+      for (int member = 1; member < 3; member++) {
+        Path raft = group.folder(member).resolve("raft");
+        MoreFiles.deleteRecursively(raft);
+        InProcessCatalogGroup.copyTree(group.folder(0).resolve("raft"), raft);
+      }
+      group.start(0, 1, 2);
+      assertThat(coordinator(group).allTables()).hasSize(50);
+    }
+  }
+
+  /** Otherwise its log would soon be replaced by a snapshot, which shows no contradiction. */
+  @Test
+  void aStoppedCatalogLogsNothingMore() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      var unissued = new MembershipCatalogCommand.VerifyNumber(Long.MAX_VALUE);
+      assertThatThrownBy(() -> group.catalog.call(unissued)).hasMessageContaining(STOPPED);
+      var command =
+          new JobCatalogCommand.Refuse(
+              s.submission("too late", Optional.empty()), CatalogTestDriver.FAILURE);
+      assertThatThrownBy(() -> group.catalog.call(command)).hasMessageContaining(STOPPED);
+      for (Path segment : group.files(0, "log_")) {
+        assertThat(Files.readString(segment, ISO_8859_1).contains("too late")).isFalse();
+      }
     }
   }
 

@@ -149,9 +149,13 @@ final class InProcessCatalogGroup implements AutoCloseable {
 
   /** Keeps a stopped member's folder as it is, for {@link #rollBack}. */
   void keepDisk(int member) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder(member))) {
+    copyTree(folder(member), root.resolve("old" + member));
+  }
+
+  static void copyTree(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, root.resolve("old" + member).resolve(folder(member).relativize(path)));
+        Files.copy(path, to.resolve(from.relativize(path)));
       }
     }
   }

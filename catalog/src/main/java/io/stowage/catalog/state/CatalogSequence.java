@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.time.CatalogTime;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -58,8 +59,11 @@ final class CatalogSequence {
   }
 
   /** Every command takes a number, so that the loss of any command can be noticed. */
-  void beginCommand(long entered, long now) {
+  void beginCommand(long entered, CatalogTime time) {
     if (epoch != 0 && entered != epoch) {
+      // One wrong clock must not take the sequence into the future, where a restore would not
+      // follow.
+      long now = time.earliest() * NUMBERS_PER_MS > last() ? time.earliest() : time.latest();
       var gap = new SequenceGap(last(), farBeyond(last(), now));
       gaps.put(gap.from(), gap);
       last.set(gap.to());

@@ -265,7 +265,7 @@ public final class CatalogState {
   /** Tells the state in which Raft epoch the next command was logged. */
   public synchronized void beginCommand(long epoch, CatalogTime now) {
     if (recordsRollbacks()) {
-      sequence.beginCommand(epoch, now.millis());
+      sequence.beginCommand(epoch, now);
     }
   }
 

@@ -11,8 +11,7 @@
 | W15: a session on loopback can be taken over | [Fixed with TLS](access-tls-command-relayed.md), and [open without](access-loopback-session-relayed.md) |
 
 What is left, as read from the code and not tried:
-- The reader of a view sees her job's `scanned_rows`, and so roughly how large the hidden table is. The optimizer estimates her conditions from that table's
-  statistics, so the number of exchanges may hint at a column's least and greatest value.
+- The reader of a view sees her job's `scanned_rows`, and so roughly how large the hidden table is.
 - A hard link in a location is a file like any other. Linux's `fs.protected_hardlinks` is what keeps a user from making one to a file that she cannot read.
 - A user with INSERT on a table can keep its files after a DROP, for as long as her transaction stays open. They no longer count against the owner's limit.
 - A portal that a driver has suspended is still read after DROP USER, as a running query finishes. Only FETCH is refused.

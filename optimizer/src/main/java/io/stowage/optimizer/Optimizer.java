@@ -4,13 +4,18 @@ import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.optimizer.check.StoredJoinEquivalenceVerifier;
 import io.stowage.optimizer.search.SearchBudget;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The entry point of the optimizer: turns a logical query into a checked physical plan, against one
@@ -22,9 +27,29 @@ public final class Optimizer {
   private final OptimizerSettings settings;
 
   public Optimizer(TableLookup tables, ClusterShape cluster, OptimizerSettings settings) {
-    this.tables = tables;
+    this.tables =
+        settings.closedTables().isEmpty()
+            ? tables
+            : withoutValuesOf(settings.closedTables(), tables);
     this.cluster = cluster;
     this.settings = settings;
+  }
+
+  /** A stored join has statistics of its partner's columns too, and the partner may be closed. */
+  private static TableLookup withoutValuesOf(Set<String> closed, TableLookup tables) {
+    Map<String, Optional<Table>> found = new HashMap<>();
+    return name ->
+        found.computeIfAbsent(
+            name,
+            _ ->
+                tables
+                    .find(name)
+                    .map(
+                        table ->
+                            closed.contains(name)
+                                    || table.secondLayouts().stream().anyMatch(SecondLayout::isJoin)
+                                ? table.withoutValuesInStatistics()
+                                : table));
   }
 
   /**
@@ -106,7 +131,8 @@ public final class Optimizer {
         settings.widths(),
         settings.budget(),
         settings.transformations(),
-        settings.inheritBounds());
+        settings.inheritBounds(),
+        settings.closedTables());
   }
 
   private OptimizerSearchPass.Outcome withJoinsAsWritten(

@@ -2,6 +2,7 @@ package io.stowage.optimizer;
 
 import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 import io.stowage.optimizer.transform.TransformationMode;
+import java.util.Set;
 
 /**
  * How to plan one job.
@@ -13,6 +14,10 @@ import io.stowage.optimizer.transform.TransformationMode;
  * @param inheritBounds whether the range bounds of a table that the plan reads may divide other
  *     rows, in an exchange or a new table. They are values of its rows, and where a row lands tells
  *     of them.
+ * @param closedTables those that the job's user may read only through views. The values in their
+ *     statistics may be those of hidden rows, and a plan that turned on whether {@code salary >
+ *     777000} is likely to hold would tell the greatest salary by what it moves. So no estimate
+ *     uses them.
  */
 public record OptimizerSettings(
     PlannerMode planner,
@@ -22,7 +27,8 @@ public record OptimizerSettings(
     ExchangeWidthPolicy widths,
     long budget,
     TransformationMode transformations,
-    boolean inheritBounds) {
+    boolean inheritBounds,
+    Set<String> closedTables) {
   public static final OptimizerSettings DEFAULT =
       new OptimizerSettings(
           PlannerMode.AWARE,
@@ -32,7 +38,8 @@ public record OptimizerSettings(
           ExchangeWidthPolicy.DEFAULT,
           10_000,
           TransformationMode.ON,
-          true);
+          true,
+          Set.of());
 
   public OptimizerSettings with(PlannerMode other) {
     return new OptimizerSettings(
@@ -43,7 +50,8 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        inheritBounds);
+        inheritBounds,
+        closedTables);
   }
 
   public OptimizerSettings with(ExchangeWidthPolicy other) {
@@ -55,12 +63,21 @@ public record OptimizerSettings(
         other,
         budget,
         transformations,
-        inheritBounds);
+        inheritBounds,
+        closedTables);
   }
 
   public OptimizerSettings with(TransformationMode other) {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, widths, budget, other, inheritBounds);
+        planner,
+        broadcast,
+        secondLayouts,
+        trustContents,
+        widths,
+        budget,
+        other,
+        inheritBounds,
+        closedTables);
   }
 
   public OptimizerSettings withBroadcast(boolean allowed) {
@@ -72,12 +89,21 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        inheritBounds);
+        inheritBounds,
+        closedTables);
   }
 
   public OptimizerSettings withSecondLayouts(boolean allowed) {
     return new OptimizerSettings(
-        planner, broadcast, allowed, trustContents, widths, budget, transformations, inheritBounds);
+        planner,
+        broadcast,
+        allowed,
+        trustContents,
+        widths,
+        budget,
+        transformations,
+        inheritBounds,
+        closedTables);
   }
 
   public OptimizerSettings withBudget(long alternatives) {
@@ -89,16 +115,46 @@ public record OptimizerSettings(
         widths,
         alternatives,
         transformations,
-        inheritBounds);
+        inheritBounds,
+        closedTables);
   }
 
   public OptimizerSettings distrustingContents() {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, false, widths, budget, transformations, inheritBounds);
+        planner,
+        broadcast,
+        secondLayouts,
+        false,
+        widths,
+        budget,
+        transformations,
+        inheritBounds,
+        closedTables);
   }
 
   public OptimizerSettings withoutInheritedBounds() {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, widths, budget, transformations, false);
+        planner,
+        broadcast,
+        secondLayouts,
+        trustContents,
+        widths,
+        budget,
+        transformations,
+        false,
+        closedTables);
+  }
+
+  public OptimizerSettings withClosedTables(Set<String> names) {
+    return new OptimizerSettings(
+        planner,
+        broadcast,
+        secondLayouts,
+        trustContents,
+        widths,
+        budget,
+        transformations,
+        inheritBounds,
+        names);
   }
 }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -50,7 +51,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
             widths,
             budget,
             TransformationMode.ON,
-            true),
+            true,
+            Set.of()),
         new AdaptiveThresholds(
             random.oneOf(3, 20, 1 << 19),
             256 << 20,

@@ -37,6 +37,7 @@ import io.stowage.sql.statement.SqlStatement;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -144,7 +145,9 @@ public record PlanningSnapshot(
   }
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings wanted) {
-    OptimizerSettings settings = hasHiddenBounds() ? wanted.withoutInheritedBounds() : wanted;
+    OptimizerSettings settings =
+        (hasHiddenBounds() ? wanted.withoutInheritedBounds() : wanted)
+            .withClosedTables(Set.copyOf(closed));
     ClusterShape cluster = cluster();
     PlanSizeLimit.check(query, cluster);
     external.prepareFor(query);

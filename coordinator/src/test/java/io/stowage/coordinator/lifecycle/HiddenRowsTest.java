@@ -77,6 +77,27 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void thePlanDoesNotTurnOnTheGreatestOrTheMostFrequentHiddenValue() {
+    client.run(
+        """
+        CREATE TABLE pay PARTITIONED BY HASH (id) AS
+          SELECT i AS id, i % 977 AS dept, CASE WHEN i = 3 THEN 777123 ELSE i END AS salary, CASE WHEN i % 2 = 1 THEN 4243 ELSE i END AS bonus
+          FROM generate_series(1, 30000) g(i);
+        CREATE VIEW even AS SELECT * FROM pay WHERE id % 2 = 0;
+        GRANT SELECT ON even TO eve""");
+    eve.run(
+        "CREATE TABLE probe PARTITIONED BY HASH (i) AS SELECT i, i AS k FROM generate_series(1, 1000) g(i)");
+    assertThat(figuresOfJoinWhere("salary > 100000"))
+        .isEqualTo(figuresOfJoinWhere("salary > 900000"));
+    assertThat(figuresOfJoinWhere("bonus = 4243")).isEqualTo(figuresOfJoinWhere("bonus = 4245"));
+  }
+
+  private String figuresOfJoinWhere(String condition) {
+    assertThat(eve.run("SELECT id FROM even JOIN probe ON dept = k WHERE " + condition)).isEmpty();
+    return eve.lastJob("scanned_rows, shuffled_bytes, exchanges, replans");
+  }
+
+  @Test
   void onlyAReaderOfTheTablesSeesThePlan() {
     client.run("CREATE VIEW ids AS SELECT id FROM staff; GRANT SELECT ON ids TO eve");
     eve.run("CREATE TABLE probe AS SELECT 2 AS k");

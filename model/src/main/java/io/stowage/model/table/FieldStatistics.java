@@ -60,6 +60,12 @@ public record FieldStatistics(
         true);
   }
 
+  /** Only the counts, without any value of a row. */
+  FieldStatistics withoutValues() {
+    return new FieldStatistics(
+        nulls, bytes, distinct, Value.NULL, Value.NULL, List.of(), estimated);
+  }
+
   /** A frequent value, and about how many rows have it. */
   public record HeavyValue(Value value, long rows) {}
 }

@@ -150,6 +150,21 @@ public record SecondLayout(
         join);
   }
 
+  SecondLayout withoutValuesInStatistics() {
+    return new SecondLayout(
+        name,
+        fields,
+        layout,
+        version,
+        statistics.withoutValues(),
+        omittedKeys,
+        remainderRows,
+        remainderFiles,
+        automatic,
+        storedIds,
+        join);
+  }
+
   /** Whether the table has files that it does not cover. */
   public boolean lags() {
     return remainderFiles > 0;

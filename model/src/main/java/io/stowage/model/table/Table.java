@@ -85,6 +85,19 @@ public record Table(
         name, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, others);
   }
 
+  /** This version as if nothing were known of its least, greatest and most frequent values. */
+  public Table withoutValuesInStatistics() {
+    return new Table(
+        name,
+        fields,
+        layout,
+        layoutVersion,
+        dataVersion,
+        uniqueKeys,
+        statistics.withoutValues(),
+        secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList());
+  }
+
   public Optional<SecondLayout> findSecondLayout(String layoutName) {
     return secondLayouts.stream().filter(second -> second.name().equals(layoutName)).findFirst();
   }

@@ -30,6 +30,14 @@ public record TableStatistics(
         : fields.get(field);
   }
 
+  TableStatistics withoutValues() {
+    return new TableStatistics(
+        rows,
+        largestSliceRows,
+        files,
+        fields.stream().map(FieldStatistics::withoutValues).toList());
+  }
+
   /** The uncompressed size, counted as in {@link DataSize}. */
   public long bytes() {
     return rows * DataSize.ROW_BYTES + fields.stream().mapToLong(FieldStatistics::bytes).sum();

@@ -1,6 +1,6 @@
 # A user who took a name first received others' rows and queries
 
-**Scripts.** `access-names-can-be-squatted`
+**Scripts.** `access-names-can-be-squatted`. `access-insert-into-taken-name` shows what stays open until the REVOKE below.
 
 **How it showed.** A user created `pay_run`, and read the salaries after admin's CREATE OR REPLACE of it. A user created the schema `ann`, and so answered the queries of ann, whose search path began with `"$user"`. No administrator could prevent either.
 

@@ -124,19 +124,29 @@ public final class AccessControl {
   /**
    * Throws if replacing another user's table would give that user rows that she may not read.
    * Anybody could otherwise create the table that a superuser's job is going to replace.
+   *
+   * @param hasOtherRows whether the table is to get rows from elsewhere than these inputs
    */
-  public void requireOwnerMayRead(UserIdentity writer, String table, List<String> inputs) {
+  public void requireOwnerMayRead(
+      UserIdentity writer, String table, List<String> inputs, boolean hasOtherRows) {
     if (!exists(table) || ownerOf(table).equals(writer.name())) {
       return;
     }
-    UserIdentity owner = find(ownerOf(table)).orElseThrow().principal();
-    for (String input : inputs) {
-      if (!mayRead(owner, input)) {
-        throw new StowageException(
-            SqlState.INSUFFICIENT_PRIVILEGE,
-            "table \"%s\" belongs to \"%s\", who may not read \"%s\"; drop it first or, to hand these rows over, use TRUNCATE and INSERT"
-                .formatted(StorageKeys.nameOf(table), owner.name(), StorageKeys.nameOf(input)));
-      }
+    CatalogUser owner = find(ownerOf(table)).orElseThrow();
+    Optional<String> closed =
+        inputs.stream()
+            .filter(input -> !mayRead(owner.principal(), input))
+            .findFirst()
+            .map(input -> "may not read \"%s\"".formatted(StorageKeys.nameOf(input)))
+            .or(
+                () ->
+                    Optional.of("would get all that is loaded into it")
+                        .filter(_ -> hasOtherRows && !owner.superuser()));
+    if (closed.isPresent()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "table \"%s\" belongs to \"%s\", who %s; drop it first or, to hand these rows over, use TRUNCATE and INSERT"
+              .formatted(StorageKeys.nameOf(table), owner.name(), closed.get()));
     }
   }
 

@@ -7,5 +7,15 @@ public enum JobPurpose {
   /** It builds or refreshes a second layout. Only compactions wait for it. */
   SECOND_LAYOUT,
   /** It merges files. No job waits for it, and it waits for any that is rewriting the table. */
-  COMPACTION
+  COMPACTION,
+  /**
+   * As {@link #ORDINARY}, but it replaces the table with rows that its pinned inputs do not account
+   * for: those of files, the client or system tables, or the ones that later statements will put
+   * into an empty table. It needs cluster version 5.
+   */
+  RELOAD;
+
+  public boolean isForUser() {
+    return this == ORDINARY || this == RELOAD;
+  }
 }

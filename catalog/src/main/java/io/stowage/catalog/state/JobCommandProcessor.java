@@ -432,7 +432,8 @@ final class JobCommandProcessor {
       accessControl.requireOwnerMayRead(
           job.submission().principal(),
           target,
-          attempt.inputs().stream().map(JobAttempt.PinnedInput::table).toList());
+          attempt.inputs().stream().map(JobAttempt.PinnedInput::table).toList(),
+          attempt.purpose() == JobPurpose.RELOAD);
     }
     requireNoTransactionOver(name, job, command.change());
     Runnable updateDependents = editor.prepareFor(name, command.change());
@@ -496,9 +497,7 @@ final class JobCommandProcessor {
                 (attempt.purpose() == JobPurpose.COMPACTION
                         && rival.purpose() != JobPurpose.COMPACTION
                         && rival.readsTarget())
-                    || (other.id() < job.id()
-                        && rival.turn() > 0
-                        && rival.purpose() == JobPurpose.ORDINARY))
+                    || (other.id() < job.id() && rival.turn() > 0 && rival.purpose().isForUser()))
         .isPresent();
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.model.table.View;
 import java.util.List;
@@ -24,6 +25,10 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
   /** The same, with Begin verifying the views that the plan was made from. */
   public PlannedStatement through(List<View> views) {
     return new PlannedStatement(readWriteSet.through(views), memoryEstimate, body);
+  }
+
+  PlannedStatement with(JobPurpose purpose) {
+    return new PlannedStatement(readWriteSet.with(purpose), memoryEstimate, body);
   }
 
   /** A statement that reads no table, and whose result is known already. */

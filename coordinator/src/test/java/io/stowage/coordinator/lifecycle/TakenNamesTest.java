@@ -1,11 +1,16 @@
 package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.access.BuiltInUsers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Eve takes the names that others are going to use. */
 class TakenNamesTest extends InMemoryClusterTestBase {
@@ -32,6 +37,35 @@ class TakenNamesTest extends InMemoryClusterTestBase {
 
     admin.run("GRANT SELECT ON salaries TO eve; " + job);
     assertThat(eve.run("TABLE pay_run")).isEqualTo("777");
+  }
+
+  @Test
+  void norIsHerTableReplacedByOneWithRowsFromElsewhere(@TempDir Path folder) throws IOException {
+    admin.run("CREATE TABLE salaries AS SELECT 777 AS amount");
+    eve.run("CREATE TABLE pay_run (amount INT)");
+    List<String> jobs =
+        List.of(
+            "CREATE OR REPLACE TABLE pay_run (amount INT); INSERT INTO pay_run TABLE salaries",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT sql_text FROM system.jobs",
+            "EXPLAIN ANALYZE CREATE OR REPLACE TABLE pay_run AS SELECT sql_text FROM system.jobs");
+    assertThat(jobs)
+        .allSatisfy(
+            job -> assertThat(admin.error(job)).startsWith("42501").contains("belongs to \"eve\""));
+    assertThatThrownBy(
+            () -> admin.copy("CREATE OR REPLACE TABLE pay_run (amount INT) FROM STDIN", "777\n"))
+        .hasMessageContaining("belongs to \"eve\"");
+    Files.writeString(folder.resolve("pay.csv"), "amount\n777\n");
+    admin.run("CREATE LOCATION pay '%s'".formatted(folder.toRealPath()));
+    assertThat(
+            admin.error(
+                "CREATE OR REPLACE TABLE pay_run AS SELECT * FROM read_csv('%s/pay.csv')"
+                    .formatted(folder.toRealPath())))
+        .contains("belongs to \"eve\"");
+    assertThat(eve.run("TABLE pay_run")).isEmpty();
+
+    eve.run("CREATE OR REPLACE TABLE pay_run (amount BIGINT)");
+    admin.run("ALTER USER eve SUPERUSER");
+    jobs.forEach(admin::run);
   }
 
   @Test

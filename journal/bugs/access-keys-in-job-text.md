@@ -6,8 +6,8 @@
 
 **Cause.** The pattern at which a text that does not parse is cut knew too few words, and a text that parses is not cut at all.
 
-**Fix.** The cut comes at any word that ends in or holds the name of a credential, at a location's name, and at a URL with a password. The parser refuses such an option or URL in a table function, so that text is cut too.
+**Fix.** The cut comes at any word that ends in or holds the name of a credential, at a location's name, and at a URL with a password. The parser refuses such an option or URL in a table function, so that text is cut too. So are options such as `api_key`, `accessKeyId` and `passwd`, and signed URLs, and a syntax error does not quote a URL with a password.
 
-**Test.** Ten more statements in `LocationsTest.credentialsShowNowhere`.
+**Test.** Seventeen more statements in `LocationsTest.credentialsShowNowhere`.
 
 **Cost.** Of a text with a syntax error, less is kept and quoted if it has a column such as `api_token`.

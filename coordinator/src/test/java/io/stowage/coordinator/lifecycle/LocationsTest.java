@@ -139,6 +139,13 @@ class LocationsTest extends ExternalFilesTestBase {
                 "SELECT * FROM read_csv('s3://id:TOP/TOPSECRET@b/c')",
                 "COPY (SELECT 1) TO 's3://id:TOPSECRET@b/c'",
                 "COPY (SELECT 1) TO 's3://b/c' (secret 'TOPSECRET')",
+                "COPY (SELECT 1) TO 's3://b/c' (account_key 'TOPSECRET')",
+                "CRAETE LOCATON u 's3://b' WITH (passwd 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://b/c', api_key => 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://b/c', \"secretAccessKey\" => 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://b/c', accessKeyId => 'TOPSECRET')",
+                "SELECT * FROM read_csv('https://b/c?X-Amz-Signature=TOPSECRET')",
+                "SELECT * FROM 's3://id:TOPSECRET@b/c'",
                 "SELECT * FROM read_parquet('s3://b/unreachable')")
             .map(admin::error)
             .toList();

@@ -27,16 +27,19 @@ public final class PasswordHashing {
           "SCRAM-SHA-256\\$([1-9]\\d{0,6}):([\\w+/=]{4,128})\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
 
   private static final Pattern URL_WITH_PASSWORD =
-      Pattern.compile("://(?=[^\\s'/:]{1,200}+:[^\\s'@]{1,200}+@)");
+      Pattern.compile(
+          "://(?=[^\\s'/:]{1,200}+:[^\\s'@]{1,200}+@)|[?&](?:x-amz-signature|sig)=",
+          Pattern.CASE_INSENSITIVE);
 
   /**
    * In a text that does not parse, whatever follows one of these may be a credential: a word such
-   * as {@code catalog_password}, the start of a statement about a user or a location, and a URL
-   * with a user in it.
+   * as {@code catalog_password}, an option such as {@code api_key}, the start of a statement about
+   * a user or a location, and a URL with a user in it.
    */
   private static final Pattern PASSWORD_KEYWORD =
       Pattern.compile(
           "(?:password|secret|token|credentials?|access_key|key_id)(?![a-z])\\w*+"
+              + "|(?:key|keyid|pwd|passwd)(?=\"?(?:\\s*+=>|\\s++'))"
               + "|\\bcatalog_(?:ur[il]|user|oauth2_uri)\\b"
               + "|\\b(?:create|alter|replace)\\s++(?:user|role|location)\\b"
               + "|\\blocation\\b(?=[^,;()=']{0,200}+')"

@@ -93,7 +93,9 @@ public record SqlToken(
     if (kind == Kind.END) {
       return "at end of input";
     }
-    return PasswordHashing.mayBeIn(source.substring(0, start))
+    // The quote that opens this token may be what marks the word before it as an option.
+    return PasswordHashing.mayBeIn(source.substring(0, start + 1))
+            || PasswordHashing.isUrlWithPassword(toString())
         ? "at or near what may be a password"
         : "at or near \"" + this + "\"";
   }

@@ -291,7 +291,7 @@ final class QueryAstBuilder {
   /** Refused here and not by the binder, since only a text that does not parse is cut short. */
   private static void refuseCredentials(SqlToken token, boolean isOptionName) {
     if (isOptionName
-        ? PasswordHashing.mayBeIn(token.value())
+        ? PasswordHashing.mayBeIn(token.value() + " =>")
         : PasswordHashing.isUrlWithPassword(token.value())) {
       throw token.error(
           SqlState.INVALID_PARAMETER_VALUE,

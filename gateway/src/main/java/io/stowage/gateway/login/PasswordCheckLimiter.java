@@ -1,6 +1,8 @@
 package io.stowage.gateway.login;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -11,6 +13,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Slows and logs the guessing of passwords, at the SQL port and the HTTP port together. An address
@@ -18,7 +21,8 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Nobody else is locked out. Each address has a queue of its own, in which each user name holds
  * one place at most. So while 16 guesses at ann's password wait, bob at the same address waits for
- * one pause, and ann at another address for none.
+ * one pause, and ann at another address for none. A user who has logged in from an address before
+ * does not wait for the guesses at other names at all, however many they are.
  */
 final class PasswordCheckLimiter {
   private static final System.Logger LOGGER =
@@ -30,6 +34,7 @@ final class PasswordCheckLimiter {
 
   private static final int MOST_WAITING_FOR_USER = 16;
   private static final int MOST_WAITING_FOR_ADDRESS = 64;
+  private static final int MOST_KNOWN_LOGINS = 10_000;
   private static final int LOG_LINES_PER_SECOND = 20;
   private static final int LONGEST_LOGGED_NAME = 64;
 
@@ -41,6 +46,11 @@ final class PasswordCheckLimiter {
   }
 
   private final Map<String, CheckQueue> queues = new HashMap<>();
+
+  /** The pairs of address and user that have logged in lately. */
+  private final Map<String, Boolean> known =
+      CacheBuilder.newBuilder().maximumSize(MOST_KNOWN_LOGINS).<String, Boolean>build().asMap();
+
   private final Runnable pause;
   private long logSecond;
   private int loggedInSecond;
@@ -56,23 +66,37 @@ final class PasswordCheckLimiter {
 
   /** Returns only if the password is right. */
   void check(InetAddress client, String user, BooleanSupplier isRight) {
-    String source = sourceOf(client);
+    String login = sourceOf(client) + " " + user;
+    Supplier<Boolean> verdict = Suppliers.memoize(isRight::getAsBoolean);
+    if (!inTurn(
+        login,
+        MOST_WAITING_FOR_USER,
+        () ->
+            (known.containsKey(login) && verdict.get())
+                || inTurnOfAddress(client, user, verdict))) {
+      throw new StowageException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"%s\"".formatted(user));
+    }
+    known.put(login, true);
+  }
+
+  private boolean inTurnOfAddress(InetAddress client, String user, Supplier<Boolean> verdict) {
     BooleanSupplier judge =
         () -> {
-          if (isRight.getAsBoolean()) {
+          if (verdict.get()) {
             return true;
           }
           log(client, user);
           pause.run();
           return false;
         };
-    if (!inTurn(
-        source + " " + user,
-        MOST_WAITING_FOR_USER,
-        () -> inTurn(source, MOST_WAITING_FOR_ADDRESS, judge))) {
-      throw new StowageException(
-          SqlState.INVALID_PASSWORD,
-          "password authentication failed for user \"%s\"".formatted(user));
+    try {
+      return inTurn(sourceOf(client), MOST_WAITING_FOR_ADDRESS, judge);
+    } catch (StowageException refusal) {
+      // Of a known user, this too says that the password is wrong, so it must not come at once.
+      pause.run();
+      throw refusal;
     }
   }
 

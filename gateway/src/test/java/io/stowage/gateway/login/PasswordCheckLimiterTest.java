@@ -57,6 +57,23 @@ class PasswordCheckLimiterTest {
   }
 
   @Test
+  void guessesAtManyNamesDoNotKeepOutAUserWhoHasLoggedInBefore() {
+    assertThat(start("10.0.0.1", "ann", true).join()).isEqualTo("ok");
+    IntStream.range(0, 80)
+        .forEach(name -> assertThat(start("10.0.0.1", "user" + name, false)).isNotDone());
+    pausesOver.release(3);
+    pausesBegun.acquireUninterruptibly(4);
+    assertThat(start("10.0.0.1", "ann", true).join()).isEqualTo("ok");
+
+    // A guess at her password still costs a pause, although the address's queue has no room.
+    var guess = start("10.0.0.1", "ann", false);
+    pausesBegun.acquireUninterruptibly();
+    assertThat(guess).isNotDone();
+    endAllPauses();
+    assertThat(guess.join()).isEqualTo("57P03");
+  }
+
+  @Test
   void aBurstOfGoodLoginsBehindOneMistakeIsNotRefused() {
     var mistake = start("10.0.0.1", "ann", false);
     pausesBegun.acquireUninterruptibly();

@@ -1,6 +1,6 @@
 # Without TLS, a local process can take over a session (open)
 
-**Scripts.** `access-loopback-session-relayed`
+**Scripts.** `access-loopback-session-relayed`, `access-loopback-password-asked-for`
 
 **How it showed.** A process on a stopped coordinator's port relays a client's login to another coordinator, and keeps the session.
 
@@ -12,4 +12,8 @@
   clients that have no channel binding cannot use the URL.
 - Refuse an unbound login from a socket of another account. That also refuses local poolers, tunnels and other users' clients.
 
-**Test.** The script, which is marked as open.
+A second attempt [made the commands safe without TLS too](access-plain-command-relayed.md). For other clients it showed that nothing in a node can help: with the whole
+cluster down, the listener simply asks for the password in the clear, and libpq sends it. So coordinators that watched or reserved each other's ports would close
+only one way in. What does work is in the client's settings, or a port below 1024, which only root can listen on.
+
+**Test.** The two scripts, which are marked as open.

@@ -1,4 +1,5 @@
 """A process that listens on a stopped coordinator's port, relays one login to another coordinator, and keeps the session."""
+import ctypes
 import os
 import signal
 import socket
@@ -30,11 +31,17 @@ def read_message(connection, tag_bytes=1):
     return head + read(connection, struct.unpack('!i', head[-4:])[0] - 4)
 
 
+def act_as(account):
+    """Gives the sockets that this thread opens or accepts from now on to an account."""
+    ctypes.CDLL(None).setfsuid(account)
+
+
 class Relay(threading.Thread):
     """Takes the place of the first coordinator. `stolen` says whether it has run a statement of its own."""
 
-    def __init__(self, c):
+    def __init__(self, c, account=os.geteuid()):
         super().__init__(daemon=True)
+        self.account = account
         self.stolen, self.called, self.target = False, False, port_of(c.url(1))
         port, pid = port_of(c.url(0)), c.nodes('coordinator')[0]['pid']
         os.kill(pid, signal.SIGKILL)
@@ -49,6 +56,7 @@ class Relay(threading.Thread):
         self.start()
 
     def run(self):
+        act_as(self.account)
         with self.listener:
             client, _ = self.listener.accept()
         self.called = True

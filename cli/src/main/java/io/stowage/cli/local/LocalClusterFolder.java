@@ -67,11 +67,18 @@ public final class LocalClusterFolder {
   }
 
   /**
-   * The same for Stowage's own commands. If the cluster uses TLS, their login is bound to it, so
-   * that a process on a stopped coordinator's port cannot relay it and keep the session.
+   * The same for Stowage's own commands. If the cluster uses TLS, their login is bound to it, and
+   * otherwise they connect only to the cluster's account, so that a process on a stopped
+   * coordinator's port cannot relay it and keep the session.
    */
   public List<URI> urlsForCommands() throws IOException {
-    String binding = usesTls() ? "?sslmode=require&channelBinding=require" : "";
+    String binding =
+        usesTls()
+            ? "?sslmode=require&channelBinding=require"
+            : "?socketFactory=%s&socketFactoryArg=%s"
+                .formatted(
+                    OwnAccountSocketFactory.class.getName(),
+                    Files.getAttribute(secrets(), "unix:uid"));
     return urls().stream().map(url -> URI.create(url + binding)).toList();
   }
 

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * must be refused.
  */
 public final class RollingUpgradeDriver {
-  /** A statement whose command the newest cluster version added. */
+  /** A statement that needs the newest cluster version. */
   private static final String NEWEST_STATEMENT = "REVOKE CREATE ON DATABASE stowage FROM PUBLIC";
 
   private static final String NOT_FINALIZED = "0A000";

@@ -56,6 +56,18 @@ class SessionStatementsTest {
   }
 
   @Test
+  void aMonthOfDatesIsTheSameSubpartitionInEveryZone() {
+    run("SET TIME ZONE 'Europe/Berlin'");
+    run("CREATE TABLE t (day date) SUBPARTITIONED BY (date_trunc('month', day))");
+    run("INSERT INTO t VALUES ('2024-02-05'), ('2024-03-01'), ('2024-04-30')");
+    run("SET TIME ZONE 'America/New_York'");
+    run("ALTER TABLE t DROP SUBPARTITION ('2024-03-01')");
+    run("ALTER TABLE t REPLACE SUBPARTITION ('2024-02-01') AS SELECT DATE '2024-02-06'");
+    assertThat(outcome("SELECT day, date_trunc('month', day) FROM t ORDER BY 1"))
+        .isEqualTo("2024-02-06|2024-02-01 00:00:00-05, 2024-04-30|2024-04-01 00:00:00-04");
+  }
+
+  @Test
   void aNumericParameterIsNotRounded() {
     run("PREPARE positive(numeric) AS SELECT $1 > 0");
     assertThat(outcome("EXECUTE positive('1e-30')")).isEqualTo("t");

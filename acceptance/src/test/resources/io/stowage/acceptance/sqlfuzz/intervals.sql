@@ -42,3 +42,10 @@ SELECT span::text FROM (SELECT DISTINCT id / 2 * INTERVAL '1 day 30 hours' AS sp
 SELECT span::text, n FROM (SELECT INTERVAL '1 day' AS span, count(*) AS n FROM shifts GROUP BY ROLLUP (1)) q ORDER BY 1;
 SELECT date_trunc('month', day), date_bin('1 day', day, DATE '2024-01-01'), date_bin('1 day', day, TIMESTAMP '2024-01-01') FROM shifts ORDER BY id;
 SELECT count(*), max(t) FROM generate_series(DATE '2024-03-31', DATE '2024-04-01', INTERVAL '1 hour') t;
+CREATE TABLE skipped AS SELECT * FROM (VALUES (DATE '2011-12-30'), (DATE '2018-11-04'), (DATE '1994-12-31')) v(d);
+SET TIME ZONE 'Pacific/Apia';
+SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;
+SET TIME ZONE 'America/Sao_Paulo';
+SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;
+SET TIME ZONE 'UTC';
+SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;

@@ -140,6 +140,11 @@ public record SqlTimeZone(String name, ZoneRules rules) {
     return rules.equals(UTC.rules);
   }
 
+  /** Whether some date never came here, as 2011-12-30 in Samoa, which crossed the date line. */
+  public boolean hasSkippedADay() {
+    return rules.getTransitions().stream().anyMatch(change -> change.getDuration().toDays() > 0);
+  }
+
   /** How many seconds the clocks are ahead of UTC at an instant. */
   public int offsetAt(long instant) {
     return rules

@@ -24,6 +24,7 @@ import io.stowage.sql.statement.SqlStatement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import java.util.Set;
 
 /**
@@ -68,6 +69,8 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
     if (expression.type().isFloatingPoint()) {
       throw invalid(first, "cannot be a floating-point number; cast it to an integer");
     }
+    // A month of DATEs is the same in every zone, and so must its subpartition's value be.
+    expression = TimeZoneFunctionSignatures.truncatedDate(expression).orElse(expression);
     List<Column> read = expression.columns().distinct().toList();
     List<Integer> positions =
         read.stream().map(column -> scan.fields().get(scan.columns().indexOf(column))).toList();

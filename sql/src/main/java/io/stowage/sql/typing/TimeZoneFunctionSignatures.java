@@ -8,6 +8,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -15,7 +16,7 @@ import java.util.Set;
  * Berlin session, {@code t::date} becomes {@code CAST(to_local_time(t, 'Europe/Berlin') AS DATE)}.
  * A plain CAST always works in UTC, so workers need to know nothing of sessions.
  */
-final class TimeZoneFunctionSignatures {
+public final class TimeZoneFunctionSignatures {
   private static final Set<String> WITHIN_A_DAY =
       SqlToken.words("hour minute second milliseconds microseconds");
 
@@ -38,6 +39,10 @@ final class TimeZoneFunctionSignatures {
 
   /** A cast between two different types, as the session's zone has it. */
   static Expr cast(Expr value, DataType to) {
+    Optional<Expr> day = to.equals(DataType.DATE) ? truncatedDate(value) : Optional.empty();
+    if (day.isPresent()) {
+      return FunctionCall.of(ScalarFunction.CAST, to, day.get());
+    }
     boolean fromInstant = value.type().equals(DataType.TIMESTAMPTZ);
     if ((!fromInstant && !to.equals(DataType.TIMESTAMPTZ)) || SqlTimeZone.current().isUtc()) {
       return FunctionCall.of(ScalarFunction.CAST, to, value);
@@ -61,6 +66,13 @@ final class TimeZoneFunctionSignatures {
    * starts at midnight whatever the offset was then.
    */
   static Expr truncate(String field, FunctionArguments a) {
+    if (a.size() == 2 && a.get(1).is(DataType.Kind.DATE) && !WITHIN_A_DAY.contains(field) && !SqlTimeZone.current().hasSkippedADay()) {
+      // The zone comes in last, so that subpartitions by the inner part serve every zone.
+      return fromLocal(
+          FunctionCall.of(
+              ScalarFunction.DATE_TRUNC, DataType.TIMESTAMP, Literal.text(field), a.timestamp(1)),
+          sessionZone());
+    }
     Expr instant = instant(a, 1);
     if (a.size() == 2 && SqlTimeZone.current().isUtc()) {
       return FunctionCall.of(
@@ -74,6 +86,21 @@ final class TimeZoneFunctionSignatures {
         ? FunctionCall.of(
             ScalarFunction.ADD_MICROS, DataType.TIMESTAMPTZ, instant, difference(start, local))
         : fromLocal(start, zone);
+  }
+
+  /** If this is the date_trunc of a DATE: the TIMESTAMP that the session's clocks show for it. */
+  public static Optional<Expr> truncatedDate(Expr instant) {
+    return instant instanceof FunctionCall call
+            && call.type().equals(DataType.TIMESTAMPTZ)
+            && call.argument(0) instanceof FunctionCall start
+            && start.function() == ScalarFunction.DATE_TRUNC
+            && start.argument(1) instanceof FunctionCall widened
+            && widened.function() == ScalarFunction.CAST
+            && widened.argument(0).type().equals(DataType.DATE)
+            && call.equals(fromLocal(start, sessionZone()))
+            && !SqlTimeZone.current().hasSkippedADay()
+        ? Optional.of(start)
+        : Optional.empty();
   }
 
   private static Expr instant(FunctionArguments a, int index) {

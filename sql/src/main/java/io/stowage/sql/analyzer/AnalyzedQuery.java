@@ -71,6 +71,11 @@ public final class AnalyzedQuery {
     return query.fields();
   }
 
+  /** The tables that the query names, also through views. */
+  public List<Table> tablesRead() {
+    return List.copyOf(context.tablesRead);
+  }
+
   /** The top-level ORDER BY. */
   public List<SortKey> order() {
     return query.isOrderInherited() ? List.of() : query.order();

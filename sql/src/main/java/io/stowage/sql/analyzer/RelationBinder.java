@@ -16,6 +16,7 @@ import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayList;
+import io.stowage.model.table.Table;
 import java.util.List;
 
 /**
@@ -43,7 +44,12 @@ record RelationBinder(StatementBindingContext context) {
     return tables
         .findView(relation)
         .map(this::expand)
-        .orElseGet(() -> BoundQuery.scan(tables.getNamedInSql(relation), context.ids));
+        .orElseGet(() -> scan(tables.getNamedInSql(relation)));
+  }
+
+  private BoundQuery scan(Table table) {
+    context.tablesRead.add(table);
+    return BoundQuery.scan(table, context.ids);
   }
 
   private BoundQuery expand(View view) {

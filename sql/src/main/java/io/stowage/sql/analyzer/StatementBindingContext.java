@@ -12,6 +12,9 @@ import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.ArrayList;
+import io.stowage.model.table.Table;
 import java.util.Optional;
 
 /** What all the queries of one statement share while they are bound. */
@@ -21,6 +24,7 @@ final class StatementBindingContext {
   /** The views whose queries are being bound just now, the innermost first. */
   final Deque<View> expanding = new ArrayDeque<>();
 
+  final List<Table> tablesRead = new ArrayList<>();
   final ColumnIdAllocator ids = new ColumnIdAllocator();
   final ConstantColumnInliner constants = new ConstantColumnInliner();
   final SubqueryPlaceholders subqueries = new SubqueryPlaceholders(ids);

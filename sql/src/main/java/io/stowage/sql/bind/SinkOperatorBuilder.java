@@ -71,7 +71,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
     List<Field> fields =
         create.declared().isEmpty()
             ? IntStream.range(0, names.size())
-                .mapToObj(i -> tableField(names.get(i), query.fields().get(i)))
+                .mapToObj(i -> tableField(names.get(i), query.fields().get(i), query.tablesRead()))
                 .toList()
             : create.declared();
     // A wider type keeps the order, so the table can be sorted by its own column.
@@ -105,7 +105,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
    * As in PostgreSQL, a DECIMAL that the query computes becomes a NUMERIC without a scale, which
    * later writes must not round.
    */
-  private Field tableField(String name, BoundExpression value) {
+  private Field tableField(String name, BoundExpression value, List<Table> read) {
     DataType type = value.value().type();
     if (storesTypeDetails && value.detail() instanceof TypeDetail.Padded(OptionalInt length)) {
       return new Field(
@@ -114,7 +114,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
     return storesTypeDetails
             && type.kind() == DataType.Kind.DECIMAL
             && value.detail() != TypeDetail.Simple.DECLARED_SCALE
-        ? new Field(name, OpenScaleDecimals.columnFor(type), ofOpenScale(value))
+        ? new Field(name, OpenScaleDecimals.columnFor(value, read), ofOpenScale(value))
         : new Field(name, type);
   }
 

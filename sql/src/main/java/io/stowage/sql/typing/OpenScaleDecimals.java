@@ -9,6 +9,9 @@ import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import java.math.BigDecimal;
+import java.util.stream.Stream;
+import io.stowage.model.table.Table;
 import java.util.List;
 
 /**
@@ -20,13 +23,36 @@ public final class OpenScaleDecimals {
   /** It holds the 15 digits of any DOUBLE from 1e-6 to 1e18. */
   private static final DataType OF_DOUBLE = DataType.decimal(DataType.MAX_PRECISION, 20);
 
-  private static final DataType PRODUCT = DataType.decimal(DataType.MAX_PRECISION, 20);
+  /** Enough for ten places of each factor. */
+  private static final int PRODUCT_PLACES = 20;
+
+  /** A hundred such values add up to more than a column with 16 places holds. */
+  private static final BigDecimal HUGE = BigDecimal.TEN.pow(20);
 
   private OpenScaleDecimals() {}
 
-  /** The type of a table's column that is made of an expression of this type. */
-  public static DataType columnFor(DataType computed) {
-    return DecimalTypeRules.widest(computed);
+  /**
+   * The type of a table's column that is made of a computed DECIMAL. A type of 38 digits no longer
+   * says how many whole ones its values need. It gives up none of them if it already has places to
+   * spare, or if the query reads huge numbers.
+   */
+  public static DataType columnFor(BoundExpression computed, List<Table> read) {
+    DataType type = computed.value().type();
+    return type.precision() == DataType.MAX_PRECISION
+            && (computed.detail() instanceof TypeDetail.OpenScale
+                    && TypeDetail.fewestPlaces(computed) < type.scale()
+                || read.stream().anyMatch(OpenScaleDecimals::hasHugeNumbers))
+        ? type
+        : DecimalTypeRules.widest(type);
+  }
+
+  private static boolean hasHugeNumbers(Table table) {
+    return table.statistics().fields().stream()
+        .flatMap(field -> Stream.of(field.min(), field.max()))
+        .anyMatch(
+            bound ->
+                bound instanceof Value.Exact(BigDecimal number)
+                    && number.abs().compareTo(HUGE) >= 0);
   }
 
   /** {@code term::numeric}. */
@@ -99,16 +125,42 @@ public final class OpenScaleDecimals {
   }
 
   /**
-   * The places of two open scales are more than a product can have. It keeps enough for ten digits
-   * of each.
+   * Chooses the places of a product with an open scale. Those that its factors have only to spare
+   * must not add up: two columns of cents, each stored with 16 places, give 16 and not 32, which
+   * would leave no room for whole digits. The places that the factors show are always kept, as far
+   * as those of any product are.
    */
-  static BoundExpression product(BoundExpression product) {
-    return product instanceof BoundExpression.Typed(FunctionCall call, TypeDetail.OpenScale detail)
-            && call.type().scale() < PRODUCT.scale()
-            && call.type().scale()
-                < call.argument(0).type().scale() + call.argument(1).type().scale()
-        ? new BoundExpression.Typed(
-            new FunctionCall(call.function(), call.arguments(), PRODUCT), detail)
-        : product;
+  static BoundExpression product(BoundExpression product, List<BoundExpression> factors) {
+    if (!(product
+        instanceof BoundExpression.Typed(FunctionCall call, TypeDetail.OpenScale detail))) {
+      return product;
+    }
+    List<BoundExpression> open =
+        factors.stream().filter(it -> it.detail() instanceof TypeDetail.OpenScale).toList();
+    int widest = open.stream().mapToInt(it -> it.value().type().scale()).max().orElseThrow();
+    int spare =
+        open.stream().anyMatch(OpenScaleDecimals::hasUnknownPlaces)
+            ? Math.max(call.type().scale(), PRODUCT_PLACES)
+            : open.size() == 1 ? Math.max(widest, PRODUCT_PLACES) : widest;
+    int shown =
+        detail.fewestPlaces() <= DecimalTypeRules.EXACT_PLACES
+            ? detail.fewestPlaces()
+            : call.type().scale();
+    int exact = call.argument(0).type().scale() + call.argument(1).type().scale();
+    int places = Math.min(exact, Math.max(shown, spare));
+    return places == call.type().scale()
+        ? product
+        : new BoundExpression.Typed(
+            new FunctionCall(
+                call.function(),
+                call.arguments(),
+                DataType.decimal(DataType.MAX_PRECISION, places)),
+            detail);
+  }
+
+  /** As with a plain NUMERIC column, no query has said how many places its values usually have. */
+  private static boolean hasUnknownPlaces(BoundExpression number) {
+    return TypeDetail.fewestPlaces(number) == 0
+        && number.value().type().scale() >= ParsedTypeName.BARE_DECIMAL.scale();
   }
 }

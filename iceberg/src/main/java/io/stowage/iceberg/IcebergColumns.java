@@ -58,6 +58,7 @@ final class IcebergColumns {
         type.orElse(DataType.TEXT),
         OptionalInt.of(column.fieldId()),
         false,
+        false,
         new ExternalColumn.IcebergDetails(
             mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
             type.isPresent() ? IcebergTypes.toSql(column.type(), whereMissing) : Value.NULL,

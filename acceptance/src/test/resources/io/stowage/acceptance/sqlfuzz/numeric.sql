@@ -71,3 +71,4 @@ CREATE TABLE wide (a numeric(38,0), b numeric(38,2));
 INSERT INTO wide VALUES (1e30, -1e30), (1, 0.25);
 CREATE TABLE wide_totals AS SELECT sum(a) AS a, sum(b) + 1 AS b, min(b) AS c FROM wide;
 SELECT * FROM wide_totals;
+SELECT column_name::text, numeric_precision::int, numeric_precision_radix::int, numeric_scale::int FROM information_schema.columns WHERE table_name IN ('rates', 'sales') ORDER BY table_name, ordinal_position;

@@ -18,6 +18,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.HashSet;
+import java.sql.ResultSet;
 import java.util.stream.IntStream;
 
 /**
@@ -94,6 +97,10 @@ public final class ExternalFilesImport {
             IntStream.range(0, found.size())
                 .mapToObj(c -> new Field(found.get(c), filled.get(c).type()))
                 .toList()));
+    Set<String> withoutScale = columnsWithoutScale(table);
+    IntStream.range(0, found.size())
+        .filter(c -> withoutScale.contains(filled.get(c).name()))
+        .forEach(c -> options.merge("unrounded", SqlQuoting.name(found.get(c)), (a, b) -> a + ", " + b));
     ExternalTableName typed = new ExternalTableName(call.function(), urls, options);
     String into =
         filled.stream()
@@ -103,6 +110,26 @@ public final class ExternalFilesImport {
         ? update("INSERT INTO %s SELECT * FROM %s".formatted(into, typed))
         : new SplitReadingImporter(ExternalTable.ofLocalFiles(typed))
             .append(connection, into, progress);
+  }
+
+  /** Those that are a NUMERIC without a scale, whose values must not be rounded on their way. */
+  private Set<String> columnsWithoutScale(String table) throws SQLException {
+    Set<String> names = new HashSet<>();
+    try (java.sql.Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT attname FROM pg_attribute WHERE attrelid = %s::regclass AND format_type(atttypid, atttypmod) = 'numeric'"
+                    .formatted(SqlQuoting.literal(table)))) {
+      while (rows.next()) {
+        names.add(rows.getString(1));
+      }
+    } catch (SQLException e) {
+      // The catalogs do not list Iceberg tables, whose columns all have a scale.
+      if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+        throw e;
+      }
+    }
+    return names;
   }
 
   /** Files are CSV if they are neither Parquet nor called so. */

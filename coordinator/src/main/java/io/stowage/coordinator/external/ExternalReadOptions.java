@@ -16,6 +16,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.HashSet;
+import com.google.common.collect.Maps;
 import java.util.stream.Stream;
 
 /**
@@ -23,16 +25,18 @@ import java.util.stream.Stream;
  *
  * @param columns the columns to return, in order; all if there are none
  * @param types the types that the user gave, in {@code columns} or in {@code types}
+ * @param unrounded the columns that are a NUMERIC without a scale, or are read for one
  * @param excluded the columns to leave out
  */
 record ExternalReadOptions(
     ExternalFileFormat format,
     List<String> columns,
     Map<String, DataType> types,
+    Set<String> unrounded,
     Set<String> excluded,
     boolean hivePartitioning) {
   private static final List<String> OF_PARQUET =
-      List.of("columns", "types", "exclude", "hive_partitioning");
+      List.of("columns", "types", "unrounded", "exclude", "hive_partitioning");
   private static final List<String> OF_CSV =
       Stream.concat(
               OF_PARQUET.stream(), Stream.of("header", "delimiter", "quote", "escape", "null"))
@@ -41,15 +45,21 @@ record ExternalReadOptions(
   static ExternalReadOptions of(ExternalTableName call) {
     boolean isCsv = call.function().equals(ExternalTableName.READ_CSV);
     call.requireOnly(isCsv ? OF_CSV : OF_PARQUET);
-    Map<String, DataType> types = new LinkedHashMap<>();
+    Map<String, ParsedTypeName> types = new LinkedHashMap<>();
     List<String> columns = namesIn(call, "columns", types);
     if (!types.keySet().containsAll(namesIn(call, "types", types))) {
       throw invalid("types", "a type after each name");
     }
+    Set<String> unrounded = new HashSet<>(Maps.filterValues(types, ParsedTypeName::bare).keySet());
+    unrounded.addAll(namesIn(call, "unrounded", new HashMap<>()));
+    if (!unrounded.stream().allMatch(name -> types.containsKey(name) && types.get(name).type().kind() == DataType.Kind.DECIMAL)) {
+      throw invalid("unrounded", "columns that are given a DECIMAL type");
+    }
     return new ExternalReadOptions(
         isCsv ? csv(call) : ExternalFileFormat.PARQUET,
         columns,
-        types,
+        Maps.transformValues(types, ParsedTypeName::type),
+        unrounded,
         excludedBy(call),
         truth(call, "hive_partitioning"));
   }
@@ -86,7 +96,7 @@ record ExternalReadOptions(
 
   /** Parses a list such as {@code id BIGINT, "Name"}, and adds the types in it to {@code types}. */
   private static List<String> namesIn(
-      ExternalTableName call, String option, Map<String, DataType> types) {
+      ExternalTableName call, String option, Map<String, ParsedTypeName> types) {
     if (call.option(option).isEmpty()) {
       return List.of();
     }
@@ -99,7 +109,7 @@ record ExternalReadOptions(
           throw name.error(SqlState.DUPLICATE_COLUMN, name + " is named twice");
         }
         if (!tokens.atEnd() && !tokens.peek().is(",")) {
-          types.put(name.value(), ParsedTypeName.parse(tokens).type());
+          types.put(name.value(), ParsedTypeName.parse(tokens));
         }
       } while (tokens.accept(","));
       tokens.expectEnd();

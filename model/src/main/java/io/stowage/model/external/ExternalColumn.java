@@ -4,6 +4,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
+import io.stowage.model.table.FieldConstraints;
 import java.util.OptionalInt;
 
 /**
@@ -13,9 +14,10 @@ import java.util.OptionalInt;
  * @param fieldId if present, it is matched in place of the name in every file that has field ids
  * @param guessed whether the type was inferred from only some rows of text. The other rows are then
  *     held to the rules of the inference, so that {@code 007} is not silently read as 7.
+ * @param unrounded whether a number that its DECIMAL type would have to round is an error
  */
 public record ExternalColumn(
-    String name, DataType type, OptionalInt fieldId, boolean guessed, IcebergDetails iceberg) {
+    String name, DataType type, OptionalInt fieldId, boolean guessed, boolean unrounded, IcebergDetails iceberg) {
   /**
    * What only Iceberg's schemas say about a column.
    *
@@ -31,12 +33,12 @@ public record ExternalColumn(
     }
   }
 
-  public ExternalColumn(String name, DataType type, OptionalInt fieldId, boolean guessed) {
-    this(name, type, fieldId, guessed, IcebergDetails.NONE);
+  public ExternalColumn(String name, DataType type, OptionalInt fieldId, boolean guessed, boolean unrounded) {
+    this(name, type, fieldId, guessed, unrounded, IcebergDetails.NONE);
   }
 
   public ExternalColumn(String name, DataType type, OptionalInt fieldId) {
-    this(name, type, fieldId, false);
+    this(name, type, fieldId, false, false);
   }
 
   public ExternalColumn(String name, DataType type) {
@@ -48,6 +50,8 @@ public record ExternalColumn(
   }
 
   public Field field() {
-    return new Field(name, type);
+    return unrounded
+        ? new Field(name, type, new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.of(0)))
+        : new Field(name, type);
   }
 }

@@ -74,8 +74,7 @@ record InformationSchemaTables(PgObjectDirectory objects) {
         .with(
             "numeric_precision_radix",
             attribute ->
-                precision(attribute.type())
-                    .map(_ -> attribute.type().is(PgBaseType.NUMERIC) ? 10 : 2))
+attribute.type().is(PgBaseType.NUMERIC) ? Optional.of(10) : precision(attribute.type()).map(_ -> 2))
         .with("numeric_scale", attribute -> scale(attribute.type()))
         .with("datetime_precision", attribute -> datetimePrecision(attribute.type()))
         .constant("udt_catalog", ObjectNames.DATABASE)
@@ -123,14 +122,14 @@ record InformationSchemaTables(PgObjectDirectory objects) {
       case INT2, INT4, INT8 -> Optional.of(type.size() * Byte.SIZE);
       case FLOAT4 -> Optional.of(BITS_OF_REAL);
       case FLOAT8 -> Optional.of(BITS_OF_DOUBLE);
-      case NUMERIC -> Optional.of(type.dataType().precision());
+      case NUMERIC -> Optional.of(type.dataType().precision()).filter(_ -> type.hasModifier());
       default -> Optional.empty();
     };
   }
 
   private static Optional<Integer> scale(PgType type) {
     return precision(type)
-        .filter(_ -> type.dataType().isInteger() || type.is(PgBaseType.NUMERIC))
+        .filter(_ -> type.dataType().isInteger() || (type.is(PgBaseType.NUMERIC) && type.hasModifier()))
         .map(_ -> type.dataType().scale());
   }
 

@@ -149,12 +149,13 @@ public final class ExternalSplitReader implements AutoCloseable {
       return Utf8Validator.checked((TextVector) stored.column(0));
     }
     Column input = new Column(0, columns.get(c).name(), from);
+    ScalarFunction function = columns.get(c).unrounded() ? ScalarFunction.EXACT_CAST : ScalarFunction.CAST;
     CompiledProjection cast =
         casts.computeIfAbsent(
             c,
             _ ->
                 CompiledProjection.compile(
-                    List.of(FunctionCall.of(ScalarFunction.CAST, columns.get(c).type(), input)),
+                    List.of(FunctionCall.of(function, columns.get(c).type(), input)),
                     List.of(input)));
     List<Vector> parts = new ArrayList<>();
     for (int done = 0; done < stored.rows(); done += parts.getLast().size()) {

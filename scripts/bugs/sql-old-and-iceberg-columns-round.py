@@ -1,0 +1,33 @@
+# Open: rank 2.
+"""Wrong answer: columns that were made before cluster version 5, or in an Iceberg table, still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
+
+Promise: docs/sql.md: a query means what it means in PostgreSQL.
+Cause: their stored types cannot be told from declared ones.
+Until it is fixed: write the scale that you need, or make the table again with plain NUMERIC and CHAR(n) columns. See journal/bugs/sql-review.md.
+"""
+import os
+
+from _files import create_lake
+from _sql import Checker
+from harness import cluster, main
+
+
+def reproduce():
+    os.environ['STOWAGE_JAVA_OPTIONS'] = '-Dstowage.version.newest=4'
+    with cluster(workers=2) as c:
+        c.session().run('CREATE TABLE old AS SELECT 0.0 AS d', 'CREATE TABLE codes (c char(4))')
+        c.stowage('down')
+        del os.environ['STOWAGE_JAVA_OPTIONS']
+        c.stowage('up')
+        c.stowage('upgrade', '--finalize')
+        s = Checker(c.url())
+        s.run("INSERT INTO codes VALUES ('AB  ')")
+        s.gives("SELECT count(*) FROM codes WHERE c = 'AB'", 1)
+        create_lake(s, f'{c.scratch}/lake')
+        s.run('CREATE TABLE lake.n.t AS SELECT 0.0 AS d')
+        for table in 'old', 'lake.n.t':
+            if s.accepts(f'INSERT INTO {table} VALUES (0.25)'):
+                s.gives(f'SELECT max(d) FROM {table}', 0.25)
+
+
+main(reproduce)

@@ -24,3 +24,5 @@ SELECT E'a\ud83d';
 SELECT E'\ud83d\ude00';
 SELECT coalesce(code, 'Z ') = 'AB ', coalesce(code, 'Z ') = 'Z' FROM depots ORDER BY id;
 SELECT count(*) FROM (SELECT code FROM depots UNION SELECT 'AB ') q;
+CREATE TABLE described (code char(4));
+SELECT data_type::text, character_maximum_length::int, character_octet_length::int FROM information_schema.columns WHERE table_name = 'described';

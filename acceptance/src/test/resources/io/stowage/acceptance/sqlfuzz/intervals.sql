@@ -30,6 +30,13 @@ SELECT to_date('01022024', 'ddmmyyyy'), to_date('1.2.2024 or so', 'DD.MM.YYYY');
 SELECT to_date('2024 Mar 04 05', 'YYYY MM DD');
 CREATE TABLE shifts (id int, express boolean, at timestamptz, day date);
 INSERT INTO shifts VALUES (1, true, '2024-03-30 10:30+00', '2024-03-15'), (2, true, '2024-03-30 11:00+00', '2024-03-31'), (3, false, '2024-03-31 10:00+00', '2024-04-01'), (NULL, NULL, NULL, NULL);
+CREATE TABLE skipped AS SELECT * FROM (VALUES (DATE '2011-12-30'), (DATE '2018-11-04'), (DATE '1994-12-31')) v(d);
+SET TIME ZONE 'Pacific/Apia';
+SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;
+SET TIME ZONE 'America/Sao_Paulo';
+SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;
+SET TIME ZONE 'UTC';
+SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;
 -- for each zone 'UTC' 'Europe/Berlin' 'Asia/Kolkata'
 SELECT at + CASE WHEN express THEN INTERVAL '1 day' ELSE INTERVAL '1 month 72 hours' END, at + coalesce(nullif(id, 2) * INTERVAL '1 day', INTERVAL '1 day') FROM shifts ORDER BY id;
 SELECT at + greatest(INTERVAL '1 day', id * INTERVAL '11 hours'), at + (SELECT min(id * INTERVAL '1 day') FROM shifts), at + age(TIMESTAMPTZ '2024-03-31 12:00', at) FROM shifts ORDER BY id;
@@ -42,10 +49,3 @@ SELECT span::text FROM (SELECT DISTINCT id / 2 * INTERVAL '1 day 30 hours' AS sp
 SELECT span::text, n FROM (SELECT INTERVAL '1 day' AS span, count(*) AS n FROM shifts GROUP BY ROLLUP (1)) q ORDER BY 1;
 SELECT date_trunc('month', day), date_bin('1 day', day, DATE '2024-01-01'), date_bin('1 day', day, TIMESTAMP '2024-01-01') FROM shifts ORDER BY id;
 SELECT count(*), max(t) FROM generate_series(DATE '2024-03-31', DATE '2024-04-01', INTERVAL '1 hour') t;
-CREATE TABLE skipped AS SELECT * FROM (VALUES (DATE '2011-12-30'), (DATE '2018-11-04'), (DATE '1994-12-31')) v(d);
-SET TIME ZONE 'Pacific/Apia';
-SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;
-SET TIME ZONE 'America/Sao_Paulo';
-SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;
-SET TIME ZONE 'UTC';
-SELECT date_trunc('day', d)::text AS a, date_trunc('month', d)::text AS b, date_trunc('day', d)::date AS c, date_trunc('week', d)::date AS e FROM skipped ORDER BY d;

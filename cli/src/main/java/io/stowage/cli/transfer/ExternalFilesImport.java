@@ -10,17 +10,17 @@ import io.stowage.model.table.Field;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.HashSet;
-import java.sql.ResultSet;
 import java.util.stream.IntStream;
 
 /**
@@ -100,7 +100,8 @@ public final class ExternalFilesImport {
     Set<String> withoutScale = columnsWithoutScale(table);
     IntStream.range(0, found.size())
         .filter(c -> withoutScale.contains(filled.get(c).name()))
-        .forEach(c -> options.merge("unrounded", SqlQuoting.name(found.get(c)), (a, b) -> a + ", " + b));
+        .forEach(
+            c -> options.merge("unrounded", SqlQuoting.name(found.get(c)), (a, b) -> a + ", " + b));
     ExternalTableName typed = new ExternalTableName(call.function(), urls, options);
     String into =
         filled.stream()

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.external;
 
+import com.google.common.collect.Maps;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalFileFormat;
@@ -11,13 +12,12 @@ import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashSet;
-import com.google.common.collect.Maps;
 import java.util.stream.Stream;
 
 /**
@@ -52,7 +52,11 @@ record ExternalReadOptions(
     }
     Set<String> unrounded = new HashSet<>(Maps.filterValues(types, ParsedTypeName::bare).keySet());
     unrounded.addAll(namesIn(call, "unrounded", new HashMap<>()));
-    if (!unrounded.stream().allMatch(name -> types.containsKey(name) && types.get(name).type().kind() == DataType.Kind.DECIMAL)) {
+    if (!unrounded.stream()
+        .allMatch(
+            name ->
+                types.containsKey(name)
+                    && types.get(name).type().kind() == DataType.Kind.DECIMAL)) {
       throw invalid("unrounded", "columns that are given a DECIMAL type");
     }
     return new ExternalReadOptions(

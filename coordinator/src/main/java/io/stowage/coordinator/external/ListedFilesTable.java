@@ -146,7 +146,9 @@ final class ListedFilesTable implements ExternalTable {
     DataType type = declared.or(() -> inFiles).or(() -> inFolders).orElse(DataType.TEXT);
     boolean guessed = declared.isEmpty() && inFiles.isPresent() && !schema.sawAllRows();
     fields.add(new Field(name, type));
-    columns.add(new ExternalColumn(stored, type, OptionalInt.empty(), guessed, options.unrounded().contains(name)));
+    columns.add(
+        new ExternalColumn(
+            stored, type, OptionalInt.empty(), guessed, options.unrounded().contains(name)));
   }
 
   private Optional<InferredColumn> inferred(String stored) {
@@ -174,7 +176,13 @@ final class ListedFilesTable implements ExternalTable {
       try {
         if (text != null) {
           constants.put(
-              c, text.map(it -> column.unrounded() ? ValueTextFormat.parseExactly(column.type(), it) : ValueTextFormat.parse(column.type(), it)).orElse(Value.NULL));
+              c,
+              text.map(
+                      it ->
+                          column.unrounded()
+                              ? ValueTextFormat.parseExactly(column.type(), it)
+                              : ValueTextFormat.parse(column.type(), it))
+                  .orElse(Value.NULL));
         }
       } catch (StowageException e) {
         throw new StowageException(

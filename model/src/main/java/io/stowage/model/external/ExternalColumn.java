@@ -1,10 +1,10 @@
 package io.stowage.model.external;
 
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
-import io.stowage.model.table.FieldConstraints;
 import java.util.OptionalInt;
 
 /**
@@ -17,7 +17,12 @@ import java.util.OptionalInt;
  * @param unrounded whether a number that its DECIMAL type would have to round is an error
  */
 public record ExternalColumn(
-    String name, DataType type, OptionalInt fieldId, boolean guessed, boolean unrounded, IcebergDetails iceberg) {
+    String name,
+    DataType type,
+    OptionalInt fieldId,
+    boolean guessed,
+    boolean unrounded,
+    IcebergDetails iceberg) {
   /**
    * What only Iceberg's schemas say about a column.
    *
@@ -33,7 +38,8 @@ public record ExternalColumn(
     }
   }
 
-  public ExternalColumn(String name, DataType type, OptionalInt fieldId, boolean guessed, boolean unrounded) {
+  public ExternalColumn(
+      String name, DataType type, OptionalInt fieldId, boolean guessed, boolean unrounded) {
     this(name, type, fieldId, guessed, unrounded, IcebergDetails.NONE);
   }
 
@@ -51,7 +57,10 @@ public record ExternalColumn(
 
   public Field field() {
     return unrounded
-        ? new Field(name, type, new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.of(0)))
+        ? new Field(
+            name,
+            type,
+            new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.of(0)))
         : new Field(name, type);
   }
 }

@@ -127,7 +127,7 @@ final class ExternalMessageCodec {
             .setName(column.name())
             .setType(ValueMessageCodec.encode(column.type()))
             .setGuessed(column.guessed())
-.setUnrounded(column.unrounded())
+            .setUnrounded(column.unrounded())
             .addAllMappedNames(column.iceberg().mappedNames())
             .setInitialValue(ValueMessageCodec.encode(column.iceberg().initialValue()))
             .setInstant(column.iceberg().instant());
@@ -140,7 +140,8 @@ final class ExternalMessageCodec {
         message.getName(),
         ValueMessageCodec.decode(message.getType()),
         message.hasFieldId() ? OptionalInt.of(message.getFieldId()) : OptionalInt.empty(),
-        message.getGuessed(), message.getUnrounded(),
+        message.getGuessed(),
+        message.getUnrounded(),
         new ExternalColumn.IcebergDetails(
             message.getMappedNamesList(),
             ValueMessageCodec.decode(message.getInitialValue()),

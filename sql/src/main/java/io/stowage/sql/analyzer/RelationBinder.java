@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
 import io.stowage.sql.lexer.CanonicalTableName;
@@ -16,7 +17,6 @@ import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayList;
-import io.stowage.model.table.Table;
 import java.util.List;
 
 /**

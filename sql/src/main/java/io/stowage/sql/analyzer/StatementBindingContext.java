@@ -2,6 +2,7 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.expr.Literal;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
@@ -11,10 +12,9 @@ import io.stowage.sql.subquery.SubqueryDecorrelator;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.ArrayList;
-import io.stowage.model.table.Table;
 import java.util.Optional;
 
 /** What all the queries of one statement share while they are bound. */

@@ -21,10 +21,10 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import java.util.Set;
 
 /**

@@ -74,7 +74,9 @@ record InformationSchemaTables(PgObjectDirectory objects) {
         .with(
             "numeric_precision_radix",
             attribute ->
-attribute.type().is(PgBaseType.NUMERIC) ? Optional.of(10) : precision(attribute.type()).map(_ -> 2))
+                attribute.type().is(PgBaseType.NUMERIC)
+                    ? Optional.of(10)
+                    : precision(attribute.type()).map(_ -> 2))
         .with("numeric_scale", attribute -> scale(attribute.type()))
         .with("datetime_precision", attribute -> datetimePrecision(attribute.type()))
         .constant("udt_catalog", ObjectNames.DATABASE)
@@ -114,7 +116,11 @@ attribute.type().is(PgBaseType.NUMERIC) ? Optional.of(10) : precision(attribute.
 
   private static Optional<Integer> octetLength(PgType type) {
     return Optional.of(length(type).map(n -> n * MOST_BYTES_PER_CHARACTER).orElse(1 << 30))
-        .filter(_ -> type.is(PgBaseType.TEXT) || type.is(PgBaseType.VARCHAR));
+        .filter(
+            _ ->
+                type.is(PgBaseType.TEXT)
+                    || type.is(PgBaseType.VARCHAR)
+                    || type.is(PgBaseType.BPCHAR));
   }
 
   private static Optional<Integer> precision(PgType type) {
@@ -129,7 +135,8 @@ attribute.type().is(PgBaseType.NUMERIC) ? Optional.of(10) : precision(attribute.
 
   private static Optional<Integer> scale(PgType type) {
     return precision(type)
-        .filter(_ -> type.dataType().isInteger() || (type.is(PgBaseType.NUMERIC) && type.hasModifier()))
+        .filter(
+            _ -> type.dataType().isInteger() || (type.is(PgBaseType.NUMERIC) && type.hasModifier()))
         .map(_ -> type.dataType().scale());
   }
 

@@ -31,7 +31,11 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   /** The type of a table's column, as it was declared. */
   public static PgType of(Field field) {
     return of(
-        new ParsedTypeName(field.type(), field.rules().fewestPlaces().isPresent(), field.rules().length(), field.rules().padded()));
+        new ParsedTypeName(
+            field.type(),
+            field.rules().fewestPlaces().isPresent(),
+            field.rules().length(),
+            field.rules().padded()));
   }
 
   public static PgType of(ParsedTypeName name) {

@@ -60,7 +60,9 @@ final class ArithmeticOperatorResolver {
     Expr result = numbers(function, pair.getFirst(), pair.getLast());
     return switch (function) {
       case DIVIDE -> arguments.approximateResult(result);
-      case MULTIPLY -> OpenScaleDecimals.product(arguments.decimalResult(result, Integer::sum), arguments.terms());
+      case MULTIPLY ->
+          OpenScaleDecimals.product(
+              arguments.decimalResult(result, Integer::sum), arguments.terms());
       default -> arguments.decimalResult(result, Math::max);
     };
   }

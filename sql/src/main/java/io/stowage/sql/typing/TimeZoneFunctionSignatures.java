@@ -66,7 +66,10 @@ public final class TimeZoneFunctionSignatures {
    * starts at midnight whatever the offset was then.
    */
   static Expr truncate(String field, FunctionArguments a) {
-    if (a.size() == 2 && a.get(1).is(DataType.Kind.DATE) && !WITHIN_A_DAY.contains(field) && !SqlTimeZone.current().hasSkippedADay()) {
+    if (a.size() == 2
+        && a.get(1).is(DataType.Kind.DATE)
+        && !WITHIN_A_DAY.contains(field)
+        && !SqlTimeZone.current().hasSkippedADay()) {
       // The zone comes in last, so that subpartitions by the inner part serve every zone.
       return fromLocal(
           FunctionCall.of(

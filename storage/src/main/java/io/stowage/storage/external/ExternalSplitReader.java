@@ -149,7 +149,8 @@ public final class ExternalSplitReader implements AutoCloseable {
       return Utf8Validator.checked((TextVector) stored.column(0));
     }
     Column input = new Column(0, columns.get(c).name(), from);
-    ScalarFunction function = columns.get(c).unrounded() ? ScalarFunction.EXACT_CAST : ScalarFunction.CAST;
+    ScalarFunction function =
+        columns.get(c).unrounded() ? ScalarFunction.EXACT_CAST : ScalarFunction.CAST;
     CompiledProjection cast =
         casts.computeIfAbsent(
             c,

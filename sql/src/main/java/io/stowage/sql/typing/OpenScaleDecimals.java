@@ -38,10 +38,9 @@ public final class OpenScaleDecimals {
    */
   public static DataType columnFor(BoundExpression computed, List<Table> read) {
     DataType type = computed.value().type();
+    boolean hasSparePlaces = TypeDetail.fewestPlaces(computed) < type.scale();
     return type.precision() == DataType.MAX_PRECISION
-            && (computed.detail() instanceof TypeDetail.OpenScale
-                    && TypeDetail.fewestPlaces(computed) < type.scale()
-                || read.stream().anyMatch(OpenScaleDecimals::hasHugeNumbers))
+            && (hasSparePlaces || read.stream().anyMatch(OpenScaleDecimals::hasHugeNumbers))
         ? type
         : DecimalTypeRules.widest(type);
   }

@@ -6,3 +6,32 @@
 | Commit | Seed | Faults | Requests | Result |
 |---|---|---|---|---|
 | 9b87dbd5 | 101 | 33 | 5,973 | **Broken**: P15, P20 to P22, P26, P27, P44, P69 and P73, all by [`outcome-committed-key-told-failed`](bugs/outcome-committed-key-told-failed.md) |
+| a branch | 2901 | 18 | 4,338 | **Broken**: P22 and P80. Seven keyed COPYs to a URL ended with 40003 for good, as in `external-copy-unknown-for-good`. |
+| a branch | 2902 | 17 | 3,465 | A false alarm of the old form `driver`; see below |
+| a branch | 2903 | 25 | 5,216 | Held |
+| a branch | 2904 | 14 | 4,796 | Held |
+| 7b712533 | 201 | 16 | 6,592 | **Broken**: P21 and P26, by [`outcome-api-page-after-cancel`](bugs/outcome-api-page-after-cancel.md), once |
+| 1945bcd2 | 202 | 22 | 10,053 | Held |
+| 1945bcd2 | 203 | 20 | 9,613 | **Broken**: the same, twice, and so P27. Also a false alarm: the new workload `ordered` sent a layout that is rightly refused with 42P16. Its last ledgers were not judged; see below. |
+| 81378995 | 204 | 29 | 6,429 | Held |
+| f2927e2c | 205 | 15 | 4,466 | Held |
+| f2927e2c | 206 | 21 | 8,069 | **Broken**: as in 203, three times |
+
+The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
+
+| Seed | `--seconds` | `--only` | `--faults` |
+|---|---|---|---|
+| 202 | | ledger, swap, folder, file.parquet, iceberg | aimed (3), pause, kill, lost replies, wrong clock, failing writes |
+| 203 | 150 | sessions, ordered, slow | drain, backup (2), aimed (3), kill, pause, cut, failing writes, one way, worker disk |
+| 204 | 200 | | |
+| 205 | 150 | heavy, ordered, orders, days | |
+| 206 | 150 | sessions, iceberg, slow | drain, backup, aimed (4), wrong clock, old disk, empty disk, damage, no majority, all coordinators |
+
+## Changes to the check
+- **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key
+  names the whole transaction. Now COMMIT publishes. The check's keeper, who did not write that change, found it right and stricter: rows that are seen before COMMIT
+  is sent are now a breach, and a forged record shows that.
+- **A ledger of more than 3,000 rows was not judged at all,** since the record kept only a digest of the rest. That left out the last 298 readings of seed 203.
+  From seed 204 on, all its rows are kept.
+- **Added, and run only when named,** so that earlier seeds keep their choices: the workloads `ordered` (P2), `iceberg` (P81) and `sessions` (P7 for READ ONLY and isolation,
+  P24, P83 for `run`), and the faults `drain` and `backup` (P59).

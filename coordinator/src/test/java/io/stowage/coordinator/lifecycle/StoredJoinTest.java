@@ -3,12 +3,12 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -284,15 +284,20 @@ class StoredJoinTest extends InMemoryClusterTestBase {
         ALTER TABLE shipments ADD LAYOUT j (id, price) JOIN legs ON id = legs.shipment PARTITIONED BY HASH (id);
         """);
     client.run("SET planner = " + planner);
+    SessionTestClient other = elsewhere();
     AtomicInteger begins = new AtomicInteger();
     cluster.first().interceptor =
-        (request, call) ->
-            request instanceof JobCatalogCommand.Begin && begins.getAndIncrement() < stalePlans
-                ? new BeginReply.Stale(List.of("legs"))
-                : call.get();
+        (request, call) -> {
+          if ((request instanceof JobCatalogCommand.Submit
+                  || request instanceof JobCatalogCommand.Begin)
+              && begins.getAndIncrement() < stalePlans) {
+            other.run("INSERT INTO legs VALUES (0, -1); ALTER TABLE shipments REFRESH LAYOUT j");
+          }
+          return call.get();
+        };
 
     assertThat(client.run(query)).isEqualTo("1|4");
-    begins.set(0);
+    assertThat(begins).hasValue(stalePlans + 1);
     assertThat(client.run(query.replace(", count(*)", "").replace("GROUP BY 1", "")))
         .isEqualTo("1");
   }
@@ -342,7 +347,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     cluster.first().interceptor =
         (request, call) -> {
           Object reply = call.get();
-          if (request instanceof CatalogQuery.ListSecondLayouts
+          if (request.equals(new CatalogQuery.ListSecondLayouts(Optional.empty()))
               || request instanceof CatalogQuery.ListSecondLayoutsAfter) {
             other.run("ALTER TABLE legs DROP LAYOUT IF EXISTS by_depot");
           }

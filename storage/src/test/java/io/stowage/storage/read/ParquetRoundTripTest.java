@@ -79,17 +79,14 @@ class ParquetRoundTripTest {
 
   @Test
   void aScanCountsTheIndexThatItKeepsAlive() throws IOException {
-    List<DataType> types = Collections.nCopies(200, DataType.TEXT);
-    List<Value> row = Collections.nCopies(types.size(), new Value.Text("sixteen letters."));
+    List<DataType> types = Collections.nCopies(20, DataType.TEXT);
+    List<Value> row = Collections.nCopies(types.size(), new Value.Text("a"));
     try (FileStoreFixture store = new FileStoreFixture()) {
       DataFile file = store.write(types, List.of(Batch.ofRows(types, List.of(row))));
-      PreparedScan spec = FileStoreFixture.spec(FileStoreFixture.shape(types), Literal.TRUE);
-      DataFileScanFactory scans = new DataFileScanFactory(store.store());
-      scans.open(spec, file).close();
-
-      // The index now comes from the cache, so no buffer has been filled.
-      try (DataFileScanner scan = scans.open(spec, file)) {
-        assertThat(scan.retainedBytes()).isGreaterThan(types.size() * 2L * 16);
+      try (DataFileScanner scan =
+          store.scan(FileStoreFixture.spec(FileStoreFixture.shape(types), Literal.TRUE), file)) {
+        // So small a file is buffered whole. The bounds of a column take over 100 bytes.
+        assertThat(scan.retainedBytes()).isGreaterThan(file.size() + 100L * types.size());
       }
     }
   }

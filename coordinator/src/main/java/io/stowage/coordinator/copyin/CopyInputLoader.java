@@ -43,6 +43,7 @@ public final class CopyInputLoader {
 
   private static final int MOST_CHUNKS_UNDER_WAY = 16;
   private static final Duration WATCH = Duration.ofMillis(250);
+  private static final Duration HUNG = Duration.ofMinutes(1);
 
   /**
    * A chunk is in memory twice while it is sent, so all loads together take a quarter of the heap.
@@ -172,11 +173,16 @@ public final class CopyInputLoader {
   }
 
   private TaskOutcome await(ChunkInFlight sent) throws InterruptedException {
+    long since = System.nanoTime();
     while (topologies.get().serves(sent.worker())) {
       try {
         return sent.outcome().get(WATCH.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        // Keep waiting. A frozen worker is abandoned once the cluster declares it dead.
+        // A frozen worker is abandoned once it is declared dead, but one whose disk hangs never is.
+        boolean seemsHung = System.nanoTime() - since >= HUNG.toNanos() && workers.size() > 1;
+        if (seemsHung || !workers.contains(sent.worker())) {
+          break;
+        }
       } catch (ExecutionException _) {
         break;
       }

@@ -1,0 +1,16 @@
+# What an independent review of these fixes tried and found
+
+**Attacked.** Nights were run again under their names: after reformatting, with queries, EXPLAIN and CREATE INDEX inside and outside transactions, and after the command had been killed during a query.
+Others had read-only settings and RESET ALL. `stowage sql` was given a transaction without an end. The ordering was tried with further cases of `JobDependencyGraphTest`.
+
+**Only read.** The locale, the time zone, errors of output, hidden views and external files.
+
+**Found and fixed.** [A reader behind a table that is made from its own rows](command-run-reads-after-rebuild.md), [nights that could not be resumed](command-run-cannot-resume.md),
+[rows added behind an unknown reader](command-run-overtakes-unknown.md), and [success without a COMMIT](command-sql-leaves-transaction-open.md).
+
+**Tests.** The cases of `JobDependencyGraphTest` that moved a statement within one file asserted the bug. Spread over several files, they check the same orders, so they are as strict.
+The one that now expects a refusal is right, since either order may lose rows. Three cases failed, one of them for a real change of order. The tutorial's night needs its two files for the same reason, and shows the same.
+The documents no longer say that a job waits for a later statement of its own file. That was the bug, and the promise of the order given is stronger for it.
+
+**Limits.** An INSERT still runs after an earlier reader of its table has failed or been skipped. If that reader is corrected and the night resumed, it sees the added rows.
+A failed job whose only correction is an earlier SET keeps its key, and fails again.

@@ -28,4 +28,4 @@ Processes are killed, but no power is cut, so unsynced writes survive.
 The machine had 32 cores and a load of 50 to 130. All members were up a median of 4.0 s after the fault had ended, and at most 18 s after it.
 
 Seed 9 ended in its 24th episode, because a member of another test's cluster took the port of a killed member, which then could not listen. It was
-not run again. Runs in different processes draw their ports without regard for each other.
+not run again. Runs in different processes drew their ports without regard for each other. Now each claims a port by holding the UDP port of that number.

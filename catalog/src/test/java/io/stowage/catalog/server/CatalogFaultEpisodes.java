@@ -177,7 +177,10 @@ final class CatalogFaultEpisodes {
     group.rollBack(forgetful);
     List<Integer> unaware = Stream.concat(lagging.stream(), Stream.of(forgetful)).toList();
     processes.start(unaware, false);
-    load.write(new RemoteCatalog(group.transport, group.seeds, Duration.ofSeconds(5)), 0);
+    if (load.write(new RemoteCatalog(group.transport, group.seeds, Duration.ofSeconds(5)), 0)) {
+      // Checked now, since a member that has the writes would stop instead of following them.
+      load.verify();
+    }
     processes.start(without(unaware), false);
   }
 

@@ -102,7 +102,15 @@ final class ParquetChunkReader {
       } else if (values > 0) {
         valuesLeft -= values;
         Dictionary known = dictionary;
-        return DECODERS.executor().submit(() -> decoder.decodePage(bytes, known));
+        return DECODERS
+            .executor()
+            .submit(
+                () -> {
+                  ByteBuffer body = bytes.slice(sized.bytes(), header.compressedPageSize());
+                  ParquetDecodingMemory.SHARED.requireRoomForPage(
+                      ParquetSharedPrefixes.bytesIn(header, body, column, chunk.codec()), values);
+                  return decoder.decodePage(bytes, known);
+                });
       }
     }
     return null;

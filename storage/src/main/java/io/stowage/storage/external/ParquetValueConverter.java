@@ -18,13 +18,13 @@ import io.stowage.storage.encoding.LittleEndianBytes;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Converts decoded values of a Parquet page into a vector. */
 final class ParquetValueConverter {
@@ -93,14 +93,14 @@ final class ParquetValueConverter {
   static TextVector byteStrings(ParquetValues stored) {
     long length = 0;
     for (int row = 0; row < stored.count(); row++) {
-      length += stored.isNull(row) ? 0 : stored.bytes(row).length;
+      length += stored.length(row);
     }
     if (length > Batch.TARGET_BYTES) {
       return repeatedByteStrings(stored);
     }
     TextVectorBuilder builder = new TextVectorBuilder(stored.count(), length);
     for (int row = 0; row < stored.count(); row++) {
-      append(stored.isNull(row) ? null : stored.bytes(row), builder);
+      append(stored, row, builder);
     }
     return builder.build();
   }
@@ -108,22 +108,23 @@ final class ParquetValueConverter {
   /** Copies each long value of a dictionary once, and not once for each row that has it. */
   private static TextVector repeatedByteStrings(ParquetValues stored) {
     int[] codes = new int[stored.count()];
-    IdentityHashMap<byte @Nullable [], Integer> codeOfValue = new IdentityHashMap<>();
+    Map<Integer, Integer> codeOfValue = new HashMap<>();
     TextVectorBuilder distinct = new TextVectorBuilder(codes.length, 0);
     for (int row = 0; row < codes.length; row++) {
-      byte[] value = stored.isNull(row) ? null : stored.bytes(row);
+      int value = stored.code(row);
       if (codeOfValue.putIfAbsent(value, codeOfValue.size()) == null) {
-        append(value, distinct);
+        append(stored, row, distinct);
       }
       codes[row] = Objects.requireNonNull(codeOfValue.get(value));
     }
     return distinct.build().gather(codes, codes.length);
   }
 
-  private static void append(byte @Nullable [] value, TextVectorBuilder builder) {
-    if (value == null) {
+  private static void append(ParquetValues stored, int row, TextVectorBuilder builder) {
+    if (stored.isNull(row)) {
       builder.appendNull();
     } else {
+      byte[] value = stored.bytes(row);
       builder.append(value, 0, value.length);
     }
   }

@@ -9,9 +9,31 @@ record ParquetValues(Page page, int from, int count) {
     return page.isNull(from + row);
   }
 
-  /** The value of a row that is not NULL. Rows of one dictionary entry give the same array. */
+  /** The value of a row that is not NULL. That of a dictionary is copied by each call. */
   byte[] bytes(int row) {
     return ((Page.BinaryPage) page).get(from + row);
+  }
+
+  /** The length of {@link #bytes}, or zero for NULL. */
+  int length(int row) {
+    if (isNull(row)) {
+      return 0;
+    }
+    if (page instanceof Page.DictionaryByteArrayPage coded) {
+      int[] offsets = coded.dictionary().entryOffsets();
+      return offsets[code(row) + 1] - offsets[code(row)];
+    }
+    return bytes(row).length;
+  }
+
+  /** A number that the rows of one dictionary entry share, and -1 for NULL. */
+  int code(int row) {
+    if (isNull(row)) {
+      return -1;
+    }
+    return page instanceof Page.DictionaryByteArrayPage coded
+        ? coded.dictIndices()[from + row]
+        : row;
   }
 
   boolean @Nullable [] nulls() {

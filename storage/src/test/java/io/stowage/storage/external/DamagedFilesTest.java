@@ -16,6 +16,7 @@ import io.stowage.storage.encoding.LittleEndianBytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A damaged file is read or refused by name, in bounded time and memory. Where a checksum covers
@@ -149,6 +151,30 @@ class DamagedFilesTest {
     changed.writeBytes(endOfFile(changed.size() - start));
     Files.write(file, changed.toByteArray());
     assertThatThrownBy(() -> read(file)).hasMessageContaining("ends beyond its chunk");
+  }
+
+  @Test
+  void aLongValueOfADictionaryIsNotCopiedForEachRow() throws IOException {
+    try (var rows = ExternalParquetReader.open(resource("repeated-dictionary-entry.parquet"))) {
+      Batch batch = Objects.requireNonNull(rows.next());
+      assertThat(batch.rows()).isGreaterThan(100);
+      assertThat(batch.retainedBytes()).isLessThan(1 << 20);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aPageThatSharedPrefixesMakeHugeIsNotDecoded(int pageVersion) throws IOException {
+    Path file = resource("shared-prefixes-v%d.parquet".formatted(pageVersion));
+    assertThatThrownBy(() -> ExternalParquetReader.open(file).next())
+        .hasMessageContaining("decoding a page takes 1029 MB");
+  }
+
+  /** PyArrow wrote these. Each has thousands of rows with one text of 100,000 characters. */
+  private Path resource(String name) throws IOException {
+    try (InputStream in = Objects.requireNonNull(getClass().getResourceAsStream("/" + name))) {
+      return Files.write(folder.resolve(name), in.readAllBytes());
+    }
   }
 
   @Test

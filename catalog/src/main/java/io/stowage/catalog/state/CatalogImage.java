@@ -130,7 +130,8 @@ public final class CatalogImage {
             nodes.coordinators().stream().map(RegisteredCoordinator::dead).toList(),
             nodes.placement(),
             nodes.clusterVersion(),
-            List.of());
+            List.of(),
+            nodes.lastUnrecordedPublisher());
     // Forget the revocations: a revoked replica may since have become one of the last.
     // Of the backups, only this one still has its files.
     var copies =

@@ -338,7 +338,7 @@ public final class CatalogState {
         yield version;
       }
       case MembershipCatalogCommand.RaiseClusterVersion(int version) ->
-          nodes.raiseClusterVersion(version);
+          nodes.raiseClusterVersion(version, jobs.lastOutsideWriter());
     };
   }
 

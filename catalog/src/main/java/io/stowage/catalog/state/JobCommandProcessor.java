@@ -583,9 +583,12 @@ final class JobCommandProcessor {
     if (!entitled) {
       return job;
     }
-    return command.owner().isPresent() && (recordsPublications() || !job.wasTakenOver())
-        ? end(job, command.state(), Optional.of(command.failure()), command.metrics(), now)
-        : endFromAfar(job, command.state(), command.failure(), command.metrics(), now);
+    if (command.owner().isEmpty()) {
+      return endFromAfar(job, command.state(), command.failure(), command.metrics(), now);
+    }
+    return job.wasTakenOver()
+        ? endUnwitnessed(job, command.state(), command.failure(), command.metrics(), now)
+        : end(job, command.state(), Optional.of(command.failure()), command.metrics(), now);
   }
 
   private List<JobRecord> takeOver(JobCatalogCommand.TakeOver command, CatalogTime now) {
@@ -637,23 +640,35 @@ final class JobCommandProcessor {
     return suspect;
   }
 
-  /**
-   * Ends a job for anyone but its owner, unless it is publishing outside the cluster. Where that is
-   * not recorded, only the coordinator that ran all its attempts knows.
-   */
+  /** Ends a job for anyone but its owner, unless it is publishing outside the cluster. */
   private JobRecord endFromAfar(
       JobRecord job, JobState state, JobFailure failure, JobMetrics metrics, CatalogTime now) {
-    if (job.publication().isPresent()) {
-      return job;
-    }
-    return !recordsPublications() && job.submission().writesOutside() && job.attempt().isPresent()
+    return job.publication().isPresent() ? job : endUnwitnessed(job, state, failure, metrics, now);
+  }
+
+  /**
+   * Where publications are not recorded, only the coordinator that ran all of a job's attempts
+   * knows whether it has published. This ends a job for any other.
+   */
+  private JobRecord endUnwitnessed(
+      JobRecord job, JobState state, JobFailure failure, JobMetrics metrics, CatalogTime now) {
+    return hasBegunToWriteOutside(job) && !nodes.recordsPublicationsOf(job.id())
         ? end(
             job, state.withOutputInDoubt(), Optional.of(failure.withOutputInDoubt()), metrics, now)
         : end(job, state, Optional.of(failure), metrics, now);
   }
 
-  private boolean recordsPublications() {
-    return nodes.clusterVersion() >= SoftwareRelease.PUBLICATIONS_VERSION;
+  private static boolean hasBegunToWriteOutside(JobRecord job) {
+    return job.submission().writesOutside() && job.attempt().isPresent();
+  }
+
+  /** The newest unfinished job that has begun to write outside the cluster, or zero. */
+  long lastOutsideWriter() {
+    return jobStore.unfinished().stream()
+        .filter(JobCommandProcessor::hasBegunToWriteOutside)
+        .mapToLong(JobRecord::id)
+        .max()
+        .orElse(0);
   }
 
   /** Ends the job, unless it has ended already. */

@@ -48,9 +48,10 @@ final class NodeRegistry {
       List<RegisteredCoordinator> coordinators,
       Optional<ClusterPlacement> placement,
       int clusterVersion,
-      List<FormerPlacement> formerPlacements) {
+      List<FormerPlacement> formerPlacements,
+      long lastUnrecordedPublisher) {
     static final Image EMPTY =
-        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of());
+        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of(), 0);
   }
 
   private final CatalogSequence sequence;
@@ -63,6 +64,10 @@ final class NodeRegistry {
   private Optional<ClusterPlacement> placement;
   private long version;
   private volatile int clusterVersion;
+
+  /** The newest job that was writing outside the cluster when publications came to be recorded. */
+  private long lastUnrecordedPublisher;
+
   private @Nullable ClusterTopology topology;
 
   NodeRegistry(Image image, CatalogSequence sequence) {
@@ -75,6 +80,7 @@ final class NodeRegistry {
     placement = image.placement();
     version = image.version();
     clusterVersion = image.clusterVersion();
+    lastUnrecordedPublisher = image.lastUnrecordedPublisher();
   }
 
   Image image() {
@@ -84,7 +90,8 @@ final class NodeRegistry {
         List.copyOf(coordinators.values()),
         placement,
         clusterVersion,
-        List.copyOf(formerPlacements));
+        List.copyOf(formerPlacements),
+        lastUnrecordedPublisher);
   }
 
   long version() {
@@ -95,7 +102,15 @@ final class NodeRegistry {
     return clusterVersion;
   }
 
-  int raiseClusterVersion(int to) {
+  /** Whether a job cannot have published anything outside the cluster without recording it. */
+  boolean recordsPublicationsOf(long job) {
+    return clusterVersion >= SoftwareRelease.PUBLICATIONS_VERSION && job > lastUnrecordedPublisher;
+  }
+
+  /**
+   * {@code lastPublisher} is the newest job that has begun to write outside the cluster, or zero.
+   */
+  int raiseClusterVersion(int to, long lastPublisher) {
     if (to > clusterVersion) {
       List<String> behind =
           Stream.concat(
@@ -111,6 +126,10 @@ final class NodeRegistry {
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "version %d is not supported by %s; upgrade them first"
                 .formatted(to, String.join(", ", behind)));
+      }
+      if (clusterVersion < SoftwareRelease.PUBLICATIONS_VERSION
+          && to >= SoftwareRelease.PUBLICATIONS_VERSION) {
+        lastUnrecordedPublisher = lastPublisher;
       }
       clusterVersion = to;
       version = sequence.next();

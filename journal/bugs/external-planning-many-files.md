@@ -11,4 +11,4 @@ is refused with 54000 and the advice to declare its columns.
 
 **Test.** The script, which stays: it needs a slow store.
 
-**Cost.** Such a query, or `stowage import` under a location, was slow and is now refused. Summaries are cached, so sending it again gets further.
+**Cost.** Such a query was slow and is now refused, [unless it asks to wait](external-slow-planning-refuses-import.md). Summaries are cached, so sending it again gets further.

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
@@ -37,15 +38,18 @@ public final class IcebergSnapshot {
 
   private final IcebergTableName name;
   private final TableScan snapshot;
+  private final LongSupplier nanos;
   private final IcebergColumns columns;
   private final DataFileConverter converter;
   private final Set<Integer> bucketKeys;
   private final Map<String, List<PlannedDataFile>> filesByFilter = new HashMap<>();
   private final SortedMap<String, PlannedDataFile> selected = new TreeMap<>();
 
-  private IcebergSnapshot(IcebergTableName name, TableScan snapshot, Set<String> excluded) {
+  private IcebergSnapshot(
+      IcebergTableName name, TableScan snapshot, Set<String> excluded, LongSupplier nanos) {
     Table table = snapshot.table();
     this.name = name;
+    this.nanos = nanos;
     this.snapshot = snapshot;
     this.columns =
         new IcebergColumns(
@@ -64,7 +68,7 @@ public final class IcebergSnapshot {
 
   /** Asks the catalog for a table, and pins one of its snapshots. */
   public static IcebergSnapshot open(
-      IcebergTableName name, SnapshotChoice choice, Set<String> excluded) {
+      IcebergTableName name, SnapshotChoice choice, Set<String> excluded, LongSupplier nanos) {
     Table table = name.pinExisting();
     TableScan snapshot;
     try {
@@ -83,7 +87,7 @@ public final class IcebergSnapshot {
         throw name.error(SqlState.UNDEFINED_COLUMN, "has no column \"%s\"".formatted(column));
       }
     }
-    return name.translatingErrors(() -> new IcebergSnapshot(name, snapshot, excluded));
+    return name.translatingErrors(() -> new IcebergSnapshot(name, snapshot, excluded, nanos));
   }
 
   public List<ExternalColumn> columns() {
@@ -134,8 +138,7 @@ public final class IcebergSnapshot {
   /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */
   private List<PlannedDataFile> plan(Expression filter) {
     List<PlannedDataFile> files = new ArrayList<>();
-    ListingLimit limit =
-        new ListingLimit(System::nanoTime, "filter it by its partitions, or compact it");
+    ListingLimit limit = new ListingLimit(nanos, "filter it by its partitions, or compact it");
     String table = "Iceberg table \"%s\"".formatted(name);
     try (CloseableIterable<FileScanTask> tasks =
         snapshot.filter(filter).ignoreResiduals().planFiles()) {

@@ -6,6 +6,7 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.table.Field;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,7 +61,11 @@ public final class ExternalFilesImport {
   /** Makes a table, and returns its number of rows. */
   public long create(String table, String layout, Consumer<Path> progress)
       throws SQLException, IOException {
-    ExternalTableName call = callForFormat();
+    return howeverSlow(call -> create(call, table, layout, progress));
+  }
+
+  private long create(ExternalTableName call, String table, String layout, Consumer<Path> progress)
+      throws SQLException, IOException {
     return onWorkers
         ? update("CREATE TABLE %s %s AS SELECT * FROM %s".formatted(table, layout, call))
         : new SplitReadingImporter(ExternalTable.ofLocalFiles(call))
@@ -72,7 +77,11 @@ public final class ExternalFilesImport {
    * files have no header. Those that the files lack get their defaults.
    */
   public long append(String table, Consumer<Path> progress) throws SQLException, IOException {
-    ExternalTableName call = callForFormat();
+    return howeverSlow(call -> append(call, table, progress));
+  }
+
+  private long append(ExternalTableName call, String table, Consumer<Path> progress)
+      throws SQLException, IOException {
     List<String> found = fieldsOf(call).stream().map(Field::name).toList();
     List<Field> target = TableExporter.fieldsOf(connection, "SELECT * FROM " + table);
     boolean byPosition = call.option("header").equals(Optional.of("false"));
@@ -133,9 +142,28 @@ public final class ExternalFilesImport {
     return names;
   }
 
+  private interface Load {
+    long from(ExternalTableName call) throws SQLException, IOException;
+  }
+
+  /** The option is sent only when it is asked for, because older coordinators do not know it. */
+  private long howeverSlow(Load load) throws SQLException, IOException {
+    try {
+      return load.from(callForFormat(columnOptions));
+    } catch (SQLException e) {
+      if (!SqlState.PROGRAM_LIMIT_EXCEEDED.code().equals(e.getSQLState())
+          || !String.valueOf(e.getMessage()).contains(ListingLimit.OR_WAIT)) {
+        throw e;
+      }
+    }
+    Map<String, String> options = new TreeMap<>(columnOptions);
+    options.put(ExternalTableName.SLOW_PLANNING, "true");
+    return load.from(callForFormat(options));
+  }
+
   /** Files are CSV if they are neither Parquet nor called so. */
-  private ExternalTableName callForFormat() throws SQLException {
-    var parquet = new ExternalTableName(ExternalTableName.READ_PARQUET, urls, columnOptions);
+  private ExternalTableName callForFormat(Map<String, String> common) throws SQLException {
+    var parquet = new ExternalTableName(ExternalTableName.READ_PARQUET, urls, common);
     try {
       var _ = fieldsOf(parquet);
       return parquet;
@@ -145,7 +173,7 @@ public final class ExternalFilesImport {
         throw e;
       }
     }
-    Map<String, String> options = new TreeMap<>(columnOptions);
+    Map<String, String> options = new TreeMap<>(common);
     options.putAll(csvOptions);
     return new ExternalTableName(ExternalTableName.READ_CSV, urls, options);
   }

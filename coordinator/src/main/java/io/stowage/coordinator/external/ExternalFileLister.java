@@ -7,13 +7,13 @@ import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.storage.external.FolderMarkers;
-import io.stowage.storage.external.LocalFiles;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -44,14 +44,12 @@ final class ExternalFileLister {
   }
 
   /** The files of each URL in the order of their names. One that two URLs name is listed twice. */
-  static List<StoredObject> list(Location location, List<String> urls) {
+  static List<StoredObject> list(Location location, List<String> urls, LongSupplier nanos) {
     ObjectStore store = ObjectStore.of(location);
     int globFrom = location.url().length();
-    // A client that reads its own files plans no job, and may take its time.
     ListingLimit limit =
         new ListingLimit(
-            location.equals(LocalFiles.LOCATION) ? () -> 0 : System::nanoTime,
-            "read it a part at a time, with a subfolder or a glob whose start is fixed");
+            nanos, "read it a part at a time, with a subfolder or a glob whose start is fixed");
     List<StoredObject> files =
         FolderMarkers.listWhole(
             () -> listOnce(store, urls, globFrom, limit),

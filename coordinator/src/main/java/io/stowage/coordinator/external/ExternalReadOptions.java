@@ -36,7 +36,7 @@ record ExternalReadOptions(
     Set<String> excluded,
     boolean hivePartitioning) {
   private static final List<String> OF_PARQUET =
-      List.of("columns", "types", "unrounded", "exclude", "hive_partitioning");
+      List.of("columns", "types", "unrounded", "exclude", "hive_partitioning", ExternalTableName.SLOW_PLANNING);
   private static final List<String> OF_CSV =
       Stream.concat(
               OF_PARQUET.stream(), Stream.of("header", "delimiter", "quote", "escape", "null"))
@@ -70,6 +70,11 @@ record ExternalReadOptions(
 
   static Set<String> excludedBy(ExternalTableName call) {
     return Set.copyOf(namesIn(call, "exclude", new HashMap<>()));
+  }
+
+  static boolean allowsSlowPlanning(ExternalTableName call) {
+    return call.option(ExternalTableName.SLOW_PLANNING).isPresent()
+        && truth(call, ExternalTableName.SLOW_PLANNING);
   }
 
   /** Whether the table's fields follow from the options alone. */

@@ -7,11 +7,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.external.ExternalFileSummary;
 import io.stowage.storage.external.ExternalFileSummary.FoundColumn;
-import io.stowage.storage.external.LocalFiles;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -88,6 +89,7 @@ final class ExternalSchemaInference {
   private final Location location;
   private final List<StoredObject> all;
   private final ExternalReadOptions options;
+  private final LongSupplier nanos;
   private final boolean isText;
   private final Map<String, InferredColumn> columns = new LinkedHashMap<>();
   private final Set<StoredObject> unsplittable = new HashSet<>();
@@ -96,7 +98,9 @@ final class ExternalSchemaInference {
   private long bytes;
   private boolean sawAllRows = true;
 
-  ExternalSchemaInference(Location location, List<StoredObject> all, ExternalReadOptions options) {
+  ExternalSchemaInference(
+      Location location, List<StoredObject> all, ExternalReadOptions options, LongSupplier nanos) {
+    this.nanos = nanos;
     this.location = location;
     this.all = all;
     this.options = options;
@@ -122,7 +126,7 @@ final class ExternalSchemaInference {
 
   private void read(List<Integer> positions, long sampleBytes, BooleanSupplier isEnough) {
     ObjectStore store = ObjectStore.of(location);
-    long start = System.nanoTime();
+    long start = nanos.getAsLong();
     var _ =
         positions.stream()
             .map(
@@ -133,29 +137,28 @@ final class ExternalSchemaInference {
                     FILES_AT_ONCE, key -> Map.entry(key.file(), summary(store, key))))
             .anyMatch(
                 each -> {
-                  requireInTime(Duration.ofNanos(System.nanoTime() - start), positions.size());
+                  requireInTime(Duration.ofNanos(nanos.getAsLong() - start), positions.size());
                   add(each.getKey(), each.getValue());
                   return isEnough.getAsBoolean();
                 });
   }
 
-  /** A client that reads its own files plans no job, and may take its time. */
   private void requireInTime(Duration spent, int wanted) {
     if (wanted > ALWAYS_OPENED_FILES
         && files > SAMPLED_FILES
         && spent.compareTo(TIME_TO_JUDGE) > 0
-        && spent.multipliedBy(wanted).dividedBy(files).compareTo(PLANNING_TIME) > 0
-        && !location.equals(LocalFiles.LOCATION)) {
+        && spent.multipliedBy(wanted).dividedBy(files).compareTo(PLANNING_TIME) > 0) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "looking for columns in the %,d files from %s on would take more than %d s; %s, or name fewer files with a glob or a subfolder"
+          "looking for columns in the %,d files from %s on would take more than %d s; %s, or name fewer files with a glob or a subfolder%s"
               .formatted(
                   all.size(),
                   all.getFirst().url(),
                   PLANNING_TIME.toSeconds(),
                   options.declaresAllColumns()
                       ? "check the declared names against " + columns.keySet()
-                      : "declare them all, as in columns => 'id BIGINT, name TEXT'"));
+                      : "declare them all, as in columns => 'id BIGINT, name TEXT'",
+                  ListingLimit.OR_WAIT));
     }
   }
 

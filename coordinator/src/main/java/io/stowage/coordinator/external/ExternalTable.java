@@ -5,6 +5,7 @@ import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Table;
 import io.stowage.storage.external.LocalFiles;
@@ -37,7 +38,8 @@ public interface ExternalTable {
 
   /** Opens files of this machine for a client, which needs no location to read its own. */
   static ExternalTable ofLocalFiles(ExternalTableName call) {
-    return ListedFilesTable.open(call, call.urls(), LocalFiles.LOCATION, false);
+    return ListedFilesTable.open(
+        call, call.urls(), LocalFiles.LOCATION, false, ListingLimit.UNTIMED);
   }
 
   /** The least input that is worth a task of its own. */

@@ -14,6 +14,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
+import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.Scan;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -39,6 +41,7 @@ public final class ExternalTableResolver {
   private final Map<String, ExternalTable> opened = new HashMap<>();
   private final Map<String, IcebergAppendTarget> appendTargets = new HashMap<>();
   private boolean trustsClaims = true;
+  private boolean limitsTime = true;
 
   /** The locations are asked for only if a statement needs one. */
   public ExternalTableResolver(Catalog catalog, UserIdentity user, ClusterTopology topology) {
@@ -56,6 +59,11 @@ public final class ExternalTableResolver {
   /** Makes all tables that are opened from now on claim nothing about their files. */
   public void distrustClaims() {
     trustsClaims = false;
+  }
+
+  /** Lets all tables that are opened from now on take any time to list and open their files. */
+  public void allowSlowPlanning() {
+    limitsTime = false;
   }
 
   /** False once an earlier attempt has met {@link SqlState#FALSE_FILE_CLAIM}. */
@@ -154,6 +162,10 @@ public final class ExternalTableResolver {
   }
 
   private ExternalTable open(ExternalTableName call) {
+    LongSupplier nanos =
+        ExternalReadOptions.allowsSlowPlanning(call) || !limitsTime
+            ? ListingLimit.UNTIMED
+            : System::nanoTime;
     if (call.function().equals(ExternalTableName.READ_ICEBERG)) {
       if (call.urls().size() != 2) {
         throw new StowageException(
@@ -162,7 +174,7 @@ public final class ExternalTableResolver {
       }
       var table = new IcebergTableReference(call.urls().getFirst(), call.urls().getLast());
       IcebergTableName name = icebergTable(table, Privilege.SELECT);
-      return CancellableIo.call(() -> new IcebergExternalTable(call, name, trustsClaims));
+      return CancellableIo.call(() -> new IcebergExternalTable(call, name, trustsClaims, nanos));
     }
     List<String> urls = call.urls().stream().map(ExternalUrls::canonical).toList();
     Location location = location(urls.getFirst(), Privilege.SELECT);
@@ -174,6 +186,7 @@ public final class ExternalTableResolver {
                 .formatted(url, location));
       }
     }
-    return CancellableIo.call(() -> ListedFilesTable.open(call, urls, location, trustsClaims));
+    return CancellableIo.call(
+        () -> ListedFilesTable.open(call, urls, location, trustsClaims, nanos));
   }
 }

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -46,11 +47,15 @@ final class IcebergExternalTable implements ExternalTable {
   private final boolean trustsClaims;
   private Table table;
 
-  IcebergExternalTable(ExternalTableName call, IcebergTableName table, boolean trustsClaims) {
-    call.requireOnly(Stream.concat(SNAPSHOT_OPTIONS.stream(), Stream.of("exclude")).toList());
+  IcebergExternalTable(
+      ExternalTableName call, IcebergTableName table, boolean trustsClaims, LongSupplier nanos) {
+    call.requireOnly(
+        Stream.concat(
+                SNAPSHOT_OPTIONS.stream(), Stream.of("exclude", ExternalTableName.SLOW_PLANNING))
+            .toList());
     this.name = call.toString();
     this.snapshot =
-        IcebergSnapshot.open(table, snapshotOf(call), ExternalReadOptions.excludedBy(call));
+        IcebergSnapshot.open(table, snapshotOf(call), ExternalReadOptions.excludedBy(call), nanos);
     this.source =
         new ExternalSource(
             table.location().withoutCatalog(), ExternalFileFormat.PARQUET, snapshot.columns());

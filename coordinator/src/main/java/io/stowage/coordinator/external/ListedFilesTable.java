@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -57,10 +58,11 @@ final class ListedFilesTable implements ExternalTable {
       ExternalReadOptions options,
       Location location,
       List<StoredObject> objects,
-      boolean maySplitText) {
+      boolean maySplitText,
+      LongSupplier nanos) {
     this.options = options;
     this.location = location;
-    this.schema = new ExternalSchemaInference(location, objects, options);
+    this.schema = new ExternalSchemaInference(location, objects, options, nanos);
     this.folders =
         options.hivePartitioning()
             ? Optional.of(HivePartitionColumns.ofPaths(objects.stream().map(this::pathOf).toList()))
@@ -90,10 +92,19 @@ final class ListedFilesTable implements ExternalTable {
 
   /** {@code maySplitText} is false once a CSV file has been cut within a row. */
   static ExternalTable open(
-      ExternalTableName call, List<String> urls, Location location, boolean maySplitText) {
+      ExternalTableName call,
+      List<String> urls,
+      Location location,
+      boolean maySplitText,
+      LongSupplier nanos) {
     ExternalReadOptions options = ExternalReadOptions.of(call);
     return new ListedFilesTable(
-        call, options, location, ExternalFileLister.list(location, urls), maySplitText);
+        call,
+        options,
+        location,
+        ExternalFileLister.list(location, urls, nanos),
+        maySplitText,
+        nanos);
   }
 
   /** The name of each column that the table may have, and its name in the files or folders. */

@@ -76,6 +76,10 @@ public final class StatementPlanner {
   private PlannedStatement planByKind(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     SqlStatement statement = request.statement();
+    if (job.hasBegun()) {
+      // A fault may cost time, but must not have a job refused that was accepted.
+      snapshot.external().allowSlowPlanning();
+    }
     if (targets.isNeedless(statement)) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }

@@ -27,6 +27,9 @@ public record ExternalTableName(String function, List<String> urls, Map<String, 
   public static final String READ_ICEBERG = "read_iceberg";
   public static final Set<String> FUNCTIONS = Set.of(READ_PARQUET, READ_CSV, READ_ICEBERG);
 
+  /** The option that lets planning take as long as the files need. */
+  public static final String SLOW_PLANNING = "slow_planning";
+
   private static final Pattern ARGUMENT =
       Pattern.compile("\\G(?:(\\w++) => )?'((?:[^']++|'')*+)'(?:, |\\)\\z)");
 

@@ -7,6 +7,12 @@ import java.util.function.LongSupplier;
 
 /** Bounds the files that planning lists for one external table, and the time that this takes. */
 public final class ListingLimit {
+  /** The clock for planning that may take any time. */
+  public static final LongSupplier UNTIMED = () -> 0;
+
+  /** Ends the advice for planning that would take too long. */
+  public static final String OR_WAIT = "; to wait for it instead, add slow_planning => true";
+
   /** Each takes up to a kilobyte of the coordinator's memory while its job runs. */
   private static final int MOST_FILES = 500_000;
 
@@ -36,16 +42,18 @@ public final class ListingLimit {
     RowSizeAndCancellationGuard.checkCancelled();
     if (kept > MOST_FILES) {
       throw exceeded(
-          "%s has more than %,d files that the query may need".formatted(table, MOST_FILES));
+          "%s has more than %,d files that the query may need".formatted(table, MOST_FILES), "");
     }
     if (seen > ALWAYS_LISTED_FILES && nanos.getAsLong() - start > LISTING_TIME.toNanos()) {
       throw exceeded(
           "%s has more than %,d files, which cannot be planned in %d s"
-              .formatted(table, seen - 1, PLANNING_TIME.toSeconds()));
+              .formatted(table, seen - 1, PLANNING_TIME.toSeconds()),
+          OR_WAIT);
     }
   }
 
-  private StowageException exceeded(String problem) {
-    return new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, problem + "; " + advice);
+  private StowageException exceeded(String problem, String moreAdvice) {
+    return new StowageException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED, problem + "; " + advice + moreAdvice);
   }
 }

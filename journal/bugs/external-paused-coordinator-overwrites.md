@@ -14,8 +14,8 @@ protocol.
 `CopyToLocationTest.aCoordinatorThatWakesLeavesNewerOutputAlone` does it with a catalog.
 
 **Cost.** The command `StartPublishing` and the field `JobRecord.publication` need cluster version 5; before it, a takeover runs the query again and
-CANCEL JOB records 40003, as they did. A COPY to a folder takes three more log entries, and any other write outside the cluster one. A file system
-needs hard links. Settling in S3 needs the right to list multipart uploads.
+CANCEL JOB records 40003, as they did. A COPY to a folder takes three more log entries, and any other write outside the cluster one.
+Settling in S3 needs the right to list multipart uploads.
 
 **On a cluster.** With the scripts' small S3 server, 48 COPYs were each held at another of the 21 requests that publish a folder, or the 3 that publish a file, and
 their coordinator was paused or killed. Each was confirmed under its key with its rows once, and no late request changed the output of a later COPY.

@@ -1,10 +1,9 @@
-# Open: rank 3.
 """Broken promise: in an S3 store that ignores If-Match on a deletion, a dead coordinator's late request can delete the _SUCCESS of confirmed output.
 
 Promise: docs/guarantees.md: an attempt that was taken over publishes nothing else. docs/external-files.md: other readers wait for _SUCCESS.
 Shown: the deletion of the old _SUCCESS is delayed, its coordinator is killed, and another finishes the job. The deletion then arrives. No row is lost.
 Cause: a marker has a fixed name, so only the store can refuse a late deletion of it. Amazon's S3 documents that it does, and s3proxy does.
-Fix: none is possible in such a store, short of refusing every COPY to a folder there.
+Fix: such a store is found out by a trial, and a COPY to a folder there is refused.
 """
 from _files import S3, Background, Gate, wait_until
 from _store import kill
@@ -20,7 +19,8 @@ def reproduce():
         store.perform = lambda operation, key, query, headers, body: perform(operation, key, query, {} if operation == 'DELETE' else headers, body)
         store.create_location(first)
         if str(first.outcome(COPY % 'old')).startswith('0A000'):
-            return expect('the store is refused', True)
+            expect('the store is refused, and nothing is left in it', not store.objects and not store.uploads, store.objects)
+            return expect('a single file can still be written', first.outcome("COPY (SELECT 1) TO 's3://b/one.csv'") is None)
         store.before = lambda *request: late.hold() if request == ('DELETE', 'report/_SUCCESS') else None
         first.run("SET job_key = 'k'")
         Background(first, COPY % 'new')

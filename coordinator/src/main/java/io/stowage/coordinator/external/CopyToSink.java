@@ -33,7 +33,7 @@ public final class CopyToSink implements ExternalSink {
   private List<WrittenObject> files = List.of();
 
   /**
-   * Fails at once if the folder is taken.
+   * Fails at once if the folder is taken, or its store cannot fence a publication.
    *
    * @param firstLine the header of CSV files, or nothing
    * @param job a text that all attempts of the job share
@@ -55,6 +55,7 @@ public final class CopyToSink implements ExternalSink {
                   folder.marker(FolderMarkers.SUCCESS),
                   false,
                   job));
+      store.requireSafeDeletion(copy.url());
     }
   }
 

@@ -28,12 +28,15 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   }
 
   /**
+   * The version decides only if the pending file is gone, since others may have touched the file.
    * No other job can have published at the URL meanwhile. A store that gives equal bytes one
    * version may hide that the file appeared, but then nothing has changed either.
    */
   @Override
   public Outcome settle() {
-    store.discard(file.url(), file.token());
+    if (store.discard(file.url(), file.token())) {
+      return Outcome.INTERRUPTED;
+    }
     if (file.replacedVersion().equals(UNREADABLE)) {
       return new Outcome.Unknowable(
           new StowageException(

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  *
  * <pre>
  *   old, _SUCCESS
- *   old, _INCOMPLETE                    which notes what the folder had, for undoing
+ *   old, _INCOMPLETE                    which notes what it takes to finish or undo
  *   old, some of new, _INCOMPLETE       up to here it is undone
  *   old, all of new, _INCOMPLETE        from here on it is finished
  *   new, _INCOMPLETE, _SUCCESS
@@ -55,6 +55,10 @@ final class FolderPublication implements StartedPublication {
 
   Outcome publish(List<WrittenObject> files, boolean overwrite) {
     Optional<CopyFolder.Marker> incomplete = folder.marker(INCOMPLETE);
+    if (incomplete.isPresent() && folder.mayReplace(incomplete, Optional.empty(), overwrite, job)) {
+      settleOther(incomplete.get());
+      incomplete = folder.marker(INCOMPLETE);
+    }
     Optional<CopyFolder.Marker> success = folder.marker(SUCCESS);
     boolean mayReplace = folder.mayReplace(incomplete, success, overwrite, job);
     Before before =
@@ -67,7 +71,8 @@ final class FolderPublication implements StartedPublication {
             publication.id(),
             job,
             before.name(),
-            success.map(CopyFolder.Marker::id).orElse(""));
+            success.map(CopyFolder.Marker::id).orElse(""),
+            Integer.toString(publication.files()));
     Optional<Runnable> deleteSuccess = success.map(old -> store.prepareDeletion(old.file()));
     requireOwner.run();
     if (incomplete.isPresent()) {
@@ -81,6 +86,25 @@ final class FolderPublication implements StartedPublication {
     deleteSuccess.ifPresent(Runnable::run);
     ConcurrentFileActions.forEach(files, file -> store.publish(file.url(), file.token()));
     return finishOrUndo();
+  }
+
+  /**
+   * The COPY that left a marker may be dead, or running in another cluster or under another URL for
+   * this folder. Settling it first leaves a whole output to go back to, on which both agree. A
+   * marker of an older release does not say how many files that takes.
+   */
+  private void settleOther(CopyFolder.Marker claim) {
+    if (claim.line(4).matches("\\d{1,9}")) {
+      requireOwner.run();
+      var other =
+          new Publication.Folder(
+              publication.location(),
+              publication.url(),
+              0,
+              claim.id(),
+              Integer.parseInt(claim.line(4)));
+      var _ = new FolderPublication(other, store, claim.job(), requireOwner).settle();
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -95,6 +96,29 @@ class FolderPublicationTest {
         });
   }
 
+  /** No catalog knows of both, so each stays the owner of its job. */
+  @Test
+  void aCopyOfAnotherClusterThatFailsMeanwhileLeavesOneWholeOutput() {
+    for (int step = 0; step < 1000; step++) {
+      useNewFolder();
+      AtomicBoolean met = new AtomicBoolean();
+      Coordinator first =
+          new Coordinator(
+              step,
+              () -> {
+                met.set(true);
+                dieWith(LATER, 1);
+                var _ = new Coordinator().publication(LATER).settle();
+              });
+      first.staysOwner = true;
+      var _ = first.completes(() -> first.publish(STOPPED));
+      if (!met.get()) {
+        break;
+      }
+      var _ = settleAndCheck();
+    }
+  }
+
   @Test
   void aLateDeletionSparesALaterFile() {
     String url = folder.urlOf(SUCCESS);
@@ -167,6 +191,7 @@ class FolderPublicationTest {
     private int stepsLeft;
     private int dieAfterFiles = -1;
     private boolean owner = true;
+    private boolean staysOwner;
     private boolean dead;
 
     Coordinator() {
@@ -252,7 +277,7 @@ class FolderPublicationTest {
         die();
       }
       if (stepsLeft-- == 0) {
-        owner = false;
+        owner = staysOwner;
         dead = true;
         meanwhile.run();
         dead = false;

@@ -24,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -217,26 +218,24 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   @ValueSource(strings = {"report", "report.parquet"})
   void aCoordinatorThatWakesLeavesNewerOutputAlone(String name) {
     String copy = "COPY (SELECT '%s' AS version) TO '@/" + name + "' (OVERWRITE)";
-    InMemoryTestCluster.TestCoordinator other =
-        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
-    cluster.first().interceptor =
-        (request, call) -> {
-          Object reply = call.get();
-          if (request instanceof JobCatalogCommand.StartPublishing) {
-            cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
-            cluster
-                .catalog()
-                .call(
-                    new MembershipCatalogCommand.DeclareCoordinatorDead(
-                        cluster.first().view.self()));
-            other.tick();
-            other.connect("ann").run(at("SET job_key = 'k'; " + copy.formatted("old")));
-            other.connect("ann").run(at(copy.formatted("new")));
-          }
-          return reply;
-        };
+    takeOverAsPublishingStarts(
+        () -> {},
+        other -> {
+          other.run(at("SET job_key = 'k'; " + copy.formatted("old")));
+          other.run(at(copy.formatted("new")));
+        });
     assertThat(run("SET job_key = 'k'; " + copy.formatted("old"))).isEqualTo("COPY 1");
     assertThat(run("SELECT version FROM read_parquet('@/%s')".formatted(name))).isEqualTo("new");
+  }
+
+  @Test
+  void anOlderFileThatSomebodyTouchedIsNotTakenForTheJobsOwn() throws IOException {
+    Path file = write("report.csv", "old\n");
+    String copy = "SET job_key = 'k'; COPY (SELECT 'new') TO '@/report.csv'";
+    takeOverAsPublishingStarts(
+        () -> assertThat(file.toFile().setLastModified(0)).isTrue(), other -> other.run(at(copy)));
+    assertThat(run(copy)).isEqualTo("COPY 1");
+    assertThat(file).hasContent("new");
   }
 
   @Test
@@ -299,6 +298,28 @@ class CopyToLocationTest extends ExternalFilesTestBase {
                 .flatMap(JobRecord::failure))
         .hasValueSatisfying(
             failure -> assertThat(failure.message()).contains("may exist", "restored"));
+  }
+
+  /** The first coordinator stays paused until {@code after} has used the other. */
+  private void takeOverAsPublishingStarts(Runnable before, Consumer<SessionTestClient> after) {
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof JobCatalogCommand.StartPublishing) {
+            cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+            before.run();
+            cluster
+                .catalog()
+                .call(
+                    new MembershipCatalogCommand.DeclareCoordinatorDead(
+                        cluster.first().view.self()));
+            other.tick();
+            after.accept(other.connect("ann"));
+          }
+          return reply;
+        };
   }
 
   private void takeOverOncePublished(Runnable meanwhile) {

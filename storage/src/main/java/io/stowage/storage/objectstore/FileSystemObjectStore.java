@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -165,7 +166,7 @@ final class FileSystemObjectStore implements ObjectStore {
         url,
         folder -> {
           try {
-            Files.createLink(folder.resolve(ExternalUrls.nameOf(url)), folder.resolve(token));
+            linkOrMove(folder.resolve(token), folder.resolve(ExternalUrls.nameOf(url)));
           } catch (FileAlreadyExistsException _) {
             return false;
           }
@@ -174,9 +175,18 @@ final class FileSystemObjectStore implements ObjectStore {
         });
   }
 
+  /** Only a link is atomic in refusing a name that is taken, but some file systems have none. */
+  private static void linkOrMove(Path file, Path name) throws IOException {
+    try {
+      Files.createLink(name, file);
+    } catch (FileSystemException _) {
+      Files.move(file, name);
+    }
+  }
+
   @Override
-  public void discard(String url, String token) {
-    delete(folderOf(url) + "/" + token);
+  public boolean discard(String url, String token) {
+    return deleteIfExists(folderOf(url) + "/" + token);
   }
 
   @Override
@@ -233,9 +243,12 @@ final class FileSystemObjectStore implements ObjectStore {
 
   @Override
   public void delete(String url) {
-    var _ =
-        changeFolderOf(
-            url, folder -> Files.deleteIfExists(folder.resolve(ExternalUrls.nameOf(url))));
+    var _ = deleteIfExists(url);
+  }
+
+  private boolean deleteIfExists(String url) {
+    return changeFolderOf(
+        url, folder -> Files.deleteIfExists(folder.resolve(ExternalUrls.nameOf(url))));
   }
 
   /** Changes a folder and syncs it, if it exists. */

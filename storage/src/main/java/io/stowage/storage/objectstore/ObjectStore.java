@@ -44,8 +44,11 @@ public interface ObjectStore {
   /** As {@link #publish}, unless there is a file. Of several that try at once, one gets true. */
   boolean publishIfAbsent(String url, String token);
 
-  /** Frees one unpublished file, if it is still there. It can then never appear. */
-  void discard(String url, String token);
+  /**
+   * Frees one unpublished file, if it is still there. It can then never appear. Returns true only
+   * if that shows that it never has.
+   */
+  boolean discard(String url, String token);
 
   /**
    * Likewise for all unpublished files, and all {@linkplain #prepareDeletion prepared deletions},
@@ -58,6 +61,9 @@ public interface ObjectStore {
    * it does. The deletion can harm no file that is published after {@link #discardPending}.
    */
   Runnable prepareDeletion(StoredObject version);
+
+  /** Throws unless {@link #prepareDeletion} keeps its promise here. It may write in the folder. */
+  default void requireSafeDeletion(String folder) {}
 
   /** Writes a small file that is yet to be published, and returns its token. */
   default String prepare(String url, byte[] contents) {

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -42,6 +44,11 @@ final class S3ObjectStore implements ObjectStore {
 
   /** S3 allows 10,000 parts, which makes 80 GB. */
   private static final int PART_BYTES = 8 << 20;
+
+  private static final String WRONG_TAG = '"' + "0".repeat(32) + '"';
+
+  /** The locations whose stores have passed {@link #requireSafeDeletion}. */
+  private static final Set<Location> HONOUR_CONDITIONS = ConcurrentHashMap.newKeySet();
 
   private final Location location;
   private final S3Client client;
@@ -179,9 +186,11 @@ final class S3ObjectStore implements ObjectStore {
         .multipartUpload(upload -> upload.parts(parts));
   }
 
+  /** A store may accept the abort of an upload that it has completed. */
   @Override
-  public void discard(String url, String token) {
+  public boolean discard(String url, String token) {
     abort(url, token.lines().findFirst().orElseThrow());
+    return false;
   }
 
   @Override
@@ -213,22 +222,48 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public Runnable prepareDeletion(StoredObject version) {
     String tag = version.version().isEmpty() ? null : '"' + version.version() + '"';
-    return () -> {
-      if (!succeeds(
-          "delete", version.url(), key -> deleteIfTagged(key, tag), Set.of(NOT_IMPLEMENTED))) {
-        find(version.url()).filter(version::equals).map(StoredObject::url).ifPresent(this::delete);
-      }
-    };
+    return () -> deleteIfTagged(version.url(), tag, Set.of(PRECONDITION_FAILED, NOT_FOUND));
   }
 
-  private void deleteIfTagged(String key, @Nullable String tag) {
-    try {
-      client.deleteObject(it -> it.bucket(bucket).key(key).ifMatch(tag));
-    } catch (S3Exception e) {
-      if (e.statusCode() != PRECONDITION_FAILED && e.statusCode() != NOT_FOUND) {
-        throw e;
-      }
+  /** Only trying shows it, since a store that does not know a header may ignore it. */
+  @Override
+  public void requireSafeDeletion(String folder) {
+    if (HONOUR_CONDITIONS.contains(location)) {
+      return;
     }
+    String url = folder + "/.probe-" + UUID.randomUUID();
+    request(
+        "write",
+        url,
+        key -> client.putObject(it -> it.bucket(bucket).key(key), RequestBody.fromString("probe")));
+    boolean honours;
+    try {
+      deleteIfTagged(url, WRONG_TAG, Set.of(PRECONDITION_FAILED, NOT_IMPLEMENTED));
+      Optional<StoredObject> spared = find(url);
+      spared.ifPresent(
+          file ->
+              deleteIfTagged(
+                  url, '"' + file.version() + '"', Set.of(PRECONDITION_FAILED, NOT_IMPLEMENTED)));
+      honours = spared.isPresent() && find(url).isEmpty();
+    } finally {
+      delete(url);
+    }
+    if (!honours) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the store of %s does not honour If-Match on a deletion, without which the folder %s cannot be published safely; name a single file, or write an Iceberg table"
+              .formatted(location, folder));
+    }
+    HONOUR_CONDITIONS.add(location);
+  }
+
+  private void deleteIfTagged(String url, @Nullable String tag, Set<Integer> harmless) {
+    var _ =
+        succeeds(
+            "delete",
+            url,
+            key -> client.deleteObject(it -> it.bucket(bucket).key(key).ifMatch(tag)),
+            harmless);
   }
 
   /** Makes a request, and returns false if the store answers with one of some statuses. */

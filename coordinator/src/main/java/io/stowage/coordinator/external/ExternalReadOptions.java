@@ -36,7 +36,13 @@ record ExternalReadOptions(
     Set<String> excluded,
     boolean hivePartitioning) {
   private static final List<String> OF_PARQUET =
-      List.of("columns", "types", "unrounded", "exclude", "hive_partitioning", ExternalTableName.SLOW_PLANNING);
+      List.of(
+          "columns",
+          "types",
+          "unrounded",
+          "exclude",
+          "hive_partitioning",
+          ExternalTableName.SLOW_PLANNING);
   private static final List<String> OF_CSV =
       Stream.concat(
               OF_PARQUET.stream(), Stream.of("header", "delimiter", "quote", "escape", "null"))

@@ -1,0 +1,37 @@
+# What an independent review of these fixes tried and found
+
+## The three scripts that were replaced
+| Script | The original, on the fixed code | The replacement |
+|---|---|---|
+| `external-export-not-synced` | Holds, but only its two controls run: it no longer recognizes any `mkdir` or `unlink`, which now name `/proc/self/fd`. | Shows the bug at 9b87dbd5, with 3 checks. |
+| `external-output-not-synced` | Holds. For the same reason, only its check of `stowage export` still means something. | Shows all three faults at 9b87dbd5. |
+| `external-glob-reads-half-published` | **Cannot tell.** It holds the first upload to be completed, which is now that of `_INCOMPLETE`, so no data file appears and its own assertion fails. | Holds the first data file instead. At 9b87dbd5 it reads 2,004 of 3,000 rows. |
+
+The replacements keep every check, and the first two also fail if they see nothing. No harmless change lets the originals see again: the marker must be a pending upload to be fenced,
+and the names in `/proc` are [the fix for swapped links](access-symlink-race.md).
+
+## Changed tests
+The three of `CopyToLocationTest` and the two of `IcebergWriteTest` expected 40003 or a second run, and now require a definite outcome with the same rows, which is stricter. What they no longer
+cover is the old rule below cluster version 5; `UnrecordedPublicationTest` has that now. The input of `TextCopyInputSplitterTest` mixed two line endings, which PostgreSQL refuses too.
+The helper of `S3LocationTest` still requires that its conditional write succeeds, by the call that replaced `putIfAbsent`.
+
+## Attacks
+| Attack | Result |
+|---|---|
+| 44 files with the same rows from PyArrow, Polars and fastparquet: every encoding, both page versions, five codecs, nested columns and empty row groups. 82 files of Apache's parquet-testing. | The same rows or a refusal, as at 9b87dbd5, except for an INT96 that is out of range and is now refused. |
+| Small files that expand hugely | [A new bug](external-dictionary-copied-for-each-row.md), and [an old one](external-shared-prefixes-fill-heap.md). |
+| Two spellings of one folder, with a reader | No read was partial, but [a folder stayed unreadable](external-two-clusters-one-folder.md). |
+| Finalizing under a job | [A false definite error](external-finalizing-hides-publication.md). |
+| Other writers of a single file | [A false success, and a second delivery](external-touched-file-taken-for-output.md), which is open. |
+| The limits on planning time | [They refused too much](external-slow-planning-refuses-import.md). The night's workloads read no external files. |
+| No hard links | [A new refusal](external-copy-needs-hard-links.md). |
+| A store that ignores conditions | [Is now refused](external-store-ignores-conditions.md). |
+| Six COPY FROMs at once with lines of 32 MB, on nodes of 640 MB | All succeeded. |
+| A paused Iceberg CREATE that wakes after its table was dropped | Creates it again: `external-iceberg-create-after-drop`, which is open. A catalog checks only that the name is free. |
+
+Iceberg's other commits and the listers were only read. The fixes to types, time travel, deletes and CSV were not attacked.
+
+## Jobs that end with "may exist"
+After a restore, a dropped table, or an expired and rewritten snapshot, nothing is left that could tell. Dropping a location could be refused while a job publishes, but it is a superuser's only way
+to end a job whose store is gone for good, since CANCEL JOB cannot. So it stays. The guarantees did not name two more cases, and now do: jobs from before version 5, and a single file that cannot be read.
+The second is narrower now in a file system. In S3 it would need the same record in the catalog as `external-taken-file-published-again`.

@@ -6,7 +6,6 @@
 
 **Cause.** The columns in use were taken from the normalized plan, in which the creator's name and the time had been folded.
 
-**Fix.** `ViewDefinitionBinder` takes them from a plan in which nothing is folded. Views that were created earlier keep their old marks until they are created
-again.
+**Fix.** `ViewDefinitionBinder` takes them from a plan in which nothing is folded. Views that were created earlier keep their old marks, and are [checked when they are read](outcome-older-view-reads-null.md).
 
 **Test.** `ViewRacesTest.aViewNeedsEveryColumnThatItsTextUses`.

@@ -1,5 +1,8 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalQuery;
@@ -7,10 +10,12 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A statement's query after name resolution and decorrelation. Its plan still lacks the root
@@ -90,6 +95,24 @@ public final class AnalyzedQuery {
   }
 
   public LogicalQuery rootedIn(LogicalOperator root) {
-    return context.shared.query(plan.add(root).build());
+    LogicalQuery whole = context.shared.query(plan.add(root).build());
+    if (!context.absentColumns.isEmpty()) {
+      requireNoAbsentColumn(PlanNormalizer.withoutUnusedColumns(whole));
+    }
+    return whole;
+  }
+
+  /** A view that an older release created may need a column that it has not marked as used. */
+  private void requireNoAbsentColumn(LogicalQuery pruned) {
+    Optional<String> problem =
+        pruned
+            .nodes()
+            .flatMap(node -> node.columns().stream())
+            .map(Column::name)
+            .filter(context.absentColumns::contains)
+            .findFirst();
+    if (problem.isPresent()) {
+      throw new StowageException(SqlState.UNDEFINED_COLUMN, problem.get());
+    }
   }
 }

@@ -2,8 +2,10 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
@@ -105,21 +107,28 @@ record RelationBinder(StatementBindingContext context) {
   private BoundQuery asKnownTo(View.Input input) {
     BoundQuery present = bind(input.relation());
     List<BoundExpression> fields = new ArrayList<>();
+    List<Assignment> absent = new ArrayList<>();
     for (View.InputColumn column : input.columns()) {
       int position = column.presentName().map(present.names()::indexOf).orElse(-1);
-      if (position < 0 && column.used()) {
-        throw new StowageException(
-            SqlState.UNDEFINED_COLUMN,
-            "table \"%s\" was replaced by one without the column \"%s\"; create the view again"
-                .formatted(input.relation(), column.presentName().orElse(column.field().name())));
+      if (position >= 0) {
+        fields.add(present.fields().get(position));
+        continue;
       }
-      fields.add(
-          position < 0
-              ? BoundExpression.of(Literal.nullOf(column.field().type()))
-              : present.fields().get(position));
+      String problem =
+          "table \"%s\" was replaced by one without the column \"%s\"; create the view again"
+              .formatted(input.relation(), column.presentName().orElse(column.field().name()));
+      if (column.used()) {
+        throw new StowageException(SqlState.UNDEFINED_COLUMN, problem);
+      }
+      Column standIn = context.ids.fresh(problem, column.field().type());
+      context.absentColumns.add(problem);
+      absent.add(new Assignment(standIn, Literal.nullOf(standIn.type())));
+      fields.add(BoundExpression.of(standIn));
     }
     return new BoundQuery(
-        present.plan(),
+        absent.isEmpty()
+            ? present.plan()
+            : new LogicalPlanBuilder(context.ids, present.plan()).extend(absent).build(),
         input.columns().stream().map(column -> column.field().name()).toList(),
         fields,
         present.order(),

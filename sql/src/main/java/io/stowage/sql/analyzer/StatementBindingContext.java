@@ -14,8 +14,10 @@ import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What all the queries of one statement share while they are bound. */
 final class StatementBindingContext {
@@ -25,6 +27,13 @@ final class StatementBindingContext {
   final Deque<View> expanding = new ArrayDeque<>();
 
   final List<Table> tablesRead = new ArrayList<>();
+
+  /**
+   * The names of the NULLs that stand for columns which views' tables have lost. Each is the error
+   * for reading it. A copy of a subplan keeps its columns' names, but not their ids.
+   */
+  final Set<String> absentColumns = new HashSet<>();
+
   final ColumnIdAllocator ids = new ColumnIdAllocator();
   final ConstantColumnInliner constants = new ConstantColumnInliner();
   final SubqueryPlaceholders subqueries = new SubqueryPlaceholders(ids);

@@ -1,0 +1,66 @@
+package io.stowage.sql.bind;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Older releases did not mark a column as used if the view's creator had no need of it. */
+class OlderViewTest {
+  private static final Field GONE = new Field("gone", DataType.INTEGER);
+  private static final Field KEPT = new Field("k", DataType.INTEGER);
+
+  /** Reads a view of a relation that has lost its first column, which the view has not marked. */
+  private static void read(String query, String reader) {
+    View input = new View("t", "SELECT 1", "UTC", List.of(KEPT), List.of(), 0);
+    List<View.InputColumn> columns =
+        List.of(
+            new View.InputColumn(GONE, Optional.empty(), false),
+            new View.InputColumn(KEPT, Optional.of("k"), true));
+    View view =
+        new View("v", query, "UTC", List.of(KEPT), List.of(new View.Input("t", "t", columns)), 0);
+    TableLookup tables = TableLookup.of(List.of()).withViews(List.of(input, view), List.of());
+    var _ =
+        new StatementBinder(tables, ClusterShape.even(1, 1, 1), Instant.EPOCH)
+            .bind((SqlStatement.Planned) StatementParser.parseOne(reader));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k FROM t WHERE current_user = 'ann' OR gone IS NULL",
+        "SELECT CASE WHEN now() < '1900-01-01' THEN k ELSE gone END FROM t",
+        "WITH w AS (TABLE t) SELECT a.k FROM w a, w b WHERE current_user = 'ann' OR a.gone > b.k"
+      })
+  void aLostColumnIsNotReadAsNull(String query) {
+    assertThatThrownBy(() -> read(query, "TABLE v")).hasMessageContaining("\"gone\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k FROM (TABLE t) s",
+        "SELECT 1 WHERE EXISTS (SELECT * FROM t)",
+        "SELECT k FROM t a WHERE EXISTS (SELECT * FROM t b WHERE b.k < a.k LIMIT 1)",
+        "SELECT (SELECT max(b.k + a.k) FROM t b WHERE b.k < a.k) FROM t a",
+        "SELECT k FROM (TABLE t UNION ALL TABLE t) s ORDER BY k LIMIT 5",
+        "SELECT a.k FROM t a FULL JOIN t b USING (k)",
+        "WITH w AS (TABLE t) SELECT a.k FROM w a, w b"
+      })
+  void aLostColumnThatIsNotNeededIsNotMissed(String query) {
+    for (String reader : List.of("TABLE v", "SELECT count(*) FROM v", "SELECT * FROM v a, v b")) {
+      assertThatCode(() -> read(query, reader)).doesNotThrowAnyException();
+    }
+  }
+}

@@ -24,6 +24,9 @@ final class ExtendedQueryProtocol {
   /** A client sends its Sync together with its Execute, unless it has more to send first. */
   private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
 
+  /** After a Flush it is more likely to be waiting for an answer. */
+  private static final Duration PATIENCE_AFTER_FLUSH = Duration.ofMillis(100);
+
   private final AuthenticatedClient client;
   private final BackendMessageWriter out;
   private final ConnectionObjects connection;
@@ -123,13 +126,39 @@ final class ExtendedQueryProtocol {
     portals.removeIf(_ -> true);
   }
 
-  /** Whether the next message is a Sync, after those of these types that come in this order. */
+  /**
+   * Whether the next message is a Sync, after those of these types that come in this order. Some
+   * drivers also close their portal before it, or send a Flush after every message.
+   */
   private boolean syncFollows(char... harmless) {
-    int passed = 0;
+    int next = passIdle(0);
     for (char type : harmless) {
-      passed += client.in().peek(passed, SYNC_PATIENCE).equals(Optional.of(type)) ? 1 : 0;
+      next = isAhead(next, type) ? passIdle(next + 1) : next;
     }
-    return client.in().peek(passed, SYNC_PATIENCE).equals(Optional.of(FrontendMessage.SYNC));
+    return isAhead(next, FrontendMessage.SYNC);
+  }
+
+  /** The position of the first message from this one on that is neither a Flush nor a Close. */
+  private int passIdle(int from) {
+    int next = from;
+    while (client
+        .in()
+        .peek(next, patienceFor(next))
+        .filter(type -> type == FrontendMessage.FLUSH || type == FrontendMessage.CLOSE)
+        .isPresent()) {
+      next++;
+    }
+    return next;
+  }
+
+  private Duration patienceFor(int position) {
+    return position > 0 && isAhead(position - 1, FrontendMessage.FLUSH)
+        ? PATIENCE_AFTER_FLUSH
+        : SYNC_PATIENCE;
+  }
+
+  private boolean isAhead(int position, char type) {
+    return client.in().peek(position, Duration.ZERO).equals(Optional.of(type));
   }
 
   /** What a client declared, or nothing if it left the type to us. */

@@ -87,6 +87,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   volatile DataType shifting = DataType.BIGINT;
   volatile boolean onVirtualThread = true;
   volatile String shiftingName = "n";
+  volatile Optional<SessionWorkspaces> workspaces = Optional.empty();
 
   private final PostgresProtocolServer gateway;
 
@@ -200,7 +201,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
 
   @Override
   public Optional<SessionWorkspaces> workspaces() {
-    return Optional.empty();
+    return workspaces;
   }
 
   @Override

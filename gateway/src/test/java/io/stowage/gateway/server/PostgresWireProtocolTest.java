@@ -6,6 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgType;
@@ -13,6 +19,7 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -297,6 +304,45 @@ final class PostgresWireProtocolTest {
         message('B', "", "", one, one, one, Long.BYTES, 0, 5, NONE), execute(0), message('S'));
     assertThat(client.answers()).isEqualTo("2 C Z:I");
     assertThat(server.published).containsExactly("shifting" + List.of(new Value.Text("5")));
+  }
+
+  /** Only a job by itself is run again after a conflict, and goes on without its client. */
+  @Test
+  void aSingleWriteIsAJobByItselfThoughItsPortalIsClosedOrFlushedBeforeTheSync()
+      throws IOException {
+    server.workspaces = Optional.of(new RefusedWorkspaces());
+    client.send(message('P', "", "INSERT INTO t VALUES (1)", NONE), message('S'));
+    assertThat(client.answers()).isEqualTo("1 Z:I");
+    client.send(bind(), execute(0), message('H'), message('C', 'P', ""), message('S'));
+    assertThat(client.answers()).isEqualTo("2 C 3 Z:I");
+    client.send(bind(), execute(0), message('H'), bind(), execute(0), message('S'));
+    assertThat(client.answers()).isEqualTo("2 E:53000 Z:I");
+  }
+
+  private record RefusedWorkspaces() implements SessionWorkspaces {
+    @Override
+    public WorkspaceHandle open() {
+      throw new StowageException(SqlState.INSUFFICIENT_RESOURCES, "no workspace");
+    }
+
+    @Override
+    public void close(WorkspaceHandle workspace) {}
+
+    @Override
+    public NameResolution resolve(
+        UserIdentity user, SessionScope scope, List<String> searchPath, List<String> names) {
+      return NameResolution.PUBLIC;
+    }
+
+    @Override
+    public boolean isLost(UserIdentity user, SessionScope scope) {
+      return false;
+    }
+
+    @Override
+    public int clusterVersion() {
+      return 1;
+    }
   }
 
   @Test

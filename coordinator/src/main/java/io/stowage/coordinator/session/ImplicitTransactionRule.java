@@ -26,20 +26,28 @@ final class ImplicitTransactionRule {
     return statements;
   }
 
-  /** Under a key, a query before the write needs one too, or it would take the key for itself. */
+  /**
+   * Under a key, a query before the write needs one too. It would take the key for itself, or, if
+   * the key is set after it, could fail in a repeat without the key being asked.
+   */
   static boolean appliesTo(List<SqlStatement> transaction, boolean hasKey) {
+    boolean isKeyed = hasKey || firstKeyOf(transaction).isPresent();
     boolean hasWritten = false;
     boolean hasKeyedQuery = false;
+    boolean hasBegun = false;
     for (SqlStatement statement : transaction) {
-      if ((hasWritten && !(statement instanceof SqlStatement.Commit))
-          || (hasKeyedQuery && mayWrite(statement))) {
+      if (hasWritten && !(statement instanceof SqlStatement.Commit)) {
         return true;
       }
-      hasKey |= keySetBy(statement).isPresent();
       hasWritten |= mayWrite(statement);
-      hasKeyedQuery |= hasKey && isQuery(statement);
+      hasBegun |= statement instanceof SqlStatement.Begin;
+      hasKeyedQuery |= isKeyed && !hasWritten && isQuery(statement);
     }
-    return false;
+    return hasKeyedQuery && (hasWritten || hasBegun);
+  }
+
+  static Optional<String> firstKeyOf(List<SqlStatement> statements) {
+    return statements.stream().flatMap(statement -> keySetBy(statement).stream()).findFirst();
   }
 
   /** Only the gateway knows what an EXECUTE names. */
@@ -55,7 +63,7 @@ final class ImplicitTransactionRule {
         || statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Declare _);
   }
 
-  static Optional<String> keySetBy(SqlStatement statement) {
+  private static Optional<String> keySetBy(SqlStatement statement) {
     return statement instanceof SqlStatement.SetSetting set
             && set.name().equals(SettingDefinition.JOB_KEY.name())
         ? Optional.of(set.value()).filter(key -> !key.isEmpty())

@@ -89,10 +89,7 @@ record MessageRunner<E extends Exception>(
       transaction.beginImplicitly();
     }
     // A repeat must be known for one at its first write, even if its key is set after that.
-    statements.stream()
-        .flatMap(statement -> ImplicitTransactionRule.keySetBy(statement).stream())
-        .findFirst()
-        .ifPresent(transaction::expectKey);
+    ImplicitTransactionRule.firstKeyOf(statements).ifPresent(transaction::expectKey);
   }
 
   /** Whether the whole reply is a command tag. */

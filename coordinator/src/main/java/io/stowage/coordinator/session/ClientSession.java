@@ -405,7 +405,7 @@ public final class ClientSession implements AutoCloseable {
     Duration parsed = parsing;
     parsing = Duration.ZERO;
     try {
-      var resolved = resolve(statement);
+      var resolved = resolveUnlessSkipped(statement);
       if (settings.isReadOnly()) {
         ReadOnlyRule.requireAllowed(resolved.statement());
       }
@@ -448,6 +448,20 @@ public final class ClientSession implements AutoCloseable {
       parts.add(resolved.settings().scope().temporary());
     }
     return parts.isEmpty() ? "" : JobSubmissionCodec.digestOf(parts.toString());
+  }
+
+  /** A repeat skips its writes, whose schemas the first sending may have dropped. */
+  private SessionNameResolver.ResolvedStatement resolveUnlessSkipped(SqlStatement statement) {
+    try {
+      return resolve(statement);
+    } catch (StowageException e) {
+      if (e.state().leavesOutcomeUnknown()
+          || statement.changes().isEmpty()
+          || !transaction.isRepeat()) {
+        throw e;
+      }
+      return new SessionNameResolver.ResolvedStatement(statement, transaction.settingsInScope());
+    }
   }
 
   private SessionNameResolver.ResolvedStatement resolve(SqlStatement statement) {

@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.AccessCommand;
@@ -146,7 +147,7 @@ final class TransactionBlock {
     }
     StowageException told = settle(error, writes.changes().hasSavepoints());
     if (state == State.OPEN) {
-      if (!writes.forgivesError()) {
+      if (!writes.forgives(error, told)) {
         state = State.FAILED;
         failure = Optional.of(told);
       }
@@ -192,16 +193,30 @@ final class TransactionBlock {
 
   /**
    * DROP USER looks at what is published, where the user may still own what this message has
-   * dropped. So the message's earlier statements are committed first, unless they have a key.
+   * dropped. So the message's earlier statements are committed first, unless they have a key or it
+   * would fail all the same.
    */
   void prepareFor(SqlStatement statement) {
     if (isImplicit()
         && !hasKey()
+        && workspace() != 0
         && statement instanceof SqlStatement.Administer administer
-        && administer.decree() instanceof AccessCommand.DropUser) {
+        && administer.decree() instanceof AccessCommand.DropUser drop
+        && executor.withListing(
+            settingsInScope(),
+            new StatementCancellation(),
+            listing -> UserDropCheck.passes(listing, user.name(), drop.name()))) {
       commit();
       beginImplicitly();
     }
+  }
+
+  /** Whether the transaction has been committed before, under its key. */
+  boolean isRepeat() {
+    if (isOneJob()) {
+      takeKeyIfNone();
+    }
+    return writes.isRepeat();
   }
 
   /**
@@ -213,6 +228,8 @@ final class TransactionBlock {
       if (writes.hasWrites()) {
         takeKeyIfNone();
         writes.commit(settingsInScope(), keysCoverContext());
+      } else {
+        writes.requireNoError();
       }
       committed = true;
     } finally {

@@ -12,6 +12,7 @@ import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.bind.ParameterValue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -27,6 +28,11 @@ final class TransactionFingerprint {
   private Optional<SubmissionFingerprint> onlyWrite = Optional.empty();
   private boolean isEmpty = true;
 
+  /**
+   * Such a transaction publishes nothing, so it must not pass for one of the same text that does.
+   */
+  private boolean isAllTemporary = true;
+
   boolean isEmpty() {
     return isEmpty;
   }
@@ -36,7 +42,8 @@ final class TransactionFingerprint {
     SubmissionFingerprint own = JobSubmissionCodec.fingerprint(write, Optional.empty());
     statements.putUnencodedChars(own.statement() + own.data().orElse(""));
     context.putUnencodedChars(own.context().orElse("") + ";");
-    onlyWrite = Optional.of(own).filter(_ -> isEmpty);
+    isAllTemporary &= write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
+    onlyWrite = Optional.of(own).filter(_ -> isEmpty && !isAllTemporary);
     isEmpty = false;
   }
 
@@ -82,7 +89,8 @@ final class TransactionFingerprint {
     List<ParameterValue> digest =
         List.of(new ParameterValue.Untyped(Optional.of(statements.hash().toString())));
     Optional<String> contexts =
-        Optional.of(JobSubmissionCodec.digestOf(context.hash().toString()))
+        Optional.of(
+                JobSubmissionCodec.digestOf(context.hash() + (isAllTemporary ? " temporary" : "")))
             .filter(_ -> withContext);
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.session;
 
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
@@ -59,7 +60,12 @@ final class TransactionWrites {
   /** The job that has committed the key before, if this is a repeat. */
   private Optional<JobRecord> first = Optional.empty();
 
-  private boolean hasUnansweredQuery;
+  /** What the client of a repeat was told of an error that did not fail it. */
+  private Optional<StowageException> forgiven = Optional.empty();
+
+  /** Whether the key came before the first write, so that a repeat can be known from its start. */
+  private boolean isKeyedFromStart;
+
   private boolean hasTemporaryWrites;
   private boolean hasOtherWrites;
 
@@ -94,7 +100,7 @@ final class TransactionWrites {
     if (isNamed(other)) {
       return;
     }
-    if (key.isPresent() && hasWrites()) {
+    if (key.isPresent() && (hasWrites() || forgiven.isPresent())) {
       throw new StowageException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
@@ -124,22 +130,38 @@ final class TransactionWrites {
     if (!statement.changes().isEmpty()) {
       return write(request);
     }
-    try {
-      return read(request);
-    } catch (StowageException e) {
-      hasUnansweredQuery = first.isPresent();
-      throw e;
-    }
+    return read(request);
   }
 
   /**
-   * Whether the latest error was that of a query in a repeat, as of a table that the first sending
-   * dropped. That fails nothing, so that the client can still go on to the outcome.
+   * An error does not fail a repeat, whose tables the first sending may have dropped, so that the
+   * client can still go on to the outcome.
    */
-  boolean forgivesError() {
-    boolean forgives = hasUnansweredQuery;
-    hasUnansweredQuery = false;
+  boolean forgives(StowageException error, StowageException told) {
+    // After an unknown outcome the catalog may be out of reach, and is not asked.
+    boolean forgives =
+        told.state().leavesOutcomeUnknown()
+            && (error.state().leavesOutcomeUnknown() ? first.isPresent() : isRepeat());
+    if (forgives) {
+      forgiven = Optional.of(told);
+    }
     return forgives;
+  }
+
+  /** False too if the catalog cannot be asked. */
+  boolean isRepeat() {
+    try {
+      return first.isPresent() || becomesRepeat();
+    } catch (StowageException _) {
+      return false;
+    }
+  }
+
+  /** For a COMMIT without writes. Those of a repeat may have been skipped after an error. */
+  void requireNoError() {
+    if (forgiven.isPresent()) {
+      throw forgiven.get();
+    }
   }
 
   /**
@@ -164,11 +186,20 @@ final class TransactionWrites {
       if (workspace.number() != 0) {
         workspace.closeBy(
             () -> fingerprint.commit(settings.withKey(key), withContext, this::runCommit));
+        if (hasTemporaryWrites && isKeyedFromStart && isCommittedByAnother(settings.scope())) {
+          throw overtaken();
+        }
       }
       return;
     }
-    // Without its workspace a repeat can publish nothing, even if the key expires just now.
-    fingerprint.commit(inWorkspace(settings, 0).withKey(key), withContext, this::runCommit);
+    try {
+      // Without its workspace a repeat can publish nothing, even if the key expires just now.
+      fingerprint.commit(inWorkspace(settings, 0).withKey(key), withContext, this::runCommit);
+    } catch (StowageException e) {
+      // The rest of a message is skipped after an error, so a true repeat may lack some writes.
+      throw forgiven.filter(_ -> SubmissionFingerprint.isMismatch(e)).orElse(e);
+    }
+    requireNotOvertaken();
     if (hasTemporaryWrites && !hasOtherWrites) {
       try {
         workspace.closeBy(
@@ -180,6 +211,32 @@ final class TransactionWrites {
         throw outcomes.settle(key.orElseThrow(), Optional.empty(), e);
       }
     }
+  }
+
+  private boolean isCommittedByAnother(SessionScope own) {
+    try {
+      return key.flatMap(outcomes::committed)
+          .filter(holder -> !holder.submission().scope().equals(Optional.of(own)))
+          .isPresent();
+    } catch (StowageException e) {
+      throw new StowageException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the transaction has been committed, but perhaps by another sending; send it again under the same key",
+          e);
+    }
+  }
+
+  /** Its workspace then has writes that must be kept and writes that must not. */
+  private void requireNotOvertaken() {
+    if (first.isPresent() && hasOtherWrites && isKeyedFromStart) {
+      throw overtaken();
+    }
+  }
+
+  private static StowageException overtaken() {
+    return new StowageException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "another sending of this transaction has been committed meanwhile, and this one's writes to temporary tables were rolled back; send it again under the same key");
   }
 
   private void runCommit(StatementRequest commit) {
@@ -206,6 +263,7 @@ final class TransactionWrites {
 
   /** An earlier sending that is committed meanwhile would show its rows beside this one's. */
   private StatementReply read(StatementRequest request) {
+    requireNotOvertaken();
     boolean seesOwnWrites = hasOtherWrites;
     try {
       StatementReply reply = job.apply(enlisted(request));
@@ -222,10 +280,12 @@ final class TransactionWrites {
         throw e;
       }
     }
+    requireNotOvertaken();
     return job.apply(enlisted(request));
   }
 
   private StatementReply write(StatementRequest request) {
+    isKeyedFromStart |= key.isPresent() && !hasWrites();
     fingerprint.add(request);
     if (request.statement() instanceof SqlStatement.CompactTable compact
         && compact.erasesDeletedRows()) {
@@ -277,6 +337,8 @@ final class TransactionWrites {
 
   private void useKey(Optional<String> other) {
     key = other;
+    first = Optional.empty();
+    forgiven = Optional.empty();
     isKeyLookedUp = false;
   }
 

@@ -135,6 +135,61 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.run("TABLE t")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void aQueryBeforeItsMessagesKeyIsNotToldThatItFailed(String form) {
+    String message = form.formatted("TABLE source; " + KEY + "DROP TABLE source");
+    client.message(message);
+    assertThat(SessionTestClient.errorOf(other.startMessage(message))).startsWith("40003");
+  }
+
+  @Test
+  void aRepeatThatSkippedWritesAfterAnErrorIsNotToldThatItIsAnotherJob() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); TABLE source; DROP TABLE source";
+    client.message(start);
+    client.message("COMMIT");
+    assertThat(SessionTestClient.errorOf(other.startMessage(start))).startsWith("40003");
+    assertThat(other.error("COMMIT")).startsWith("40003");
+  }
+
+  @Test
+  void aRepeatGoesOnAfterADescriptionThatItCannotGive() {
+    client.run(KEY + "BEGIN; DROP TABLE source; COMMIT");
+    other.run(KEY + "BEGIN");
+    assertThat(stateOf(() -> describe(other, "TABLE source", true))).startsWith("40003");
+    assertThat(other.run("DROP TABLE source; COMMIT")).isEqualTo("COMMIT");
+  }
+
+  @Test
+  void aRepeatDoesNotNeedTheSchemaThatItsFirstSendingDropped() {
+    String work =
+        KEY
+            + "BEGIN; CREATE SCHEMA s; SET LOCAL search_path = s; CREATE TABLE u AS SELECT 1; INSERT INTO public.t TABLE u; DROP SCHEMA s CASCADE; COMMIT";
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run(work);
+    assertThat(admin.run(work + "; TABLE t")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "INSERT INTO t VALUES (3); COMMIT", "TABLE t; COMMIT"})
+  void aSendingThatIsOvertakenDoesNotPretendToHaveFilledItsTemporaryTables(String rest) {
+    String start = KEY + "BEGIN; INSERT INTO stage VALUES (1); INSERT INTO t VALUES (2); ";
+    client.run("CREATE TEMP TABLE stage (k INTEGER)");
+    other.run("CREATE TEMP TABLE stage (k INTEGER); " + start);
+    client.run(start + rest);
+    assertThat(other.error(rest)).startsWith("40003");
+    assertThat(other.run("ROLLBACK; " + start + rest + "; TABLE stage")).isEqualTo("1");
+    assertThat(other.run("SELECT count(*) FROM t WHERE k = 2")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "INSERT INTO t VALUES (2); COMMIT"})
+  void aTransactionOnATemporaryTableIsNotOneOnThePublishedTableOfThatName(String end) {
+    String work = KEY + "BEGIN; INSERT INTO t VALUES (1); " + end;
+    client.run("CREATE TEMP TABLE t (k INTEGER); " + work);
+    assertThat(other.error(work)).startsWith("22023");
+  }
+
   @Test
   void aSendingDoesNotSeeItsRowsTwiceIfAnotherIsCommittedMeanwhile() {
     String start = KEY + "BEGIN; INSERT INTO t VALUES (1)";

@@ -228,6 +228,26 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(other.run(COUNT)).isEqualTo("0");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          bob | DROP USER nobody                                  | 42704
+          bob | DROP USER bob                                     | 55006
+          bob | DROP USER ann                                     | 2BP01
+          bob | ALTER TABLE t OWNER TO eve; DROP USER eve         | 2BP01
+          ann | DROP USER eve                                     | 42501
+          """)
+  void aDropUserThatFailsPublishesNothingOfItsMessage(String user, String drop, String state) {
+    cluster.first().connect("bob").run("CREATE USER eve");
+    assertThat(
+            SessionTestClient.errorOf(
+                cluster.first().connect(user).startMessage("DELETE FROM t; " + drop)))
+        .startsWith(state);
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+  }
+
   @Test
   void aMessageCanDropAUserAfterWhatThatUserOwns() {
     SessionTestClient admin = cluster.first().connect("bob");

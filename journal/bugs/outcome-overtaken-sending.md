@@ -1,0 +1,14 @@
+# A COMMIT succeeded although its writes to temporary tables were lost
+
+**Scripts.** None; the review of these fixes found it.
+
+**How it showed.** An earlier sending of a keyed transaction was committed while this one ran. Its temporary table was then empty, and its queries could see rows twice.
+
+**Cause.** One workspace held both the writes that had to be dropped and those that had to be kept.
+
+**Fix.** Such a sending gets 40003. The next is a repeat from its start, and runs its temporary writes. If the key is set after the first write, that cannot work: see
+[`outcome-late-key`](outcome-late-key.md).
+
+**Test.** `KeyOutcomesTest.aSendingThatIsOvertakenDoesNotPretendToHaveFilledItsTemporaryTables`.
+
+**Cost.** One more log entry for a keyed transaction that writes a temporary table.

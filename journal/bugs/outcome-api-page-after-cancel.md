@@ -8,4 +8,6 @@ fetched page 0, and got a definite error, although the rows were published.
 **Cause.** The fix of [`outcome-api-cancel-after-publishing`](outcome-api-cancel-after-publishing.md) ends such a job as done with no page. It does so on
 another thread, after the cancel has been answered.
 
-**Fix.** Open. The script suggests two.
+**Fix.** The next page of a published job that has lost its rows is an empty last one.
+
+**Test.** The script, which stays in `scripts/bugs`.

@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Broken promise: after a cancel that came too late, the job API answers a published EXPLAIN ANALYZE's fetch with the definite error 55000.
 
 Promise: P21, P26 and P28 of docs/promises.md. docs/guarantees.md, "Any other error: Failed or cancelled. Nothing was published, or ever will be."

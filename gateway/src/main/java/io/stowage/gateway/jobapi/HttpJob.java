@@ -121,6 +121,10 @@ final class HttpJob {
       if (state instanceof HttpJobState.Failed(StowageException error)) {
         throw error;
       }
+      if (number == nextPage && isPublished && state instanceof HttpJobState.Done) {
+        // The rest of its plan was given up, and an error would say that nothing was published.
+        return JobApiJson.page(List.of(), 0, true);
+      }
       if (number != nextPage - 1) {
         throw new StowageException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

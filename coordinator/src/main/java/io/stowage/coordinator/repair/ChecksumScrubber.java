@@ -34,7 +34,7 @@ public final class ChecksumScrubber {
   private static final int FILES_PER_STEP = 1000;
 
   private final Catalog catalog;
-  private final WorkerApiProvider workers;
+  private final ReplicaVerifier verifier;
   private final RepairSettings settings;
   private final Map<WorkerId, Deque<DataFile>> unread = new TreeMap<>();
   private Optional<FileId> lastFile = Optional.empty();
@@ -43,7 +43,7 @@ public final class ChecksumScrubber {
 
   public ChecksumScrubber(Catalog catalog, WorkerApiProvider workers, RepairSettings settings) {
     this.catalog = catalog;
-    this.workers = workers;
+    this.verifier = new ReplicaVerifier(workers);
     this.settings = settings;
   }
 
@@ -67,7 +67,7 @@ public final class ChecksumScrubber {
       }
       heaviest = Math.max(heaviest, bytes);
       if (topology.servesSince(holder, asOf)) {
-        answers.add(workers.link(holder).verify(files).thenAccept(bad -> damaged.add(holder, bad)));
+        answers.add(verifier.verify(holder, files).thenAccept(damage -> damaged.add(holder, damage.toReport())));
       }
     }
     unread.values().removeIf(Deque::isEmpty);
@@ -88,8 +88,9 @@ public final class ChecksumScrubber {
             ? nextFiles()
             : nextTables();
     for (DataFile file : page.orElse(List.of())) {
-      DataFile bare = file.forCopying().heldBy(List.of());
-      file.holders()
+      DataFile bare =
+          file.forCopying().heldBy(file.holders().stream().filter(topology::serves).toList());
+      bare.holders()
           .forEach(holder -> unread.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(bare));
     }
     return page.isPresent();

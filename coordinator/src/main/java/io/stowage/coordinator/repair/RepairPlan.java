@@ -85,7 +85,7 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers, long heaviestLoad) {
         if (budget.allows(route)) {
           budget.spend(route, file.size());
           added.spend(route, file.size());
-          transfers.computeIfAbsent(route, _ -> new ArrayList<>()).add(file.heldBy(List.of()));
+          transfers.computeIfAbsent(route, _ -> new ArrayList<>()).add(file);
         }
       }
     }

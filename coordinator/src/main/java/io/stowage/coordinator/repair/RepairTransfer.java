@@ -12,7 +12,6 @@ import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.protocol.link.TransferPriority;
-import io.stowage.protocol.link.WorkerApi;
 import io.stowage.protocol.link.WorkerApiProvider;
 import java.time.Duration;
 import java.util.List;
@@ -54,19 +53,20 @@ final class RepairTransfer {
     this.asOf = asOf;
     this.startedAt = now;
     this.patienceFrom = now;
-    this.ended = copy(workers.link(route.from()), files).exceptionally(_ -> null);
+    this.ended = copy(workers, files).exceptionally(_ -> null);
   }
 
   /** One damaged file does not hold up the others. */
-  private CompletableFuture<Void> copy(WorkerApi source, List<DataFile> wanted) {
+  private CompletableFuture<Void> copy(WorkerApiProvider workers, List<DataFile> wanted) {
+    List<DataFile> bare = wanted.stream().map(file -> file.heldBy(List.of())).toList();
     return calls
-        .add(source.copy(wanted, route.to(), priority))
+        .add(workers.link(route.from()).copy(bare, route.to(), priority))
         .thenCompose(
             fault -> {
               if (fault.isEmpty()) {
                 made.addAll(wanted.stream().map(DataFile::id).toList());
               } else if (fault.get() instanceof TaskFault.BadReplica) {
-                return copySoundFiles(source, wanted);
+                return copySoundFiles(workers, wanted);
               } else {
                 routeFailed = true;
               }
@@ -74,17 +74,17 @@ final class RepairTransfer {
             });
   }
 
-  private CompletableFuture<Void> copySoundFiles(WorkerApi source, List<DataFile> wanted) {
+  private CompletableFuture<Void> copySoundFiles(WorkerApiProvider workers, List<DataFile> wanted) {
     return calls
-        .add(source.verify(wanted))
+        .add(new ReplicaVerifier(workers).verify(route.from(), wanted))
         .thenCompose(
-            bad -> {
-              damaged.addAll(bad);
+            damage -> {
+              damaged.addAll(damage.toReport());
               List<DataFile> rest =
-                  wanted.stream().filter(file -> !bad.contains(file.id())).toList();
-              return bad.isEmpty() || rest.isEmpty()
+                  wanted.stream().filter(file -> !damage.found().contains(file.id())).toList();
+              return damage.found().isEmpty() || rest.isEmpty()
                   ? CompletableFuture.completedFuture(null)
-                  : copy(source, rest);
+                  : copy(workers, rest);
             });
   }
 

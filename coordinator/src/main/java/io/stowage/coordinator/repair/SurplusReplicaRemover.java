@@ -40,21 +40,21 @@ final class SurplusReplicaRemover {
   private record Verification(
       List<ReplicaRepairList.FileRepair> repairs,
       long asOf,
-      Map<WorkerId, CompletableFuture<List<FileId>>> answers) {
+      Map<WorkerId, CompletableFuture<ReplicaVerifier.Damage>> answers) {
     CompletableFuture<Void> ended() {
       return FutureCombinators.allOf(answers.values()).exceptionally(_ -> null);
     }
   }
 
   private final Catalog catalog;
-  private final WorkerApiProvider workers;
+  private final ReplicaVerifier verifier;
   private final long bytesPerWorker;
   private final List<Verification> underWay = new ArrayList<>();
 
   /** A worker is given no more to read while it has {@code bytesPerWorker} under way. */
   SurplusReplicaRemover(Catalog catalog, WorkerApiProvider workers, long bytesPerWorker) {
     this.catalog = catalog;
-    this.workers = workers;
+    this.verifier = new ReplicaVerifier(workers);
     this.bytesPerWorker = bytesPerWorker;
   }
 
@@ -97,11 +97,11 @@ final class SurplusReplicaRemover {
 
   private Verification verify(
       List<WorkerId> keepers, List<ReplicaRepairList.FileRepair> repairs, long asOf) {
-    List<DataFile> files = repairs.stream().map(repair -> repair.file().heldBy(List.of())).toList();
-    Map<WorkerId, CompletableFuture<List<FileId>>> answers = new TreeMap<>();
+    List<DataFile> files = repairs.stream().map(ReplicaRepairList.FileRepair::file).toList();
+    Map<WorkerId, CompletableFuture<ReplicaVerifier.Damage>> answers = new TreeMap<>();
     for (WorkerId keeper : keepers) {
       answers.put(
-          keeper, workers.link(keeper).verify(files).orTimeout(TIMEOUT_MINUTES, TimeUnit.MINUTES));
+          keeper, verifier.verify(keeper, files).orTimeout(TIMEOUT_MINUTES, TimeUnit.MINUTES));
     }
     return new Verification(repairs, asOf, answers);
   }
@@ -128,9 +128,9 @@ final class SurplusReplicaRemover {
             || !topology.servesSince(keeper, verification.asOf())) {
           allAnswered = false;
         } else {
-          List<FileId> files = answer.getValue().join();
-          bad.addAll(files);
-          ReplicaChangeReport.of(keeper, files, topology, verification.asOf())
+          ReplicaVerifier.Damage damage = answer.getValue().join();
+          bad.addAll(damage.found());
+          ReplicaChangeReport.of(keeper, damage.toReport(), topology, verification.asOf())
               .forEach(damaged::add);
         }
       }

@@ -25,6 +25,7 @@ import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
@@ -93,9 +94,27 @@ public final class AttemptContext implements AutoCloseable {
     return topologyAtStart;
   }
 
-  /** The replicas that tasks found missing or damaged. */
+  /**
+   * The replicas that tasks found missing or damaged, and that can be replaced. If no holder could
+   * read a table's file, none may give it up: the fault may pass on some of them.
+   */
   public Set<AttemptDataTracker.FileReplica> damaged() {
-    return Set.copyOf(damaged);
+    if (damaged.isEmpty()) {
+      return Set.of();
+    }
+    Set<AttemptDataTracker.FileReplica> replaceable = new HashSet<>(damaged);
+    inputs.values().stream()
+        .flatMap(input -> input.files().stream())
+        .flatMap(DataFile::storedFiles)
+        .map(
+            file ->
+                file.holders().stream()
+                    .filter(topologyAtStart::serves)
+                    .map(holder -> new AttemptDataTracker.FileReplica(file.id(), holder))
+                    .toList())
+        .filter(damaged::containsAll)
+        .forEach(replicas -> replicas.forEach(replaceable::remove));
+    return replaceable;
   }
 
   TableManifest input(String table) {

@@ -137,6 +137,27 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void noCopyIsGivenUpByAJobThatCouldReadNone() {
+    makeT("REPLICATED");
+    client.run("CREATE TABLE u REPLICATED AS SELECT * FROM t");
+    DataFile file = cluster.manifest("t").files().getFirst();
+    file.holders().forEach(holder -> cluster.engine().link(holder).store().delete(file.id()));
+    assertThat(client.error("SELECT count(DISTINCT k) FROM t")).contains("file");
+
+    // Reports reach the catalog in order, so once this one has, so has any of the job above.
+    DataFile later = cluster.manifest("u").files().getFirst();
+    later.holders().stream()
+        .skip(1)
+        .forEach(holder -> cluster.engine().link(holder).store().delete(later.id()));
+    InMemoryTestCluster.eventually(
+        () -> {
+          assertThat(client.run("SELECT count(DISTINCT k) FROM u")).isEqualTo("1000");
+          return !cluster.manifest("u").files().getFirst().holders().containsAll(later.holders());
+        });
+    assertThat(cluster.manifest("t").files().getFirst().holders()).containsAll(file.holders());
+  }
+
+  @Test
   void oneMachineCanBeReadFromButNotWrittenTo() {
     makeT("REPLICATED");
     cluster.engine().workers().stream().skip(1).forEach(cluster::killAndDeclareDead);

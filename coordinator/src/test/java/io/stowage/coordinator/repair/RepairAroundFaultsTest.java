@@ -47,6 +47,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds of repair over a real catalog, and workers that answer at once as the test says. */
 class RepairAroundFaultsTest {
@@ -91,6 +92,30 @@ class RepairAroundFaultsTest {
     assertThat(holders()).containsExactly(w(0), w(1), w(2));
   }
 
+  /** Any of them may be readable again in a minute, and the one that is left may not be. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void noReplicaIsGivenUpWhileNoHolderCanReadTheFile(int copies) {
+    WorkerId[] all = IntStream.range(0, copies).mapToObj(i -> w(i)).toArray(WorkerId[]::new);
+    write(all);
+    damaged.addAll(List.of(all));
+    scrub();
+    rounds(3);
+    assertThat(holders()).containsExactly(all);
+  }
+
+  @Test
+  void aDamagedReplicaIsGivenUpOnceAnotherHasBeenRead() {
+    write(w(0), w(1), w(2));
+    damaged.addAll(List.of(w(0), w(1)));
+    silent.add(w(2));
+    scrub();
+    assertThat(holders()).hasSize(3);
+    silent.clear();
+    scrub();
+    assertThat(holders()).containsExactly(w(2));
+  }
+
   @Test
   void aThirdCopyGoesElsewhereWhileItsTargetCannotWrite() {
     write(w(0), w(1));
@@ -106,6 +131,12 @@ class RepairAroundFaultsTest {
     IntStream.range(0, 5).forEach(i -> load.report(w(i), WorkerLoad.of(new NetworkLinkLoad(1))));
     var _ = repairer.round(catalog.topology(), Instant.now().plus(Duration.ofMinutes(minutes)));
     assertThat(holders()).hasSize(copies);
+  }
+
+  private void scrub() {
+    var _ =
+        new ChecksumScrubber(catalog, this::worker, RepairSettings.of(Duration.ofHours(1)))
+            .step(catalog.topology());
   }
 
   private void rounds(int count) {
@@ -165,6 +196,11 @@ class RepairAroundFaultsTest {
               if (silent.contains(self)) {
                 return CompletableFuture.failedFuture(
                     new StowageException(SqlState.CONNECTION_FAILURE, "no answer"));
+              }
+              if (method.getName().equals("copy") && damaged.contains(self)) {
+                FileId file = ((DataFile) ((List<?>) arguments[0]).getFirst()).id();
+                return CompletableFuture.completedFuture(
+                    Optional.of(new TaskFault.BadReplica(file, "unreadable")));
               }
               return CompletableFuture.completedFuture(
                   method.getName().equals("verify")

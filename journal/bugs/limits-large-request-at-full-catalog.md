@@ -13,5 +13,5 @@ taken.
 
 **Test.** The script, which stays in `scripts/bugs` because it needs a real heap.
 
-**Cost.** A member of 400 MB takes requests of 13 MB when it is empty, and 6 MB when it is full. Requests that arrive at the same moment are not
-counted together.
+**Cost.** A member of 400 MB takes requests of 13 MB when it is empty, and 6 MB when it is full. Requests that arrive at the same moment
+[take turns](limits-large-requests-at-once.md).

@@ -6,6 +6,7 @@ import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.LargeRequestGate;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -66,6 +67,7 @@ public final class RemoteCatalog implements Catalog {
   private final Optional<JoinedCatalogIdentityFile> joined;
   private final Map<NodeAddress, MemberStatus> lastHeard = new ConcurrentHashMap<>();
   private final UnreachableMembers unreachable;
+  private final LargeRequestGate largeRequests = new LargeRequestGate();
 
   /** The leader, or a follower that passes requests on to it. */
   private volatile NodeAddress leader;
@@ -110,15 +112,20 @@ public final class RemoteCatalog implements Catalog {
         request instanceof CatalogCommand
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : SqlState.CONNECTION_FAILURE;
-    CatalogReply reply =
-        atLeader(
-            unanswered,
+    BiFunction<NodeAddress, Duration, CatalogReply> send =
             (member, deadline) ->
                 peer(member)
                     .call(
                         CatalogRpcMethods.CALL,
                         call.clearUnreachable().addAllUnreachable(unreachable.addresses()).build(),
-                        deadline));
+                        deadline);
+    CatalogReply reply =
+        largeRequests
+            .pass(call.getRequest().size(), timeout, () -> atLeader(unanswered, send))
+            .orElseThrow(
+                () ->
+                    new StowageException(
+                        unanswered, "the catalog is busy with other large requests; try again"));
     witnessed.ifPresent(numbers -> numbers.raiseTo(reply.getLastNumber()));
     return CatalogRequestCodec.decodeReply(request, reply.getAnswer().toByteArray());
   }

@@ -8,6 +8,7 @@ import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.LargeRequestGate;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogImage;
@@ -41,12 +42,16 @@ import java.util.function.Supplier;
 final class CatalogClientService {
   private static final Duration RELAY_DEADLINE = Duration.ofSeconds(30);
 
+  /** Less than a client waits, so that its repeats of a large request do not pile up. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
   private final CatalogConfig config;
   private final RpcTransport transport;
   private final QuorumClock clock;
   private final Supplier<Optional<CatalogMemberRuntime>> runningMember;
   private final Supplier<String> whileStopped;
   private final CatalogBackupSource backups;
+  private final LargeRequestGate largeRequests = new LargeRequestGate();
 
   /** While the member is not running, {@code whileStopped} supplies the reason. */
   CatalogClientService(
@@ -123,7 +128,8 @@ final class CatalogClientService {
         .filter(leader -> call.getUnreachableList().contains(leader.toString()))
         .filter(clock::canCall)
         .map(leader -> relay(call, leader))
-        .orElseGet(() -> answerHere(call));
+        .or(() -> largeRequests.pass(call.getRequest().size(), LONGEST_WAIT, () -> answerHere(call)))
+        .orElseGet(this::declined);
   }
 
   private CatalogReply relay(CatalogCall call, NodeAddress leader) {

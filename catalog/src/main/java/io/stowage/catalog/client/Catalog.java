@@ -13,6 +13,9 @@ import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.TableLookup;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.stowage.catalog.access.TableGrant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -75,6 +78,16 @@ public interface Catalog {
                 call(
                     new CatalogQuery.ListSecondLayoutsAfter(
                         last.map(SecondLayoutSummary::table).orElse(""))));
+  }
+
+  /** Every grant, likewise. Those on one object share its name, which may be long. */
+  default Stream<TableGrant> allGrants() {
+    Stream<TableGrant> grants =
+        topology().clusterVersion() < SoftwareRelease.CATALOG_CAPACITY_VERSION
+            ? call(new CatalogQuery.ListGrants()).stream()
+            : pages(last -> call(new CatalogQuery.ListGrantsAfter(last)));
+    Interner<String> names = Interners.newStrongInterner();
+    return grants.map(grant -> grant.on(names.intern(grant.table())));
   }
 
   /** Every job in the history, read a few pages at a time as the stream is consumed. */

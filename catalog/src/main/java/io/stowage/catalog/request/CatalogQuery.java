@@ -142,6 +142,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   record ListGrants() implements CatalogQuery<List<TableGrant>> {}
 
+  /** The next page of them. It needs cluster version 5. */
+  record ListGrantsAfter(Optional<TableGrant> after) implements CatalogQuery<List<TableGrant>> {}
+
   /** The locations that a user may use, with their credentials. It needs cluster version 4. */
   record ListLocations(UserIdentity user) implements CatalogQuery<List<UsableLocation>> {}
 

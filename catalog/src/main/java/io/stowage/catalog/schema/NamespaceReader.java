@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import io.stowage.catalog.table.MetadataSize;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -186,6 +187,13 @@ public record NamespaceReader(Namespace names) {
         .flatMap(grant -> names.nameOf(grant.table()).map(grant::on).stream())
         .sorted()
         .toList();
+  }
+
+  public List<TableGrant> grantsAfter(Optional<TableGrant> after) {
+    return MetadataSize.firstPage(
+        grants().stream().dropWhile(grant -> after.isPresent() && grant.compareTo(after.get()) <= 0),
+        grant ->
+            MetadataSize.ENTRY + MetadataSize.of(grant.table()) + MetadataSize.of(grant.grantee()));
   }
 
   public SystemTableVisibility visibilityFor(UserIdentity user) {

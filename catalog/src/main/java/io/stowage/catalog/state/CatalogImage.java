@@ -69,7 +69,11 @@ public final class CatalogImage {
       List<CatalogUser> users,
       List<GrantedLocation> locations,
       List<AccessControl.TableOwnership> owners,
-      List<TableGrant> grants) {}
+      List<TableGrant> grants) {
+    ImageHeader withGrants(List<TableGrant> others) {
+      return new ImageHeader(originState, counter, epoch, gaps, lastJob, nodes, replicas, garbageHints, users, locations, owners, others);
+    }
+  }
 
   /** The schemas, views and comments, and the sessions' workspaces. */
   record SchemaImage(

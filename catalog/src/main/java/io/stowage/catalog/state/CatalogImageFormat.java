@@ -17,6 +17,9 @@ import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.TableVersionSetFormat;
 import io.stowage.protocol.version.VersionedMessageCodec;
+import com.google.common.collect.Multimaps;
+import io.stowage.catalog.access.TableGrant;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -43,6 +46,9 @@ final class CatalogImageFormat {
       new ProtoCodec<>(
           JobCatalogCommand.StageFiles.class, RequestsProto.StageFiles.getDefaultInstance());
 
+  private static final ProtoCodec<TableGrant, RecordsProto.TableGrant> GRANT =
+      new ProtoCodec<>(TableGrant.class, RecordsProto.TableGrant.getDefaultInstance());
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   private CatalogImageFormat() {}
@@ -50,7 +56,7 @@ final class CatalogImageFormat {
   static void write(CatalogImage image, OutputStream stream) throws IOException {
     CatalogFileSignature.write(stream);
     CodedOutputStream out = CodedOutputStream.newInstance(stream, BUFFER_BYTES);
-    out.writeMessageNoTag(ImagePart.newBuilder().setHead(HEAD.toMessage(image.head)).build());
+    writeHead(image.head, out);
     for (JobRecord job : image.unfinished) {
       out.writeMessageNoTag(ImagePart.newBuilder().setJob(JOB.toMessage(job)).build());
     }
@@ -79,10 +85,27 @@ final class CatalogImageFormat {
     out.flush();
   }
 
+  /** In the head, each grant would repeat its object's key, and so would its copy in memory. */
+  private static void writeHead(CatalogImage.ImageHeader head, CodedOutputStream out)
+      throws IOException {
+    if (head.nodes().clusterVersion() < SoftwareRelease.CATALOG_CAPACITY_VERSION) {
+      out.writeMessageNoTag(ImagePart.newBuilder().setHead(HEAD.toMessage(head)).build());
+      return;
+    }
+    out.writeMessageNoTag(
+        ImagePart.newBuilder().setHead(HEAD.toMessage(head.withGrants(List.of()))).build());
+    for (var object : Multimaps.index(head.grants(), TableGrant::table).asMap().entrySet()) {
+      var message = ImageProto.ObjectGrants.newBuilder().setKey(object.getKey());
+      object.getValue().forEach(grant -> message.addGrants(GRANT.toMessage(grant.on(""))));
+      out.writeMessageNoTag(ImagePart.newBuilder().setGrants(message).build());
+    }
+  }
+
   static CatalogImage read(InputStream stream) throws IOException {
     CatalogFileSignature.require(stream, "this image of a catalog");
     CodedInputStream in = CodedInputStream.newInstance(stream, BUFFER_BYTES);
     CatalogImage.ImageHeader head = HEAD.fromMessage(nextPart(in).getHead());
+    List<TableGrant> grants = new ArrayList<>(head.grants());
     List<JobRecord> jobs = new ArrayList<>();
     List<JobCatalogCommand.StageFiles> staged = new ArrayList<>();
     var history = new JobHistoryImage.Reader();
@@ -92,6 +115,10 @@ final class CatalogImageFormat {
     while (!in.isAtEnd()) {
       ImagePart part = nextPart(in);
       switch (part.getKindCase()) {
+        case GRANTS -> {
+          String key = part.getGrants().getKey();
+          part.getGrants().getGrantsList().forEach(each -> grants.add(GRANT.fromMessage(each).on(key)));
+        }
         case JOB -> jobs.add(JOB.fromMessage(part.getJob()));
         case STAGED_FILES -> staged.add(STAGED.fromMessage(part.getStagedFiles()));
         case RECORD_BLOCK -> history.add(part.getRecordBlock());
@@ -108,7 +135,7 @@ final class CatalogImageFormat {
         case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
       }
     }
-    return new CatalogImage(head, jobs, staged, history.image(), versionSets, schemas);
+    return new CatalogImage(head.withGrants(grants), jobs, staged, history.image(), versionSets, schemas);
   }
 
   private static ImagePart nextPart(CodedInputStream in) throws IOException {

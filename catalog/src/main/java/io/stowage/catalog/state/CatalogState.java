@@ -1,6 +1,7 @@
 package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -393,6 +394,8 @@ public final class CatalogState {
           ready(accessControl.locations().usableBy(accessControl.requireUser(user)));
       case CatalogQuery.ListUsers() -> ready(accessControl.users());
       case CatalogQuery.ListGrants() -> ready(reader.grants());
+      case CatalogQuery.ListGrantsAfter(Optional<TableGrant> after) ->
+          ready(reader.grantsAfter(after));
       case CatalogQuery.ReadVisibility(UserIdentity user) -> ready(reader.visibilityFor(user));
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());

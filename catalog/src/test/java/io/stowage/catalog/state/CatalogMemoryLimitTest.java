@@ -41,6 +41,10 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.lang.management.ManagementFactory;
+import io.stowage.catalog.access.TableGrant;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -164,6 +168,25 @@ class CatalogMemoryLimitTest {
 
     assertThat(untilRefused(130, i -> run("mal", view("v" + i, MB)))).isEqualTo(111);
     assertThat(run("ann", view("mine", MB))).isEqualTo(OK);
+  }
+
+  @Test
+  void grantsOnLongNamesNeitherSwellASnapshotNorOutgrowAMessage() throws IOException {
+    List<String> grantees = IntStream.range(0, 1000).mapToObj(i -> "user" + i).toList();
+    grantees.forEach(this::createUser);
+    for (int i = 0; i < 25; i++) {
+      String table = "\u20ac".repeat(1000) + i;
+      createWide("mal", table, 1);
+      assertThat(grant("mal", table, grantees)).isEqualTo(OK);
+    }
+    List<TableGrant> all = catalog.call(new CatalogQuery.ListGrants());
+    var snapshot = new ByteArrayOutputStream();
+    state.image().writeTo(snapshot);
+    assertThat((long) snapshot.size()).isLessThan(state.usedBytes());
+
+    state = new CatalogState(CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
+    assertFitsInAMessage(new CatalogQuery.ListGrantsAfter(Optional.empty()));
+    assertThat(catalog.allGrants().toList()).hasSize(25_000).isEqualTo(all);
   }
 
   @Test

@@ -41,7 +41,7 @@ final class AccessSystemTables {
                           .filter(table -> !table.equals(TableGrant.ALL_TABLES))),
               text("grantee", TableGrant::grantee),
               text("privilege", TableGrant::privilege)),
-          (sources, _) -> sources.catalog().call(new CatalogQuery.ListGrants()).stream());
+          (sources, _) -> sources.catalog().allGrants());
 
   private AccessSystemTables() {}
 

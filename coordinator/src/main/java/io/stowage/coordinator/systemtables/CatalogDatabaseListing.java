@@ -21,7 +21,9 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgcatalog.ListedRelation;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -105,13 +107,14 @@ public final class CatalogDatabaseListing implements DatabaseListing {
 
   @Override
   public List<ListedGrant> grants() {
-    return catalog.call(new CatalogQuery.ListGrants()).stream()
+    Map<String, String> qualifiedNames = new HashMap<>();
+    return catalog.allGrants()
         .map(
             grant ->
                 new ListedGrant(
                     Optional.of(grant.table())
                         .filter(name -> !name.equals(TableGrant.ALL_TABLES))
-                        .map(CatalogDatabaseListing::qualified),
+                        .map(name -> qualifiedNames.computeIfAbsent(name, CatalogDatabaseListing::qualified)),
                     grant.grantee(),
                     grant.privilege().name()))
         .toList();

@@ -7,6 +7,7 @@ import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.SessionQuery;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.RpcTransport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -32,9 +33,15 @@ public final class CatalogRequestCodec {
     return REQUESTS.decode(bytes);
   }
 
+  /** Refuses a reply that no message can carry, before its bytes take any memory. */
   public static <R> byte[] encodeReply(CatalogRequest<R> request, R reply) {
-    return ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance())
-        .toByteArray();
+    var message = ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance());
+    if (Integer.toUnsignedLong(message.getSerializedSize()) > RpcTransport.MAX_MESSAGE_BYTES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the catalog's answer is too large to send; name fewer tables and views in one statement");
+    }
+    return message.toByteArray();
   }
 
   /** Skips the fields that a later release has added. */

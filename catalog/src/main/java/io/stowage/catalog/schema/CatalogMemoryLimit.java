@@ -12,6 +12,9 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import java.util.Collection;
+import io.stowage.model.schema.ObjectNames;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -136,15 +139,28 @@ public final class CatalogMemoryLimit {
 
   /**
    * Likewise, for a statement that may be about to drop the object. It can use a reserve, so that a
-   * full catalog can be emptied by a client that sends everything in transactions.
+   * full catalog can be emptied by a client that sends everything in transactions. The copies of
+   * one owner's objects get only half of the eighth that is left for others.
    */
   void requireReserveToCopy(Collection<String> keys) {
-    if (capacity != NONE
-        && !keys.isEmpty()
-        && usedBytes() + keys.stream().mapToLong(this::bytesOf).max().orElse(0)
-            > capacity + capacity / 8) {
-      throw full("drop some tables or views outside a transaction");
+    if (capacity == NONE || keys.isEmpty()) {
+      return;
     }
+    String largest = Collections.max(keys, Comparator.comparingLong(this::bytesOf));
+    long needed = usedBytes() + bytesOf(largest);
+    if (needed > capacity + capacity / 8
+        || (needed > capacity - capacity / 16 && copiedBytesOfOwner(largest) > capacity / 16)) {
+      throw full("end other transactions, drop some tables or views outside a transaction");
+    }
+  }
+
+  private long copiedBytesOfOwner(String key) {
+    AccessControl access = objects.accessControl();
+    return access
+        .ownedBy(access.ownerOf(key))
+        .filter(own -> StorageKeys.isPrivate(own) && !ObjectNames.isTemporary(StorageKeys.nameOf(own)))
+        .mapToLong(this::bytesOf)
+        .sum();
   }
 
   /** Throws unless the catalog and this user may grow by so many bytes. */

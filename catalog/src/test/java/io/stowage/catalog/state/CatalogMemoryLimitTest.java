@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
@@ -45,7 +46,12 @@ import io.stowage.catalog.access.TableGrant;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import io.stowage.catalog.reply.OvergrownTable;
+import io.stowage.model.table.Table;
+import java.util.ArrayList;
 import java.util.List;
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.model.access.UserIdentity;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -136,6 +142,70 @@ class CatalogMemoryLimitTest {
           return run("mal", new SchemaCommand.RenameObject(ObjectKind.TABLE, "t", "u", false));
         };
     assertThat(untilRefused(20, rename)).isEqualTo(5);
+  }
+
+  @Test
+  void oneUsersOpenTransactionsLeaveOthersRoom() {
+    var _ = untilRefused(100, i -> createWide("mal", "t" + i, MB / 2));
+    createWide("ann", "a", 1);
+    IntFunction<String> keepOpen =
+        _ -> {
+          begin();
+          var plan = new JobReadWriteSet(List.of(), Optional.of("t0"));
+          try {
+            var reply = (SubmitReply.Recorded) catalog.call(new JobCatalogCommand.Submit(submission("mal"), Optional.of(plan)));
+            return reply.job().ended() ? NO_ROOM : OK;
+          } catch (StowageException e) {
+            return e.state().code();
+          }
+        };
+    assertThat(untilRefused(40, keepOpen)).isPositive();
+
+    begin();
+    assertThat(change("ann", "a", _ -> new TableChange.Drop())).isEqualTo(OK);
+    assertThat(createWide("ann", "b", MB / 2)).isEqualTo(OK);
+  }
+
+  @Test
+  void theListOfOvergrownTablesRepeatsNoBounds() {
+    Scheme original = ranges(DataType.BIGINT, 2, 0, Value.Whole::new);
+    List<RoutingPoint> more = ranges(DataType.BIGINT, 1000, 1, Value.Whole::new).bounds();
+    createFilled("mal", "grown", CatalogTestDriver.partitioned(original.grownAt(more)), List.of());
+    createFilled("mal", "t", CatalogTestDriver.partitioned(original), List.of());
+    Table t = s.table("t");
+    change(
+        "mal",
+        "t",
+        job ->
+            new TableChange.Append(
+                t.layoutVersion(),
+                t.layout(),
+                List.of(),
+                t.statistics().fields(),
+                List.of(CatalogTestDriver.file(job, 0, original.interval(0), w(0), w(1)))));
+
+    assertThat(catalog.call(new CatalogQuery.FindOvergrownTables(Optional.empty())))
+        .containsExactly(new OvergrownTable("t", List.of()));
+    assertThat(catalog.call(new CatalogQuery.FindOvergrownTables(Optional.of("t"))))
+        .singleElement()
+        .satisfies(table -> assertThat(table.boundsToAdopt()).containsAll(more));
+  }
+
+  @Test
+  void anAnswerThatIsTooLargeToSendIsRefusedWithoutBeingEncoded() {
+    capacity = 1000L * MB;
+    List<RequiredPrivilege> needs = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      createWide("mal", "t" + i, 7 * MB);
+      needs.add(new RequiredPrivilege("t" + i, RequiredPrivilege.Right.NONE));
+    }
+    var query = new CatalogQuery.ReadTables(UserIdentity.ADMIN, needs);
+    var reply = catalog.call(query);
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertThatThrownBy(() -> CatalogRequestCodec.encodeReply(query, reply))
+        .hasMessageContaining("too large to send");
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(64L * MB);
   }
 
   @Test

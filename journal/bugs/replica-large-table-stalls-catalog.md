@@ -16,3 +16,4 @@ reading and changing a table of a million files.
 **What is left.** A commit still lists all the files of its table, several times, while the catalog answers nobody. The table had 1,050,000 files, on
 a machine of 32 cores at a load of 60 to 130. An INSERT of 50,000 files took 25 s, a count of all rows 30 s, a small DELETE 25 s, and a DELETE of one row
 in twenty 262 s. All were right. The INSERTs stalled nothing, but around the other changes the catalog was three times silent for over 20 seconds.
+`LargeManifestTest.aSmallDeleteStillWalksItsWholeTable` shows it at 50,000 files, and is expected to fail.

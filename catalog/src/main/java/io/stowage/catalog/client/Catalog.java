@@ -1,6 +1,9 @@
 package io.stowage.catalog.client;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -13,9 +16,6 @@ import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.TableLookup;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
-import io.stowage.catalog.access.TableGrant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

@@ -113,12 +113,12 @@ public final class RemoteCatalog implements Catalog {
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : SqlState.CONNECTION_FAILURE;
     BiFunction<NodeAddress, Duration, CatalogReply> send =
-            (member, deadline) ->
-                peer(member)
-                    .call(
-                        CatalogRpcMethods.CALL,
-                        call.clearUnreachable().addAllUnreachable(unreachable.addresses()).build(),
-                        deadline);
+        (member, deadline) ->
+            peer(member)
+                .call(
+                    CatalogRpcMethods.CALL,
+                    call.clearUnreachable().addAllUnreachable(unreachable.addresses()).build(),
+                    deadline);
     CatalogReply reply =
         largeRequests
             .pass(call.getRequest().size(), timeout, () -> atLeader(unanswered, send))

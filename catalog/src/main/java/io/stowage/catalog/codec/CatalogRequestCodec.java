@@ -35,7 +35,8 @@ public final class CatalogRequestCodec {
 
   /** Refuses a reply that no message can carry, before its bytes take any memory. */
   public static <R> byte[] encodeReply(CatalogRequest<R> request, R reply) {
-    var message = ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance());
+    var message =
+        ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance());
     if (Integer.toUnsignedLong(message.getSerializedSize()) > RpcTransport.MAX_MESSAGE_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

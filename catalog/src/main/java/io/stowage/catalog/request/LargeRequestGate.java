@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Limits the bytes of the requests that are under way, since a member holds each many times over.
- * A member has one, and so has each client, because what waits in a member takes its heap too.
+ * Limits the bytes of the requests that are under way, since a member holds each many times over. A
+ * member has one, and so has each client, because what waits in a member takes its heap too.
  */
 public final class LargeRequestGate {
   /** Most requests are smaller, and never wait. */

@@ -9,10 +9,10 @@ import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import java.util.Collection;
-import io.stowage.model.schema.ObjectNames;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -158,7 +158,8 @@ public final class CatalogMemoryLimit {
     AccessControl access = objects.accessControl();
     return access
         .ownedBy(access.ownerOf(key))
-        .filter(own -> StorageKeys.isPrivate(own) && !ObjectNames.isTemporary(StorageKeys.nameOf(own)))
+        .filter(
+            own -> StorageKeys.isPrivate(own) && !ObjectNames.isTemporary(StorageKeys.nameOf(own)))
         .mapToLong(this::bytesOf)
         .sum();
   }

@@ -8,6 +8,7 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -27,7 +28,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.stowage.catalog.table.MetadataSize;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -191,7 +191,8 @@ public record NamespaceReader(Namespace names) {
 
   public List<TableGrant> grantsAfter(Optional<TableGrant> after) {
     return MetadataSize.firstPage(
-        grants().stream().dropWhile(grant -> after.isPresent() && grant.compareTo(after.get()) <= 0),
+        grants().stream()
+            .dropWhile(grant -> after.isPresent() && grant.compareTo(after.get()) <= 0),
         grant ->
             MetadataSize.ENTRY + MetadataSize.of(grant.table()) + MetadataSize.of(grant.grantee()));
   }

@@ -128,7 +128,9 @@ final class CatalogClientService {
         .filter(leader -> call.getUnreachableList().contains(leader.toString()))
         .filter(clock::canCall)
         .map(leader -> relay(call, leader))
-        .or(() -> largeRequests.pass(call.getRequest().size(), LONGEST_WAIT, () -> answerHere(call)))
+        .or(
+            () ->
+                largeRequests.pass(call.getRequest().size(), LONGEST_WAIT, () -> answerHere(call)))
         .orElseGet(this::declined);
   }
 

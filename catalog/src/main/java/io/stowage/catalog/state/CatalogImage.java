@@ -71,7 +71,19 @@ public final class CatalogImage {
       List<AccessControl.TableOwnership> owners,
       List<TableGrant> grants) {
     ImageHeader withGrants(List<TableGrant> others) {
-      return new ImageHeader(originState, counter, epoch, gaps, lastJob, nodes, replicas, garbageHints, users, locations, owners, others);
+      return new ImageHeader(
+          originState,
+          counter,
+          epoch,
+          gaps,
+          lastJob,
+          nodes,
+          replicas,
+          garbageHints,
+          users,
+          locations,
+          owners,
+          others);
     }
   }
 

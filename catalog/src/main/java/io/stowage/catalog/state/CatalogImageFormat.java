@@ -1,7 +1,9 @@
 package io.stowage.catalog.state;
 
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.codec.CatalogFileSignature;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.codec.ImageProto.ImagePart;
@@ -16,10 +18,8 @@ import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.TableVersionSetFormat;
-import io.stowage.protocol.version.VersionedMessageCodec;
-import com.google.common.collect.Multimaps;
-import io.stowage.catalog.access.TableGrant;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.protocol.version.VersionedMessageCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -117,7 +117,9 @@ final class CatalogImageFormat {
       switch (part.getKindCase()) {
         case GRANTS -> {
           String key = part.getGrants().getKey();
-          part.getGrants().getGrantsList().forEach(each -> grants.add(GRANT.fromMessage(each).on(key)));
+          part.getGrants()
+              .getGrantsList()
+              .forEach(each -> grants.add(GRANT.fromMessage(each).on(key)));
         }
         case JOB -> jobs.add(JOB.fromMessage(part.getJob()));
         case STAGED_FILES -> staged.add(STAGED.fromMessage(part.getStagedFiles()));
@@ -135,7 +137,8 @@ final class CatalogImageFormat {
         case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
       }
     }
-    return new CatalogImage(head.withGrants(grants), jobs, staged, history.image(), versionSets, schemas);
+    return new CatalogImage(
+        head.withGrants(grants), jobs, staged, history.image(), versionSets, schemas);
   }
 
   private static ImagePart nextPart(CodedInputStream in) throws IOException {

@@ -1,8 +1,8 @@
 package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
-import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;

@@ -76,7 +76,9 @@ public final class OvergrownTableFinder {
             versions ->
                 new OvergrownTable(
                     tableOf(versions).name(),
-                    only.isEmpty() || slicesOf(versions).refines(finest) ? List.of() : finest.bounds()));
+                    only.isEmpty() || slicesOf(versions).refines(finest)
+                        ? List.of()
+                        : finest.bounds()));
   }
 
   /** Whatever sets a layout gives the table equal versions. */

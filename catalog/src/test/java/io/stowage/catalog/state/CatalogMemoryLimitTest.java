@@ -4,6 +4,8 @@ import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.codec.CatalogRequestCodec;
@@ -14,6 +16,7 @@ import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
@@ -25,6 +28,7 @@ import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
@@ -37,21 +41,17 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
-import java.lang.management.ManagementFactory;
-import io.stowage.catalog.access.TableGrant;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import io.stowage.catalog.reply.OvergrownTable;
-import io.stowage.model.table.Table;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
-import io.stowage.catalog.access.RequiredPrivilege;
-import io.stowage.model.access.UserIdentity;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -153,7 +153,10 @@ class CatalogMemoryLimitTest {
           begin();
           var plan = new JobReadWriteSet(List.of(), Optional.of("t0"));
           try {
-            var reply = (SubmitReply.Recorded) catalog.call(new JobCatalogCommand.Submit(submission("mal"), Optional.of(plan)));
+            var reply =
+                (SubmitReply.Recorded)
+                    catalog.call(
+                        new JobCatalogCommand.Submit(submission("mal"), Optional.of(plan)));
             return reply.job().ended() ? NO_ROOM : OK;
           } catch (StowageException e) {
             return e.state().code();
@@ -254,7 +257,8 @@ class CatalogMemoryLimitTest {
     state.image().writeTo(snapshot);
     assertThat((long) snapshot.size()).isLessThan(state.usedBytes());
 
-    state = new CatalogState(CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
+    state =
+        new CatalogState(CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
     assertFitsInAMessage(new CatalogQuery.ListGrantsAfter(Optional.empty()));
     assertThat(catalog.allGrants().toList()).hasSize(25_000).isEqualTo(all);
   }

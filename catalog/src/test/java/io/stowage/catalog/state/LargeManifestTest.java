@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
@@ -19,6 +20,7 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
@@ -31,6 +33,7 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
@@ -117,6 +120,44 @@ class LargeManifestTest {
     assertThat(catalog.call(new CatalogQuery.ListLiveFiles(Optional.of(all.get(9)))))
         .extracting(DataFile::id)
         .isEqualTo(all.subList(10, all.size()));
+  }
+
+  /**
+   * Expected to fail: see journal/bugs/replica-large-table-stalls-catalog.md. Allocation stands in
+   * for the time in which the catalog answers nobody. Once it holds, keep only the inner assertion.
+   */
+  @Test
+  void aSmallDeleteStillWalksItsWholeTable() {
+    long small = bytesAllocatedToDropOneFile(100);
+    long large = bytesAllocatedToDropOneFile(50_000);
+    assertThatThrownBy(() -> assertThat(large).isLessThan(small + 50_000 * 20))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static long bytesAllocatedToDropOneFile(int count) {
+    var driver = new CatalogTestDriver(new InMemoryCatalog(InstantSource.system()), 3);
+    CatalogTestDriver.RunningJob load = driver.start("t");
+    DataFile[] files =
+        IntStream.range(0, count)
+            .mapToObj(i -> CatalogTestDriver.file(load, i, RoutingInterval.ALL, w(0), w(1)))
+            .toArray(DataFile[]::new);
+    driver.commit(load, new TableChange.Create(CatalogTestDriver.unpartitioned(files)));
+    Table table = driver.table("t");
+    var nothing =
+        new TableChange.Append(
+            table.layoutVersion(),
+            table.layout(),
+            List.of(),
+            table.statistics().fields(),
+            List.of());
+    var change =
+        new TableChange.ChangeRows(
+            nothing, List.of(), List.of(files[0].id()), List.of(), List.of(Privilege.DELETE));
+    CatalogTestDriver.RunningJob delete = driver.start("t", "t");
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertThat(driver.commit(delete, change)).isInstanceOf(CommitReply.Published.class);
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   @Test

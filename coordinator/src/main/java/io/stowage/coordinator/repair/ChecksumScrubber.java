@@ -67,7 +67,10 @@ public final class ChecksumScrubber {
       }
       heaviest = Math.max(heaviest, bytes);
       if (topology.servesSince(holder, asOf)) {
-        answers.add(verifier.verify(holder, files).thenAccept(damage -> damaged.add(holder, damage.toReport())));
+        answers.add(
+            verifier
+                .verify(holder, files)
+                .thenAccept(damage -> damaged.add(holder, damage.toReport())));
       }
     }
     unread.values().removeIf(Deque::isEmpty);

@@ -108,13 +108,17 @@ public final class CatalogDatabaseListing implements DatabaseListing {
   @Override
   public List<ListedGrant> grants() {
     Map<String, String> qualifiedNames = new HashMap<>();
-    return catalog.allGrants()
+    return catalog
+        .allGrants()
         .map(
             grant ->
                 new ListedGrant(
                     Optional.of(grant.table())
                         .filter(name -> !name.equals(TableGrant.ALL_TABLES))
-                        .map(name -> qualifiedNames.computeIfAbsent(name, CatalogDatabaseListing::qualified)),
+                        .map(
+                            name ->
+                                qualifiedNames.computeIfAbsent(
+                                    name, CatalogDatabaseListing::qualified)),
                     grant.grantee(),
                     grant.privilege().name()))
         .toList();

@@ -12,5 +12,6 @@ Others had read-only settings and RESET ALL. `stowage sql` was given a transacti
 The one that now expects a refusal is right, since either order may lose rows. Three cases failed, one of them for a real change of order. The tutorial's night needs its two files for the same reason, and shows the same.
 The documents no longer say that a job waits for a later statement of its own file. That was the bug, and the promise of the order given is stronger for it.
 
-**Limits.** An INSERT still runs after an earlier reader of its table has failed or been skipped. If that reader is corrected and the night resumed, it sees the added rows.
+**Limits.** An INSERT still runs after an earlier reader of its table has failed or been skipped. If that reader is corrected and the night resumed, [it sees the added rows](command-run-resumed-reader-sees-later-rows.md).
+A finished transaction that has been reformatted [gets 22023](command-run-reformatted-transaction.md).
 A failed job whose only correction is an earlier SET keeps its key, and fails again.

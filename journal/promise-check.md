@@ -16,6 +16,13 @@
 | 81378995 | 204 | 29 | 6,429 | Held |
 | f2927e2c | 205 | 15 | 4,466 | Held |
 | f2927e2c | 206 | 21 | 8,069 | **Broken**: as in 203, three times |
+| 97071bfc | 207 | 22 | 10,135 | Held |
+| 3a6425ae | 208 | 21 | 7,045 | Held |
+| 16ac66b2 | 209 | 25 | 8,004 | Held |
+| 95e4e613 | 210 | 15 | 11,666 | **Broken**: as in 203, once. 2422c862 fixed that bug, and the later runs have the fix. |
+| 3a6e0e2f | 211 | 11 | 7,633 | Held |
+| 3a6e0e2f | 212 | 19 | 4,285 | Held |
+| 74553a9e | 213 | 11 | 7,996 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -26,12 +33,22 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 204 | 200 | | |
 | 205 | 150 | heavy, ordered, orders, days | |
 | 206 | 150 | sessions, iceberg, slow | drain, backup, aimed (4), wrong clock, old disk, empty disk, damage, no majority, all coordinators |
+| 207 | 150 | ledger, swap, folder, file.parquet, iceberg | aimed (3), long outage, failing writes, all coordinators, flood |
+| 208 | | | old disk, empty disk, damage, blackout, no majority, failing writes, one way, kill, flicker |
+| 209 | 150 | sessions, ordered, columns, swap | |
+| 210 | 150 | ledger, swap, folder, file.parquet | aimed (2), one way, cut, lossy links, slow links, two workers |
+| 211 | 130 | sessions, slow, orders | drain (2), backup, aimed, worker disk, kill |
+| 212 | 120 | | |
+| 213 | 90 | ledger, swap, folder, file.parquet | aimed (2), kill, pause |
+
+Only seeds 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
+One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
 
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key
   names the whole transaction. Now COMMIT publishes. The check's keeper, who did not write that change, found it right and stricter: rows that are seen before COMMIT
   is sent are now a breach, and a forged record shows that.
-- **A ledger of more than 3,000 rows was not judged at all,** since the record kept only a digest of the rest. That left out the last 298 readings of seed 203.
+- **A ledger of more than 3,000 rows was not judged at all,** since the record kept only a digest of the rest. That left out 297 readings of seed 203, the last among them.
   From seed 204 on, all its rows are kept.
 - **Added, and run only when named,** so that earlier seeds keep their choices: the workloads `ordered` (P2), `iceberg` (P81) and `sessions` (P7 for READ ONLY and isolation,
   P24, P83 for `run`), and the faults `drain` and `backup` (P59).

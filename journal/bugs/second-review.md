@@ -22,9 +22,10 @@ It covers the fixes that the first reviews made themselves. It ran on small clus
 - *Resumed nights* tell apart literals that differ only in case or spaces, and run a second equal statement.
 
 **Only read.** The catalog's changes (contradicting logs, candidates, the sequence, large requests, pages of grants, the memory reserve), the verifying of replicas, hung COPYs,
-the publication of files, slow planning, the order of a night, DROP USER in a message, and Flush before Sync.
+the publication of files, slow planning, the order of a night, DROP USER in a message, Flush before Sync, the commands' check of a socket's account, the limit on password checks,
+the cutting of credentials, hidden statistics, and time zones in subpartitions.
 
-**Not looked at.** The commands' check of a socket's account, the limit on password checks, the cutting of credentials, hidden statistics, the object stores, Parquet's memory, and time zones in subpartitions.
+**Not looked at.** The object stores, Parquet's memory, and the changes to `import`, `sql`, CHAR(n) and older views.
 
 **Tests.** No test, script or expected output was removed, and each that was changed is as strict as before.
 - `CommandOutcomesTest`, `StoredJoinTest`, `TaskRecoveryTest`, `CopyToLocationTest` and `FolderPublicationTest` keep the old case with its checks, beside new ones.

@@ -120,6 +120,7 @@ terms. The entries also use these:
 - [Testing second layouts](testing-second-layouts.md). All three randomized tests change second layouts while other statements run, and count that those layouts were read.
 - [Faults on real processes](fault-testing.md). Clients record everything that they send and receive, and a separate checker compares the record with each promise.
 - [Power cuts](power-cuts.md). Durability was checked on separate machines whose power cuts drop unsynced writes.
+- [What the fixes cost](cost-of-fixes.md). The night before and after the fixes of bugs, and an upgrade between the two builds.
 - [The outside check](outside-check.md). People who had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
 - [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
 
@@ -369,7 +370,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [The night after 30 days of MERGEs](../docs/performance.md#daily-merges) was no slower in one run of 2,000 jobs, but it was warmer and had a quieter machine than the night before. It sorts 26% more rows.
 
 ### Not started
-The Spark engine, and the last check of every promise from the outside.
+- The Spark engine.
+- On the code as fixed: 200 jobs on 80 workers with cut links, 100,000 queries of the SQL fuzzer, the long `bench faults`, 10,000 simulated seeds, all planted bugs, `scripts/large-catalog` at full size,
+  and a comparison of TPC-H's and TPC-DS's plans with those of 9b87dbd5. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
+- The `*-review` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
 
 ### The console and the job API
 - A coordinator's restart loses its recent plans and its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.
@@ -417,7 +421,7 @@ The Spark engine, and the last check of every promise from the outside.
 - The cost of joining a table with hundreds of [subpartitions](subpartitions.md) is not measured. EXPLAIN does not show the files that are skipped, and no system table lists the values.
 - Dropping one day empties a second layout that covers it.
 - The simulation and `bench faults` neither change columns nor provoke a [split of a growing range](growing-ranges.md).
-- The fuzzers do not generate TIMESTAMPTZ, REAL, UUID, BYTEA, JSON, `string_agg` or covariances; fixed scripts compare them with PostgreSQL. [Their known differences](../docs/types.md).
+- The fuzzers do not generate BYTEA, JSON, `string_agg` or covariances; fixed scripts compare them with PostgreSQL. [Their known differences](../docs/types.md).
 
 ### Limits and failures
 - [Compaction](compaction.md#left-alone) merges only files that one worker holds, so it does little for small INSERTs into an unpartitioned table on a large cluster.
@@ -432,11 +436,11 @@ The Spark engine, and the last check of every promise from the outside.
 ### Security and upgrades
 - All nodes share one certificate, and every machine has the authority's key.
 - A key's fingerprint of a password is salted without the cluster's identity, so predictable keys allow guesses to be computed beforehand.
-- No earlier release has the new formats, so `bench faults --upgrade` upgrades from the same build, held at the older cluster version.
+- `RollingUpgradeTest` upgrades from the same build, held at the older cluster version. [An upgrade from 9b87dbd5](cost-of-fixes.md) was run by hand.
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 
 ### Tests
 - The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
-- Two clusters that are started at the same moment with `--port 0` can choose the same port, and one then fails to start.
+- Two clusters with `--port 0` once chose the same port. That run compared with 9615486, which is older than the shared counter of ports and is the probable cause. This is not confirmed.
 - Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.
 - Of the 27 planted bugs, the 24 of the fuzzers and the simulation are caught. The three for real clusters compile, but have not been run against the present code.

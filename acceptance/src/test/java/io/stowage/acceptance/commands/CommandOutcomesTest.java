@@ -172,6 +172,20 @@ final class CommandOutcomesTest {
     assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2", "3", "4", "5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO t VALUES (2)", "insert into t values (2)"})
+  void aJobIsNotCalledDoneUnderAnotherSearchPath(String again) throws Exception {
+    cluster.execute("CREATE SCHEMA yard; CREATE TABLE yard.t (k int)");
+    cluster.stowage("run", "--night", "monday", write("INSERT INTO t VALUES (2)")).succeeded();
+
+    ExternalProcessRun resumed =
+        cluster.stowage("run", "--night", "monday", write("SET search_path = yard; " + again));
+
+    assertThat(resumed.exit()).isEqualTo(1);
+    assertThat(resumed.out()).contains("[22023]");
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
+  }
+
   @Test
   void aScriptThatLeavesItsWritesUncommittedFails() throws SQLException {
     assertThat(cluster.stowage("sql", "-c", "BEGIN; DELETE FROM t; SELECT 1").failed())

@@ -82,7 +82,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         // A query ends with its connection, and its key keeps that failure. It is safe to repeat.
         Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key);
         sent = true;
-        return send(connection, job);
+        return send(connection, job, key);
       } catch (SQLException e) {
         if (sent && SqlErrorClassifier.leavesOutcomeUnknown(e)) {
           unsettled = Optional.of(e);
@@ -123,7 +123,8 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  private long send(Connection connection, ScriptJob job) throws SQLException, IOException {
+  private long send(Connection connection, ScriptJob job, String key)
+      throws SQLException, IOException {
     long rows = 0;
     try {
       for (SqlStatement next : job.statements()) {
@@ -131,7 +132,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       }
     } catch (SQLException e) {
       connection.close();
-      if (job.key().isEmpty() && wasDoneInAnotherSpelling(e)) {
+      if (job.key().isEmpty() && wasDoneInAnotherSpelling(job, key, e)) {
         return 0;
       }
       throw e;
@@ -162,17 +163,36 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  /** A job's key ignores spaces, comments and case, but the cluster compares the exact text. */
-  private boolean wasDoneInAnotherSpelling(SQLException error) throws SQLException {
+  /**
+   * A job's key ignores spaces, comments and case, but the cluster compares the exact text. So the
+   * first spelling is sent again, which fails if the search path or the time zone has changed too.
+   */
+  private boolean wasDoneInAnotherSpelling(ScriptJob job, String key, SQLException error)
+      throws SQLException {
     Matcher other = KEY_HAS_OTHER_TEXT.matcher(SqlErrorClassifier.messageOf(error));
     if (!other.lookingAt()) {
       return false;
     }
-    String query = "SELECT 1 FROM system.jobs WHERE state = 'done' AND id = " + other.group(1);
+    String query = "SELECT sql_text FROM system.jobs WHERE state = 'done' AND id = ";
+    String text;
     try (Connection connection = coordinators.connect();
         Statement statement = connection.createStatement();
-        ResultSet done = statement.executeQuery(query)) {
-      return done.next();
+        ResultSet done = statement.executeQuery(query + other.group(1))) {
+      if (!done.next()) {
+        return false;
+      }
+      text = done.getString(1);
+    }
+    try (Connection connection = prepare(job, key);
+        Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(text);
+      return true;
+    } catch (SQLException e) {
+      if (QUERY_HAS_RUN.matcher(SqlErrorClassifier.messageOf(e)).lookingAt()) {
+        return true;
+      }
+      throw e;
     }
   }
 }

@@ -1,0 +1,30 @@
+# What the fixes cost
+
+Each [entry about a bug](README.md#bugs) names its own cost, and [docs/upgrades.md](../docs/upgrades.md) lists what cluster version 5 adds. This page has the sum.
+
+## The night at scale 1
+
+    ./stowage bench night --scale 1 --jobs 120 --seed 421 --contestants aware
+
+Both builds ran in turn, three times each, on 32 quiet cores. A run has three rounds of under three seconds, so single rounds differ by a tenth. Every answer was right.
+
+| Build | Jobs an hour, each run's median round | Worst round | Exchanges MB, round 1 | Copies MB, round 1 |
+|---|---|---|---|---|
+| 9b87dbd5 | 180,196; 168,857; 183,419 | 153,115 | 122.6 | 290.2 |
+| 3a6e0e2f | 169,948; 174,643; 170,178 | 162,004 | 124.9 | 308.7 |
+
+The median fell by 6%, which is within the spread of the old runs. Copies of outputs grew by 6 to 8% in every round, probably because computed DECIMAL columns are wider.
+
+## An upgrade from 9b87dbd5
+
+`bench faults --upgrade-from` a build of 9b87dbd5 to 7b712533, with the other options of `RollingUpgradeTest`, kept every promise: 4,263 jobs, 14 upgrades and 7 rollbacks of nodes, and the final step.
+
+## The reproductions as they were first written
+
+At f2927e2c, 161 of the 163 held. Four of them no longer test what they meant to, and have replacements in `scripts/bugs` that were [reviewed](bugs/external-review.md) [independently](bugs/raft-review.md):
+
+| Script | As first written | Why |
+|---|---|---|
+| `raft-rollback-deletes-confirmed-files` | Mostly reports its bug | Compaction rightly deletes the files that it watches, before its power cut |
+| `external-glob-reads-half-published` | Cannot tell | It holds up the upload of the marker, and not of a data file |
+| `external-export-not-synced`, `external-output-not-synced` | Hold, but see little | They do not follow paths through `/proc/self/fd` |

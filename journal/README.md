@@ -137,167 +137,262 @@ terms. The entries also use these:
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 [The promise check](promise-check.md) records the runs that look for more.
 
+### Open, and partly fixed or without a known fix
+- [`outcome-key-ignores-resolved-names`](bugs/outcome-key-ignores-resolved-names.md). Wrong answer: a write under a used key is acknowledged and dropped if the same text, under the same search path, has come to mean another table.
+- [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if a statement fails before the message that sets its key.
+- [`outcome-drop-user-splits-message`](bugs/outcome-drop-user-splits-message.md). Wrong answer: a message that fails after a DROP USER leaves the statements before that published.
+- [`access-insert-into-taken-name`](bugs/access-insert-into-taken-name.md). Security: until a superuser revokes CREATE on public, a user who takes a table's name first reads what others then INSERT into it.
+- [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: a local process that holds a stopped coordinator's port can ask a client for its password, and clients with their default settings send it.
+- [`access-loopback-session-relayed`](bugs/access-loopback-session-relayed.md). Security: on loopback without TLS, a local process that holds a stopped coordinator's port can take over a client's session.
+- [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: a coordinator that is paused in the commit of an Iceberg CREATE TABLE creates the table again, if it wakes after that was created and dropped.
+- [`sql-spare-places-refuse`](bugs/sql-spare-places-refuse.md). Broken promise: CREATE TABLE AS fails with 22003 for a computed DECIMAL of more than 22 whole digits, and so does sum(x::numeric) of a tiny DOUBLE.
+
 ### Open, for want of time
-- [`external-export-not-synced`](../scripts/bugs/external-export-not-synced.py). Lost data: a COPY to a file:// folder is confirmed before its last steps are on disk, so a power cut can make it unreadable or lose it.
-- [`external-iceberg-commit-then-deletes-files`](../scripts/bugs/external-iceberg-commit-then-deletes-files.py). Lost data: after a brief loss of the connection to a JDBC catalog, an INSERT deletes the data files of its own committed snapshot, which breaks the table.
-- [`external-old-job-writes-outside-again`](../scripts/bugs/external-old-job-writes-outside-again.py). Lost data: after a restore, a COPY that was running at the time of the backup runs again, and replaces newer, confirmed files outside the cluster.
-- [`external-output-not-synced`](../scripts/bugs/external-output-not-synced.py). Lost data: confirmed output in a file system is not fully synced, so a power cut can take it away or leave it unreadable.
-- [`external-paused-coordinator-overwrites`](../scripts/bugs/external-paused-coordinator-overwrites.py). Lost data: a paused coordinator wakes up and replaces a newer, confirmed COPY with the output of a job that is long done.
-- [`outcome-batch-half-published`](../scripts/bugs/outcome-batch-half-published.py). Lost data: a batch of the extended protocol that fails is left half published, although its client gets a definite error.
-- [`outcome-key-drops-other-write`](../scripts/bugs/outcome-key-drops-other-write.py). Lost data: a write under a used job key is acknowledged and dropped, although it is not the write that the key was used for.
-- [`outcome-keyed-transaction-split`](../scripts/bugs/outcome-keyed-transaction-split.py). Lost data: with a driver that sends BEGIN by itself, a job key cuts the transaction in two, and publishes its first write at once.
-- [`outcome-rename-swallows-insert`](../scripts/bugs/outcome-rename-swallows-insert.py). Lost data: a confirmed INSERT vanishes at the COMMIT of a transaction that renamed the table and gave its name to another.
-- [`outcome-settings-outlive-scope`](../scripts/bugs/outcome-settings-outlive-scope.py). Lost data: a search_path that should have ended stays in force, and later statements change the wrong schema's table.
-- [`raft-damaged-snapshot-spreads`](../scripts/bugs/raft-damaged-snapshot-spreads.py). Lost data: one flipped bit in the leader's snapshot destroys a second member's good disk, and the catalog then never starts again.
-- [`raft-empty-disk-passes-for-intact`](../scripts/bugs/raft-empty-disk-passes-for-intact.py). Lost data: a member whose log is gone can still count as intact, so two empty disks of three silently undo confirmed writes instead of stopping the catalog.
-- [`raft-new-segment-name-not-synced`](../scripts/bugs/raft-new-segment-name-not-synced.py). Lost data: writes are confirmed from a new segment of the catalog's log whose name has never been synced, on every member at once.
-- [`raft-rollback-deletes-confirmed-files`](../scripts/bugs/raft-rollback-deletes-confirmed-files.py). Lost data: a catalog that has gone back in time answers without confirmed rows, and then has the workers delete them, although every worker can prove it wrong.
-- [`raft-single-member-forgets-silently`](../scripts/bugs/raft-single-member-forgets-silently.py). Lost data: one flipped bit in the log of a catalog with one member silently undoes every later write.
-- [`raft-stale-entries-under-snapshot`](../scripts/bugs/raft-stale-entries-under-snapshot.py). Lost data: after one failover and one emptied member, a confirmed INSERT is gone, because a former leader passes on entries that were never committed.
-- [`replica-drain-ignores-running-writes`](../scripts/bugs/replica-drain-ignores-running-writes.py). Lost data: `stowage drain` says that a worker "may be stopped" while a running job is still writing to it, and that job is then confirmed on it.
-- [`replica-good-copies-dropped-for-unverified-ones`](../scripts/bugs/replica-good-copies-dropped-for-unverified-ones.py). Lost data: when workers return with damaged files, the good copies that repair had made are deleted in favour of theirs, which nobody has read.
-- [`replica-restore-after-compaction`](../scripts/bugs/replica-restore-after-compaction.py). Lost data: restoring a catalog backup loses tables that nobody has touched since, because the system itself compacted them.
-- [`replica-shared-worker-folder`](../scripts/bugs/replica-shared-worker-folder.py). Lost data: a second worker that is started on a running worker's folder is let in, and the cluster then deletes every copy of confirmed files.
-- [`replica-table-outgrows-its-manifest`](../scripts/bugs/replica-table-outgrows-its-manifest.py). Lost data: a confirmed INSERT can make a whole table unreadable for good, once the list of its files is more than one message.
-- [`replica-worker-with-many-files-cannot-rejoin`](../scripts/bugs/replica-worker-with-many-files-cannot-rejoin.py). Lost data: a worker with more than about 1.3 million files can never join again after a restart, so a power cut takes all tables away for good.
-- [`sql-ctas-rounds-later-writes`](../scripts/bugs/sql-ctas-rounds-later-writes.py). Lost data: a DECIMAL column of CREATE TABLE ... AS silently rounds what later statements store in it.
-- [`sql-plain-numeric-drops-digits`](../scripts/bugs/sql-plain-numeric-drops-digits.py). Lost data: NUMERIC without a scale silently drops digits, as a column, as a cast and as a long literal.
-- [`outcome-http-misleading-outcomes`](../scripts/bugs/outcome-http-misleading-outcomes.py). Lost data: the job API answers "done" to BEGIN, ROLLBACK and SET, which do nothing there, and "cancelled" for a write that is published.
-- [`external-takeover-applies-copy-twice`](../scripts/bugs/external-takeover-applies-copy-twice.py). Wrong answer: a COPY that rewrites the folder or the file that it reads is applied twice if its coordinator dies after publishing.
-- [`job-compaction-reorders-table`](../scripts/bugs/job-compaction-reorders-table.py). Wrong answer: the system's own compaction changes the order of a table that was made with ORDER BY, if one worker lacks one of its files.
-- [`job-ordered-table-read-out-of-order`](../scripts/bugs/job-ordered-table-read-out-of-order.py). Wrong answer: a table that was made with ORDER BY is read out of order if a large partition was written as two files.
-- [`outcome-committed-key-told-failed`](../scripts/bugs/outcome-committed-key-told-failed.py). Wrong answer: a keyed transaction that was committed gets a definite error when it is sent again, and so is doubled.
-- [`outcome-failed-copy-leaves-key-open`](../scripts/bugs/outcome-failed-copy-leaves-key-open.py). Wrong answer: a keyed transaction is told that it failed for good, and its earlier sending is then committed all the same.
-- [`outcome-modes-ignored`](../scripts/bugs/outcome-modes-ignored.py). Wrong answer: READ ONLY, REPEATABLE READ and SERIALIZABLE are accepted and ignored, and now() moves within a transaction.
-- [`outcome-published-key-told-failed`](../scripts/bugs/outcome-published-key-told-failed.py). Wrong answer: a keyed job that has been published gets a definite error when it is sent again, and so is doubled.
-- [`outcome-repeated-copy-told-failed`](../scripts/bugs/outcome-repeated-copy-told-failed.py). Wrong answer: a keyed COPY FROM that was published is told that it failed when it is sent again, and so is loaded twice.
-- [`outcome-repeated-job-told-table-missing`](../scripts/bugs/outcome-repeated-job-told-table-missing.py). Wrong answer: a keyed job with parameters that was published is told that it failed when it is sent again, and so runs twice.
-- [`outcome-stale-prepared-statement`](../scripts/bugs/outcome-stale-prepared-statement.py). Wrong answer: after its table changes, a prepared statement returns values under other columns' names, and stores garbage.
-- [`sql-bitwise-not-precedence`](../scripts/bugs/sql-bitwise-not-precedence.py). Wrong answer: `~a & b` is computed as `~(a & b)`.
-- [`sql-char-is-not-padded`](../scripts/bugs/sql-char-is-not-padded.py). Wrong answer: in a CHAR(n) column trailing spaces count, so filters, joins and DISTINCT miss rows.
-- [`sql-create-from-stdin-drops-constraints`](../scripts/bugs/sql-create-from-stdin-drops-constraints.py). Wrong answer: CREATE TABLE ... FROM STDIN silently forgets the NOT NULL, VARCHAR(n) and DEFAULT that it declares.
-- [`sql-default-ignores-its-type`](../scripts/bugs/sql-default-ignores-its-type.py). Wrong answer: the type or cast of a DEFAULT is parsed and then ignored, so another value is stored.
-- [`sql-default-time-zone`](../scripts/bugs/sql-default-time-zone.py). Wrong answer: a DEFAULT of type TIMESTAMPTZ ignores a SET TIME ZONE earlier in the same message, so every row stores another instant.
-- [`sql-execute-ignores-time-zone`](../scripts/bugs/sql-execute-ignores-time-zone.py). Wrong answer: EXECUTE reads its TIMESTAMPTZ arguments in UTC instead of the session's zone, and stores another instant.
-- [`sql-interval-literal-misread`](../scripts/bugs/sql-interval-literal-misread.py). Wrong answer: the SQL standard's forms of an INTERVAL are read as seconds, so INTERVAL '1 12:00:00' is twelve hours and a second.
-- [`sql-real-in-list`](../scripts/bugs/sql-real-in-list.py). Wrong answer: `weight IN (0.1, 0.2)` finds no row of a REAL column, and NOT IN finds them all.
-- [`sql-six-digit-date-misread`](../scripts/bugs/sql-six-digit-date-misread.py). Wrong answer: the date '240115' is read and stored as 5 January 2401.
-- [`sql-to-date-ignores-pattern`](../scripts/bugs/sql-to-date-ignores-pattern.py). Wrong answer: to_date and to_timestamp ignore their pattern when the text does not fit it, and guess a date instead.
-- [`external-concurrent-overwrites`](../scripts/bugs/external-concurrent-overwrites.py). Wrong answer: two COPYs with OVERWRITE into one folder delete each other's markers, so a reader gets the rows of both.
-- [`external-iceberg-expired-snapshot-appended-twice`](../scripts/bugs/external-iceberg-expired-snapshot-appended-twice.py). Wrong answer: an Iceberg INSERT is appended twice if its coordinator dies after the commit, and its snapshot is expired before the takeover.
-- [`outcome-execute-arguments-and-cursors`](../scripts/bugs/outcome-execute-arguments-and-cursors.py). Wrong answer: EXECUTE converts its arguments by way of text, and cursors show rows of transactions that were rolled back.
-- [`outcome-lost-transaction-answers`](../scripts/bugs/outcome-lost-transaction-answers.py). Wrong answer: after its coordinator was paused, a transaction's queries of the catalogs silently leave out its own tables and rows.
-- [`outcome-portal-takes-late-snapshot`](../scripts/bugs/outcome-portal-takes-late-snapshot.py). Wrong answer: a cursor that a driver opens with Bind sees the changes that are made after it was opened.
-- [`outcome-view-loses-folded-column`](../scripts/bugs/outcome-view-loses-folded-column.py). Wrong answer: a column that a view needs can be dropped without CASCADE, and the view then reads NULL for it, and shows other rows.
-- [`outcome-view-made-during-column-change`](../scripts/bugs/outcome-view-made-during-column-change.py). Wrong answer: a view that is created while another session renames its table's columns silently reads other columns, or none.
-- [`outcome-view-reads-other-column`](../scripts/bugs/outcome-view-reads-other-column.py). Wrong answer: a view that was private while another session renamed its table's columns silently reads another column.
-- [`sql-catalog-queries-differ`](../scripts/bugs/sql-catalog-queries-differ.py). Wrong answer: a query of pg_catalog or information_schema accepts ungrouped columns and pairs them with other rows' counts, and compares REALs wrongly.
-- [`sql-current-schema-is-public`](../scripts/bugs/sql-current-schema-is-public.py). Wrong answer: in a job, current_schema() is 'public' whatever the search path is.
-- [`sql-date-widened-without-zone`](../scripts/bugs/sql-date-widened-without-zone.py). Wrong answer: date_trunc, date_bin and generate_series of DATEs ignore the session's zone, so their epochs and conversions are hours off.
-- [`sql-decimal-math-in-doubles`](../scripts/bugs/sql-decimal-math-in-doubles.py). Wrong answer: power, log and the variances of exact numbers are computed in DOUBLEs, so floor(log(10, 1000)) is 2 and money rounds to the wrong cent.
-- [`sql-interval-days-become-hours`](../scripts/bugs/sql-interval-days-become-hours.py). Wrong answer: across a change of the clocks, a day becomes 24 hours in CASE, COALESCE, aggregates, lag, age and RANGE frames.
-- [`sql-interval-hours-become-days`](../scripts/bugs/sql-interval-hours-become-days.py). Wrong answer: EXTRACT(HOUR ...) of a sum or multiple of hours wraps at 24, so three shifts of ten hours are six hours.
-- [`sql-jsonb-acts-as-text`](../scripts/bugs/sql-jsonb-acts-as-text.py). Wrong answer: a jsonb value is compared, sorted and concatenated as text.
-- [`sql-regex-captures-differ`](../scripts/bugs/sql-regex-captures-differ.py). Wrong answer: substring and regexp_replace return other text than PostgreSQL, or NULL, for ordinary patterns.
-- [`sql-small-wrong-values`](../scripts/bugs/sql-small-wrong-values.py). Wrong answer: ten rarely used forms give a value that PostgreSQL does not.
-- [`sql-to-char-garbles-patterns`](../scripts/bugs/sql-to-char-garbles-patterns.py). Wrong answer: to_char copies or misreads the patterns that it does not know, so three in the afternoon is '03:06 A.M.'.
-- [`sql-using-keeps-narrow-type`](../scripts/bugs/sql-using-keeps-narrow-type.py). Wrong answer: the column that an outer join's USING merges keeps one side's type, so a division of it truncates.
-- [`job-merge-real-zero`](../scripts/bugs/job-merge-real-zero.py). Wrong answer: a MERGE on a REAL key overwrites a stored -0 with 0, in a column that it does not assign.
-- [`access-bounds-leak-to-other-user`](../scripts/bugs/access-bounds-leak-to-other-user.py). Security: a user with no right on a range table can read its bounds, which are values of its rows.
-- [`access-commit-after-revoke`](../scripts/bugs/access-commit-after-revoke.py). Security: COMMIT publishes a transaction's writes after its user has lost the right to make them.
-- [`access-export-after-revoke`](../scripts/bugs/access-export-after-revoke.py). Security: a COPY to a URL is published after its user's right on the location was revoked, and even after the user was dropped.
-- [`access-files-open-to-all`](../scripts/bugs/access-files-open-to-all.py). Security: a node's folder and a catalog backup can be read by every account of the machine, with the locations' keys and the tables' rows in them.
-- [`access-view-rows`](../scripts/bugs/access-view-rows.py). Security: a user who may read only a view can read every row that the view leaves out.
-- [`access-view-stored-values`](../scripts/bugs/access-view-stored-values.py). Security: values of a table reach a user who may read only a view that leaves them out, in plans and in range bounds.
-- [`access-keys-in-job-text`](../scripts/bugs/access-keys-in-job-text.py). Security: a statement that fails keeps a location's credentials in system.jobs, where every user with SELECT on system.jobs reads them.
-- [`access-names-can-be-squatted`](../scripts/bugs/access-names-can-be-squatted.py). Security: any user can take a name first, and so receive a superuser's rows or answer another user's queries. No administrator can prevent it.
-- [`access-password-guessing`](../scripts/bugs/access-password-guessing.py). Security: passwords can be guessed at the SQL port without any pause, limit or trace.
-- [`access-http-login-lockout`](../scripts/bugs/access-http-login-lockout.py). Security: a client without a password keeps users at other addresses from logging in to the console and the job API.
-- [`access-refused-grant-holds-table`](../scripts/bugs/access-refused-grant-holds-table.py). Security: a user with no right on a table can hold on to it, so that its owner cannot free its space and cannot be dropped.
-- [`sql-uuid-to-text-fails`](../scripts/bugs/sql-uuid-to-text-fails.py). Crash: casting a UUID to text fails with an internal error once the column has a NULL and its rows have passed through a join.
-- [`job-aggregate-over-spilled-join-fills-heap`](../scripts/bugs/job-aggregate-over-spilled-join-fills-heap.py). Crash: a GROUP BY over a join that spills fills the heap of every worker and fails with 53200, if the join returns some tens of thousands of rows.
-- [`job-output-of-spilled-join-fills-heap`](../scripts/bugs/job-output-of-spilled-join-fills-heap.py). Crash: on a worker with an idle core, the output of a join that spills fills the heap, if the rows that match are shorter than the others.
-- [`job-sorted-write-fills-heap`](../scripts/bugs/job-sorted-write-fills-heap.py). Crash: writing a table of many partitions that is sorted by a long text fills the heap of every worker, again and again.
-- [`job-stored-join-self-join`](../scripts/bugs/job-stored-join-self-join.py). Crash: with a stored join in place, a query that reads one of its two tables twice fails with XX000 whenever the join is put back.
-- [`job-top-n-fills-heap`](../scripts/bugs/job-top-n-fills-heap.py). Crash: ORDER BY ... LIMIT fills the heap of every worker and fails with 53200, if its first rows are long and later rows are short.
-- [`job-window-string-agg-fills-heap`](../scripts/bugs/job-window-string-agg-fills-heap.py). Crash: string_agg over a window fills the heap of every worker, although its values have only 13 KB.
-- [`limits-planning-kills-coordinator`](../scripts/bugs/limits-planning-kills-coordinator.py). Crash: one short query of a large view, or many large statements at once, run the coordinator out of heap.
-- [`sql-create-index-search-path`](../scripts/bugs/sql-create-index-search-path.py). Crash: CREATE INDEX ends with an internal error in any session that has a search path or a temporary table.
-- [`sql-nested-aggregate-internal-error`](../scripts/bugs/sql-nested-aggregate-internal-error.py). Crash: an aggregate of an outer query inside another aggregate's FILTER ends with an internal error.
-- [`sql-subpartition-wide-literal`](../scripts/bugs/sql-subpartition-wide-literal.py). Crash: a filter with a large constant fails with XX000 if the table is subpartitioned by an expression of a narrow DECIMAL column.
-- [`job-exists-cross-joins`](../scripts/bugs/job-exists-cross-joins.py). Hang: an EXISTS over two tables that are linked only through the outer row's key runs as a cross join, and does not end at real sizes.
-- [`job-hung-disk-hangs-job`](../scripts/bugs/job-hung-disk-hangs-job.py). Hang: a job of one task never ends if the disk of its worker hangs, although two other workers have the file.
-- [`limits-lookup-slots`](../scripts/bugs/limits-lookup-slots.py). Hang: eight long queries of one ordinary user stop everybody's reads of system tables and pg_catalog, and no superuser can end them.
-- [`limits-planning-has-no-bound`](../scripts/bugs/limits-planning-has-no-bound.py). Hang: valid statements are planned for tens of seconds or for minutes, and one outlasts its statement_timeout.
-- [`raft-election-races-fence`](../scripts/bugs/raft-election-races-fence.py). Hang: a member that stands for election while another message raises its term stops itself with a false disk error, which can stop the catalog.
-- [`raft-log-behind-snapshot-never-catches-up`](../scripts/bugs/raft-log-behind-snapshot-never-catches-up.py). Hang: a member whose log ends before its snapshot, after a kill during a snapshot's installation or one damaged entry, can take no entry again.
-- [`raft-lost-term-file-blocks-member`](../scripts/bugs/raft-lost-term-file-blocks-member.py). Hang: a member that has lost its file `raft-meta` never starts again, so one bad disk of three keeps the catalog down after a power cut.
-- [`raft-unreachable-leader-stays-leader`](../scripts/bugs/raft-unreachable-leader-stays-leader.py). Hang: a leader that nobody can call stays leader, so one member's failed link stops the whole cluster for as long as it lasts.
-- [`replica-drain-stuck-on-deletion-vector`](../scripts/bugs/replica-drain-stuck-on-deletion-vector.py). Hang: once any worker has been lost for good, draining another never finishes if a table has deleted rows.
-- [`job-join-with-empty-input-runs-on`](../scripts/bugs/job-join-with-empty-input-runs-on.py). Hang: a join one of whose inputs has no rows still computes the other one, for minutes or more on a table of seven rows.
-- [`job-one-broken-link-fails-writes`](../scripts/bugs/job-one-broken-link-fails-writes.py). Broken promise: one broken link between two of three workers makes every write with a full exchange fail, for as long as it lasts.
-- [`job-unwritable-worker-fails-updates`](../scripts/bugs/job-unwritable-worker-fails-updates.py). Broken promise: one worker that cannot write fails every large UPDATE, and every write that reads a shared WITH query in place.
-- [`job-worker-that-cannot-call-fails-jobs`](../scripts/bugs/job-worker-that-cannot-call-fails-jobs.py). Broken promise: one worker that cannot call the others has the healthy ones given up, and so fails jobs with a full exchange.
-- [`replica-rebalance-parts-file-from-vector`](../scripts/bugs/replica-rebalance-parts-file-from-vector.py). Broken promise: while files move to new workers, a table with deleted rows becomes unreadable, with no fault at all.
-- [`external-cancelled-export-unknown-for-good`](../scripts/bugs/external-cancelled-export-unknown-for-good.py). Broken promise: CANCEL JOB leaves the key of a COPY to a URL at 40003 for ever, although nothing was or will be published.
-- [`external-copy-error-although-published`](../scripts/bugs/external-copy-error-although-published.py). Broken promise: a COPY to a URL ends with an error that means "nothing was published", although it has replaced the old output.
-- [`external-copy-unknown-for-good`](../scripts/bugs/external-copy-unknown-for-good.py). Broken promise: a short outage of the store while a COPY publishes leaves its key at 40003 for ever, and its folder unreadable.
-- [`external-full-disk-spoils-export`](../scripts/bugs/external-full-disk-spoils-export.py). Broken promise: a COPY with OVERWRITE that cannot write its marker publishes nothing, and yet makes the earlier, confirmed output unreadable.
-- [`job-compact-does-not-erase`](../scripts/bugs/job-compact-does-not-erase.py). Broken promise: after DELETE and ALTER TABLE ... COMPACT, the deleted rows can stay on the workers' disks for good.
-- [`job-copy-fails-on-one-broken-link`](../scripts/bugs/job-copy-fails-on-one-broken-link.py). Broken promise: one broken link fails every large COPY into a partitioned table, on a cluster of any size, while other jobs go on.
-- [`job-result-not-recomputed`](../scripts/bugs/job-result-not-recomputed.py). Broken promise: a query fails if one worker is paused for some seconds, or dies, while the client is reading the rows.
-- [`outcome-api-cancel-after-publishing`](../scripts/bugs/outcome-api-cancel-after-publishing.py). Broken promise: the job API reports an EXPLAIN ANALYZE of a write as cancelled, with 57014, after its rows have been published.
-- [`outcome-execute-not-atomic`](../scripts/bugs/outcome-execute-not-atomic.py). Broken promise: a message of several statements is not one transaction if it writes by EXECUTE.
-- [`outcome-rolled-back-transaction-uses-key`](../scripts/bugs/outcome-rolled-back-transaction-uses-key.py). Broken promise: a pause of its coordinator fails a keyed transaction for good, and every repeat under its key gets 40001.
-- [`outcome-system-split-fails-transaction`](../scripts/bugs/outcome-system-split-fails-transaction.py). Broken promise: the system's own split of a growing range makes a transaction fail with 40001, although no other session has done anything.
-- [`outcome-wrong-clock-forgets-key`](../scripts/bugs/outcome-wrong-clock-forgets-key.py). Broken promise: a coordinator whose clock is a day ahead tells the repeat of a committed transaction that it failed.
-- [`replica-full-disk-stops-repair`](../scripts/bugs/replica-full-disk-stops-repair.py). Broken promise: while one worker's disk is full, files that belong on it never get their third copy, although other machines have room.
-- [`replica-last-copy-never-repaired`](../scripts/bugs/replica-last-copy-never-repaired.py). Broken promise: a file that is down to one copy stays so, if the other members of its copyset are up but cannot take a copy.
-- [`replica-undeletable-file-stops-repair`](../scripts/bugs/replica-undeletable-file-stops-repair.py). Broken promise: one file that a worker cannot delete stops the repair of other damaged copies on that worker, and the freeing of its disk.
-- [`replica-unopenable-file-counts-as-copy`](../scripts/bugs/replica-unopenable-file-counts-as-copy.py). Broken promise: a replica that the disk refuses to open counts as a good copy for ever, and hides other damage on its worker from the scrubber.
-- [`sql-documented-differences`](../scripts/bugs/sql-documented-differences.py). Broken promise: three documented differences give other values than PostgreSQL without an error, although the SQL standard allows each.
-- [`sql-subpartitions-under-search-path`](../scripts/bugs/sql-subpartitions-under-search-path.py). Broken promise: SUBPARTITIONED BY cannot be used while the search_path begins with any schema but public.
-- [`access-quota-through-transactions`](../scripts/bugs/access-quota-through-transactions.py). Broken promise: a user publishes any multiple of max_stored_bytes, by creating tables of one name in several transactions.
-- [`external-copy-discards-other-jobs-file`](../scripts/bugs/external-copy-discards-other-jobs-file.py). Broken promise: a COPY to one file deletes the unpublished file of any other job whose URL starts the same, which then fails with 58P01.
-- [`job-false-deaths-fail-job`](../scripts/bugs/job-false-deaths-fail-job.py). Broken promise: wrong declarations of death fail an innocent job for good, with 58000, although no process died.
-- [`job-link-drops-large-packets`](../scripts/bugs/job-link-drops-large-packets.py). Broken promise: a link between two workers that drops only large packets stalls a job for three minutes, where a link that is cut costs six seconds.
-- [`job-rename-stalls-automatic-layouts`](../scripts/bugs/job-rename-stalls-automatic-layouts.py). Broken promise: after a narrower table is renamed into the place of a join's partner, the system builds and refreshes no layout for any table.
-- [`sql-decimal-join-overflows`](../scripts/bugs/sql-decimal-join-overflows.py). Broken promise: an equality join or IN between exact numbers of very different scales fails with 22003, although the same comparison works anywhere else.
-- [`sql-harmless-schema-statements-fail`](../scripts/bugs/sql-harmless-schema-statements-fail.py). Broken promise: SET SCHEMA to a table's own schema fails, and so does DROP TABLE IF EXISTS while no schema of the search path exists.
+- [`command-run-resumed-reader-sees-later-rows`](bugs/command-run-resumed-reader-sees-later-rows.md). Wrong answer: when a failed job is corrected and `stowage run --night` is resumed, it reads rows that a later INSERT of the night has added.
+- [`external-taken-file-published-again`](bugs/external-taken-file-published-again.md). Wrong answer: a COPY to a single file runs again if its coordinator dies as the file appears, and another system takes the file away before the takeover.
+- [`sql-char-loses-padding`](bugs/sql-char-loses-padding.md). Wrong answer: a CHAR(n) loses its padding in a CASE or UNION with other text and in queries of the catalogs, and a VARCHAR without a length is compared with it as TEXT.
+- [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md). Wrong answer: a quotient below 5e-11 can be 0, a product is rounded after 10 to 24 places, and roots, logarithms, variances and literals such as 1e40 have a DOUBLE's digits.
+- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5, or in an Iceberg table, still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
+- [`outcome-new-key-told-committed`](bugs/outcome-new-key-told-committed.md). Wrong answer: while a repeat is open, a job under a new key gets 40003 with the words that this key "has been committed", although it never ran.
+- [`access-granted-table-carries-bounds`](bugs/access-granted-table-carries-bounds.md). Security: a range table keeps the bounds that it took from another table, so a GRANT on it gives away a few keys of that other table.
+- [`access-taken-name-still-replaced`](bugs/access-taken-name-still-replaced.md). Security: a superuser's CREATE OR REPLACE of a table whose name a user took first is not refused if its query has LIMIT 0 or names pg_views without its schema.
+- [`access-unnamed-keys-in-job-text`](bugs/access-unnamed-keys-in-job-text.md). Security: a key that is passed to read_csv or read_parquet without a name, or joined into its URL by an expression, stays in system.jobs.
+- [`limits-large-answers-at-once`](bugs/limits-large-answers-at-once.md). Crash: many queries at once of tables whose definitions have tens of megabytes fill the heap of a small catalog's leader.
+- [`job-compact-then-rename-keeps-rows`](bugs/job-compact-then-rename-keeps-rows.md). Broken promise: if a transaction compacts a table and then renames or moves it, a stored join of another table keeps the deleted rows on disk.
+- [`command-run-reformatted-transaction`](bugs/command-run-reformatted-transaction.md). Broken promise: `stowage run --night` cannot resume a night after a finished transaction in it has been reformatted, and fails with 22023.
+- [`job-compact-misses-renamed-rewritten-partner`](bugs/job-compact-misses-renamed-rewritten-partner.md). Broken promise: COMPACT leaves a table's deleted rows in a stored join, if the table has since been both renamed and given another layout.
+- [`outcome-repeat-cannot-be-described`](bugs/outcome-repeat-cannot-be-described.md). Broken promise: through asyncpg, a published job with parameters whose table is gone gets 40003 "has been committed", and never its first outcome.
+- [`outcome-rolled-back-write-stays-done`](bugs/outcome-rolled-back-write-stays-done.md). Broken promise: system.jobs says `done` of a write whose transaction was rolled back.
+- [`replica-transaction-commits-on-dead-holder`](bugs/replica-transaction-commits-on-dead-holder.md). Broken promise: a transaction's COMMIT counts a copy on a worker that has died in the last 6 seconds, so its rows may be on only one live machine.
+- [`sql-huge-column-takes-spare-places`](bugs/sql-huge-column-takes-spare-places.md). Broken promise: a sum that CREATE TABLE AS stored refuses later values with more places (22003) if any other column of its input held a DECIMAL of 1e20 or more.
+- [`replica-large-table-stalls-catalog`](bugs/replica-large-table-stalls-catalog.md). Hang: a small change of a very large table stalls the catalog.
+
+### The catalog's log
+- [`raft-candidate-never-stands-again`](bugs/raft-candidate-never-stands-again.md). A candidate that could not write its term never stood again.
+- [`raft-damaged-snapshot-spreads`](bugs/raft-damaged-snapshot-spreads.md). A leader's damaged snapshot destroyed another member's good disk.
+- [`raft-election-races-fence`](bugs/raft-election-races-fence.md). A candidate stopped itself with a false disk error.
+- [`raft-empty-disk-passes-for-intact`](bugs/raft-empty-disk-passes-for-intact.md). A member without a log counted as intact.
+- [`raft-leader-with-hung-disk-stays-leader`](bugs/raft-leader-with-hung-disk-stays-leader.md). A leader whose disk hung stayed leader.
+- [`raft-leads`](bugs/raft-leads.md). Leads on the catalog's log.
+- [`raft-log-behind-snapshot-never-catches-up`](bugs/raft-log-behind-snapshot-never-catches-up.md). A member whose log ended before its snapshot could take no entry again.
+- [`raft-lost-term-file-blocks-member`](bugs/raft-lost-term-file-blocks-member.md). A member without its term file never started again.
+- [`raft-new-segment-name-not-synced`](bugs/raft-new-segment-name-not-synced.md). Writes were confirmed from a segment whose name was not synced.
+- [`raft-review`](bugs/raft-review.md). What an independent review of these fixes tried and found.
+- [`raft-right-disk-overwritten-after-rollback`](bugs/raft-right-disk-overwritten-after-rollback.md). Bringing back the right disks after a rollback destroyed their logs.
+- [`raft-rollback-deletes-confirmed-files`](bugs/raft-rollback-deletes-confirmed-files.md). A catalog that had gone back in time answered, and had confirmed files deleted.
+- [`raft-single-member-forgets-silently`](bugs/raft-single-member-forgets-silently.md). A damaged entry silently undid every later write.
+- [`raft-stale-entries-under-snapshot`](bugs/raft-stale-entries-under-snapshot.md). A former leader passed on entries that were never committed.
+- [`raft-unreachable-leader-stays-leader`](bugs/raft-unreachable-leader-stays-leader.md). A leader that nobody could call stayed leader.
+- [`raft-wrong-clock-stops-restored-catalog`](bugs/raft-wrong-clock-stops-restored-catalog.md). One wrong clock could make a later restore look like a rollback.
+
+### Stored files, repair, drain and backup
+- [`replica-commit-counts-dead-holder`](bugs/replica-commit-counts-dead-holder.md). A job could be done with one of its two copies on a dead worker.
+- [`replica-commit-outgrows-log-entry`](bugs/replica-commit-outgrows-log-entry.md). A change of very many files could not be committed.
+- [`replica-commit-retries-same-spare`](bugs/replica-commit-retries-same-spare.md). A commit that lacked a replica kept asking the same worker.
+- [`replica-copy-deadline-starts-again`](bugs/replica-copy-deadline-starts-again.md). The deadline of a third copy started again when all coordinators restarted.
+- [`replica-drain-ignores-running-writes`](bugs/replica-drain-ignores-running-writes.md). A drain ended while a job was still writing to the worker.
+- [`replica-drain-stuck-on-deletion-vector`](bugs/replica-drain-stuck-on-deletion-vector.md). A drain never ended after another worker was lost.
+- [`replica-full-disk-stops-repair`](bugs/replica-full-disk-stops-repair.md). Files that belonged on a full disk never got their third copy.
+- [`replica-good-copies-dropped-for-unverified-ones`](bugs/replica-good-copies-dropped-for-unverified-ones.md). Good copies were deleted in favour of damaged ones.
+- [`replica-last-copy-never-repaired`](bugs/replica-last-copy-never-repaired.md). A last copy stayed alone while its copyset could not be reached.
+- [`replica-leads`](bugs/replica-leads.md). Leads about stored files.
+- [`replica-passing-fault-drops-good-copies`](bugs/replica-passing-fault-drops-good-copies.md). A fault that passed could cost a file all its good copies.
+- [`replica-rebalance-parts-file-from-vector`](bugs/replica-rebalance-parts-file-from-vector.md). A data file was moved away from its deletion vector.
+- [`replica-restore-after-compaction`](bugs/replica-restore-after-compaction.md). Restoring a backup lost tables that the system had compacted.
+- [`replica-review`](bugs/replica-review.md). What an independent review of these fixes tried and found.
+- [`replica-shared-worker-folder`](bugs/replica-shared-worker-folder.md). Two workers on one folder deleted every copy of a file.
+- [`replica-table-outgrows-its-manifest`](bugs/replica-table-outgrows-its-manifest.md). A table became unreadable once its list of files outgrew one message.
+- [`replica-undeletable-file-stops-repair`](bugs/replica-undeletable-file-stops-repair.md). One file that could not be deleted stopped all deleting on its worker.
+- [`replica-unopenable-file-counts-as-copy`](bugs/replica-unopenable-file-counts-as-copy.md). A replica that could not be opened counted as good.
+- [`replica-worker-with-many-files-cannot-rejoin`](bugs/replica-worker-with-many-files-cannot-rejoin.md). A worker with over 1.3 million files could never join again.
+
+### Transactions, keys and what a client is told
+- [`outcome-api-cancel-after-publishing`](bugs/outcome-api-cancel-after-publishing.md). The job API called a published write cancelled.
+- [`outcome-api-page-after-cancel`](bugs/outcome-api-page-after-cancel.md). After a late cancel, the job API answered a published write's fetch with 55000.
+- [`outcome-batch-half-published`](bugs/outcome-batch-half-published.md). A batch of the extended protocol that failed was left half published.
+- [`outcome-committed-key-told-failed`](bugs/outcome-committed-key-told-failed.md). A committed transaction got a definite error when it was sent again.
+- [`outcome-cycle-of-views`](bugs/outcome-cycle-of-views.md). Two sessions could commit a cycle of views.
+- [`outcome-execute-arguments-and-cursors`](bugs/outcome-execute-arguments-and-cursors.md). EXECUTE converted its arguments by way of text, and cursors outlived a rollback.
+- [`outcome-execute-not-atomic`](bugs/outcome-execute-not-atomic.md). A message that wrote by EXECUTE was not one transaction.
+- [`outcome-failed-copy-leaves-key-open`](bugs/outcome-failed-copy-leaves-key-open.md). A transaction was told that it failed, and an earlier sending was then committed.
+- [`outcome-flush-makes-a-batch`](bugs/outcome-flush-makes-a-batch.md). A single statement became a transaction if a Flush or a Close stood before its Sync.
+- [`outcome-http-misleading-outcomes`](bugs/outcome-http-misleading-outcomes.md). The job API answered "done" to statements that do nothing there.
+- [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md). A write under a used key was acknowledged and dropped, although it was another write.
+- [`outcome-keyed-transaction-split`](bugs/outcome-keyed-transaction-split.md). A job key cut a transaction in two.
+- [`outcome-leads`](bugs/outcome-leads.md). Leads about outcomes.
+- [`outcome-lost-job-uses-key`](bugs/outcome-lost-job-uses-key.md). A keyed job that could not be finished without its connection used its key up.
+- [`outcome-lost-transaction-answers`](bugs/outcome-lost-transaction-answers.md). A lost transaction's queries of the catalogs left out its own tables.
+- [`outcome-modes-ignored`](bugs/outcome-modes-ignored.md). READ ONLY and isolation levels were accepted and ignored, and now() moved within a transaction.
+- [`outcome-older-view-reads-null`](bugs/outcome-older-view-reads-null.md). A view from an older release could still read a lost column as NULL.
+- [`outcome-overtaken-sending`](bugs/outcome-overtaken-sending.md). A COMMIT succeeded although its writes to temporary tables were lost.
+- [`outcome-portal-takes-late-snapshot`](bugs/outcome-portal-takes-late-snapshot.md). A cursor that was opened with Bind saw later changes.
+- [`outcome-published-key-told-failed`](bugs/outcome-published-key-told-failed.md). A published job got a definite error when it was sent again.
+- [`outcome-query-before-key`](bugs/outcome-query-before-key.md). A published message got a definite error from a query that stood before its key.
+- [`outcome-rename-swallows-insert`](bugs/outcome-rename-swallows-insert.md). A confirmed INSERT vanished at the COMMIT of a transaction that renamed its table.
+- [`outcome-repeat-stopped-by-error`](bugs/outcome-repeat-stopped-by-error.md). After an error, a repeat was told that it was another job, or never reached its outcome.
+- [`outcome-repeated-copy-told-failed`](bugs/outcome-repeated-copy-told-failed.md). A published COPY was told that it failed when it was sent again.
+- [`outcome-repeated-job-told-table-missing`](bugs/outcome-repeated-job-told-table-missing.md). A published job with parameters was told that its table was missing when it was sent again.
+- [`outcome-review`](bugs/outcome-review.md). What an independent review of these fixes tried and found.
+- [`outcome-rolled-back-transaction-uses-key`](bugs/outcome-rolled-back-transaction-uses-key.md). A pause of its coordinator failed a keyed transaction for good.
+- [`outcome-settings-outlive-scope`](bugs/outcome-settings-outlive-scope.md). A setting that should have ended stayed in force.
+- [`outcome-stale-prepared-statement`](bugs/outcome-stale-prepared-statement.md). After its table changed, a prepared statement returned values under other names, and stored garbage.
+- [`outcome-system-split-fails-transaction`](bugs/outcome-system-split-fails-transaction.md). The system's own split of a range failed a transaction.
+- [`outcome-view-loses-folded-column`](bugs/outcome-view-loses-folded-column.md). A column that a view needed could be dropped, and was then read as NULL.
+- [`outcome-view-made-during-column-change`](bugs/outcome-view-made-during-column-change.md). A view that was created during a change of its table's columns read other columns, or none.
+- [`outcome-view-reads-other-column`](bugs/outcome-view-reads-other-column.md). A private view read another column after another session's renames.
+- [`outcome-wrong-clock-forgets-key`](bugs/outcome-wrong-clock-forgets-key.md). A coordinator whose clock was a day ahead did not know a repeat.
 
 ### `stowage run` and `stowage sql`
 - [`command-cli-mangles-arguments`](bugs/command-cli-mangles-arguments.md). Arguments lost their text without a locale.
+- [`command-review`](bugs/command-review.md). What an independent review of these fixes tried and found.
 - [`command-run-calls-unknown-failed`](bugs/command-run-calls-unknown-failed.md). `stowage run` reported an unknown outcome as a failure.
+- [`command-run-cannot-resume`](bugs/command-run-cannot-resume.md). `stowage run --night` could not resume some nights.
 - [`command-run-destroys-before-reading`](bugs/command-run-destroys-before-reading.md). `stowage run` moved a backup behind what destroyed its rows.
 - [`command-run-drops-statements`](bugs/command-run-drops-statements.md). `stowage run` dropped statements without a word.
 - [`command-run-ignores-transactions`](bugs/command-run-ignores-transactions.md). `stowage run` ignored BEGIN and COMMIT, and destroyed the input of a failed job.
 - [`command-run-misses-view-inputs`](bugs/command-run-misses-view-inputs.md). `stowage run` started a job before the table under its view was written.
+- [`command-run-overtakes-unknown`](bugs/command-run-overtakes-unknown.md). `stowage run` added rows that a job of unknown outcome might still read.
+- [`command-run-reads-after-rebuild`](bugs/command-run-reads-after-rebuild.md). `stowage run` moved a reader behind a table that is made from its own rows.
 - [`command-run-repeats-night`](bugs/command-run-repeats-night.md). `stowage run --night` repeated finished jobs.
+- [`command-run-skips-respelled-job`](bugs/command-run-skips-respelled-job.md). A resumed night called a job done whose spelling and search path had both changed.
 - [`command-sql-ignores-write-errors`](bugs/command-sql-ignores-write-errors.md). `stowage sql` ignored output that it could not write.
+- [`command-sql-leaves-transaction-open`](bugs/command-sql-leaves-transaction-open.md). `stowage sql` reported success for writes that it never committed.
 - [`command-sql-rolls-back-with`](bugs/command-sql-rolls-back-with.md). `stowage sql` rolled back a change that begins with WITH.
 - [`command-takes-client-time-zone`](bugs/command-takes-client-time-zone.md). `stowage sql` and `run` took the time zone of the client's machine.
 
+### Running jobs
+- [`job-aggregate-over-spilled-join-fills-heap`](bugs/job-aggregate-over-spilled-join-fills-heap.md). A GROUP BY over a join that spills filled the heap.
+- [`job-compact-does-not-erase`](bugs/job-compact-does-not-erase.md). COMPACT left deleted rows on disk.
+- [`job-compact-fails-on-dropped-join`](bugs/job-compact-fails-on-dropped-join.md). COMPACT failed if a stored join was dropped meanwhile.
+- [`job-compact-misses-stored-joins`](bugs/job-compact-misses-stored-joins.md). COMPACT left deleted rows in a stored join, within a transaction or after a rename.
+- [`job-compaction-reorders-table`](bugs/job-compaction-reorders-table.md). Compaction changed the order of a table made with ORDER BY.
+- [`job-copy-fails-on-one-broken-link`](bugs/job-copy-fails-on-one-broken-link.md). One broken link failed every large COPY.
+- [`job-copy-waits-for-hung-worker`](bugs/job-copy-waits-for-hung-worker.md). A COPY waited for ever for a worker whose cores were blocked.
+- [`job-exists-cross-joins`](bugs/job-exists-cross-joins.md). An EXISTS over two tables that are linked through the outer row ran as a cross join.
+- [`job-false-deaths-fail-job`](bugs/job-false-deaths-fail-job.md). Wrong declarations of death failed an innocent job.
+- [`job-files-not-counted`](bugs/job-files-not-counted.md). The limit on a job's files counted partitions.
+- [`job-hung-disk-hangs-copy`](bugs/job-hung-disk-hangs-copy.md). A COPY never ended if the disk under one of its chunks hung.
+- [`job-hung-disk-hangs-job`](bugs/job-hung-disk-hangs-job.md). A job of one task never ended if its disk hung.
+- [`job-join-with-empty-input-runs-on`](bugs/job-join-with-empty-input-runs-on.md). A join with an empty input still computed its other one.
+- [`job-leads`](bugs/job-leads.md). Leads on jobs.
+- [`job-link-drops-large-packets`](bugs/job-link-drops-large-packets.md). A link that dropped only large packets stalled a job for three minutes.
+- [`job-merge-real-zero`](bugs/job-merge-real-zero.md). A MERGE on a REAL key overwrote -0 with 0.
+- [`job-one-broken-link-fails-writes`](bugs/job-one-broken-link-fails-writes.md). One broken link failed every write with a full exchange.
+- [`job-ordered-table-read-out-of-order`](bugs/job-ordered-table-read-out-of-order.md). A table made with ORDER BY was read out of order.
+- [`job-output-of-spilled-join-fills-heap`](bugs/job-output-of-spilled-join-fills-heap.md). The output of a join that spills filled the heap of a worker with an idle core.
+- [`job-rename-stalls-automatic-layouts`](bugs/job-rename-stalls-automatic-layouts.md). Renaming a table into the place of a join's partner stopped all automatic layouts.
+- [`job-result-not-recomputed`](bugs/job-result-not-recomputed.md). A query failed if a worker was lost while its rows were being read.
+- [`job-review`](bugs/job-review.md). What an independent review of these fixes tried and found.
+- [`job-sorted-write-fills-heap`](bugs/job-sorted-write-fills-heap.md). A write of many partitions, sorted by a long text, filled the heap.
+- [`job-stored-join-self-join`](bugs/job-stored-join-self-join.md). A stored join broke a query that reads one of its tables twice.
+- [`job-top-n-fills-heap`](bugs/job-top-n-fills-heap.md). ORDER BY with LIMIT filled the heap if its first rows were long.
+- [`job-unwritable-worker-fails-updates`](bugs/job-unwritable-worker-fails-updates.md). One worker that could not write failed every large UPDATE.
+- [`job-window-string-agg-fills-heap`](bugs/job-window-string-agg-fills-heap.md). string_agg over a window filled the heap.
+- [`job-worker-that-cannot-call-fails-jobs`](bugs/job-worker-that-cannot-call-fails-jobs.md). A worker that could not call the others had the healthy ones given up.
+
 ### External files and Iceberg
+- [`external-cancelled-export-unknown-for-good`](bugs/external-cancelled-export-unknown-for-good.md). CANCEL JOB left the key of a COPY at 40003 for ever.
+- [`external-concurrent-overwrites`](bugs/external-concurrent-overwrites.md). Two COPYs with OVERWRITE deleted each other's markers.
+- [`external-copy-discards-other-jobs-file`](bugs/external-copy-discards-other-jobs-file.md). A COPY to one file discarded other jobs' pending files.
+- [`external-copy-error-although-published`](bugs/external-copy-error-although-published.md). A COPY reported a definite error although it had replaced the old output.
+- [`external-copy-needs-hard-links`](bugs/external-copy-needs-hard-links.md). A COPY to a folder failed in a file system without hard links.
+- [`external-copy-unknown-for-good`](bugs/external-copy-unknown-for-good.md). A short outage of the store left a COPY's key at 40003 for ever.
 - [`external-damaged-footer-kills-coordinator`](bugs/external-damaged-footer-kills-coordinator.md). One wrong byte in a footer's length killed the coordinator.
 - [`external-declared-columns-read-as-null`](bugs/external-declared-columns-read-as-null.md). A declared column was read as NULL although the files had it.
 - [`external-delta-table-read-by-glob`](bugs/external-delta-table-read-by-glob.md). A Delta Lake table was read with its deleted rows when named by a glob or a partition.
+- [`external-dictionary-copied-for-each-row`](bugs/external-dictionary-copied-for-each-row.md). A small Parquet file with a long repeated text filled the heap.
+- [`external-export-not-synced`](bugs/external-export-not-synced.md). A COPY to a file system was confirmed before its last steps were on disk.
 - [`external-false-claim-fails-job`](bugs/external-false-claim-fails-job.md). A task that acted on a false claim failed a job that was right.
+- [`external-finalizing-hides-publication`](bugs/external-finalizing-hides-publication.md). After an upgrade was finalized, a job that had published could end with a definite error.
+- [`external-full-disk-spoils-export`](bugs/external-full-disk-spoils-export.md). A COPY that could not write its marker made the earlier output unreadable.
 - [`external-glob-reads-half-published`](bugs/external-glob-reads-half-published.md). A glob read a part of the output of a COPY.
 - [`external-gzip-rest-ignored`](bugs/external-gzip-rest-ignored.md). Damage at the start of a gzip member dropped all later rows.
 - [`external-iceberg-as-of-drops-offset`](bugs/external-iceberg-as-of-drops-offset.md). `as_of` dropped the offset of a time.
+- [`external-iceberg-commit-then-deletes-files`](bugs/external-iceberg-commit-then-deletes-files.md). An Iceberg INSERT deleted the files of its own snapshot.
 - [`external-iceberg-deletes-kill-coordinator`](bugs/external-iceberg-deletes-kill-coordinator.md). Many position delete files filled the heap of the coordinator.
 - [`external-iceberg-equality-deletes`](bugs/external-iceberg-equality-deletes.md). Equality deletes removed the wrong rows for two kinds of key.
+- [`external-iceberg-expired-snapshot-appended-twice`](bugs/external-iceberg-expired-snapshot-appended-twice.md). An Iceberg INSERT was appended twice once its snapshot had been expired.
 - [`external-iceberg-time-travel-pruning`](bugs/external-iceberg-time-travel-pruning.md). Time travel skipped files by the bounds of another column.
 - [`external-iceberg-uuid-lost`](bugs/external-iceberg-uuid-lost.md). A new Iceberg table stored none of a UUID column.
 - [`external-import-reads-incomplete-folder`](bugs/external-import-reads-incomplete-folder.md). The client's import read a folder with `_INCOMPLETE`.
 - [`external-input-silently-changed`](bugs/external-input-silently-changed.md). Five kinds of input were loaded with other values, rows or columns.
 - [`external-int96-saturates`](bugs/external-int96-saturates.md). An INT96 timestamp out of range was read as another.
+- [`external-leads`](bugs/external-leads.md). Leads about external files.
+- [`external-old-job-writes-outside-again`](bugs/external-old-job-writes-outside-again.md). A restored catalog ran an old COPY again.
+- [`external-output-not-synced`](bugs/external-output-not-synced.md). New folders, and the file of `stowage export`, were not synced.
+- [`external-paused-coordinator-overwrites`](bugs/external-paused-coordinator-overwrites.md). A paused coordinator replaced newer output when it woke.
 - [`external-planning-ignores-timeout`](bugs/external-planning-ignores-timeout.md). Planning that waited for a silent store could not be cancelled.
 - [`external-planning-many-files`](bugs/external-planning-many-files.md). Planning a folder of thousands of files took far more than 3 seconds.
+- [`external-review`](bugs/external-review.md). What an independent review of these fixes tried and found.
+- [`external-shared-prefixes-fill-heap`](bugs/external-shared-prefixes-fill-heap.md). A page of a few kilobytes decoded to more than the heap.
 - [`external-short-chunk-hangs-workers`](bugs/external-short-chunk-hangs-workers.md). One small damaged Parquet file stopped every worker.
+- [`external-slow-planning-refuses-import`](bugs/external-slow-planning-refuses-import.md). The limit on the time of planning refused imports, and jobs that were taken over.
+- [`external-store-ignores-conditions`](bugs/external-store-ignores-conditions.md). A store that ignores `If-Match` let a late request delete `_SUCCESS`.
+- [`external-takeover-applies-copy-twice`](bugs/external-takeover-applies-copy-twice.md). A COPY that rewrote what it read was applied twice.
+- [`external-touched-file-taken-for-output`](bugs/external-touched-file-taken-for-output.md). A COPY was confirmed because somebody had touched the file that it was to replace.
+- [`external-two-clusters-one-folder`](bugs/external-two-clusters-one-folder.md). Two COPYs that no catalog kept apart left a confirmed folder unreadable.
+
+### SQL's values
+- [`sql-bitwise-not-precedence`](bugs/sql-bitwise-not-precedence.md). `~a & b` was `~(a & b)`.
+- [`sql-catalog-queries-differ`](bugs/sql-catalog-queries-differ.md). Queries of the catalogs accepted ungrouped columns.
+- [`sql-catalog-results-in-utc`](bugs/sql-catalog-results-in-utc.md). A query of the catalogs showed instants in UTC.
+- [`sql-char-is-not-padded`](bugs/sql-char-is-not-padded.md). Trailing spaces counted in a CHAR(n).
+- [`sql-create-from-stdin-drops-constraints`](bugs/sql-create-from-stdin-drops-constraints.md). CREATE TABLE FROM STDIN forgot its constraints.
+- [`sql-create-index-search-path`](bugs/sql-create-index-search-path.md). CREATE INDEX failed under a search path.
+- [`sql-ctas-rounds-later-writes`](bugs/sql-ctas-rounds-later-writes.md). A DECIMAL column of CREATE TABLE AS rounded later writes.
+- [`sql-current-schema-is-public`](bugs/sql-current-schema-is-public.md). current_schema() was always public in a job.
+- [`sql-date-widened-without-zone`](bugs/sql-date-widened-without-zone.md). date_trunc, date_bin and generate_series of DATEs ignored the zone.
+- [`sql-decimal-join-overflows`](bugs/sql-decimal-join-overflows.md). A join of DECIMALs of very different scales overflowed.
+- [`sql-decimal-math-in-doubles`](bugs/sql-decimal-math-in-doubles.md). Functions of exact numbers rounded their arguments.
+- [`sql-default-ignores-its-type`](bugs/sql-default-ignores-its-type.md). The type of a DEFAULT was ignored.
+- [`sql-default-time-zone`](bugs/sql-default-time-zone.md). A DEFAULT ignored a SET TIME ZONE in the same message.
+- [`sql-documented-differences`](bugs/sql-documented-differences.md). Documented differences gave other values without an error.
+- [`sql-execute-ignores-time-zone`](bugs/sql-execute-ignores-time-zone.md). EXECUTE read its arguments in UTC.
+- [`sql-files-round-plain-numeric`](bugs/sql-files-round-plain-numeric.md). Files were still rounded on their way into a NUMERIC without a scale.
+- [`sql-interval-days-become-hours`](bugs/sql-interval-days-become-hours.md). A day became 24 hours in CASE, aggregates and windows.
+- [`sql-interval-hours-become-days`](bugs/sql-interval-hours-become-days.md). Hours wrapped at 24.
+- [`sql-interval-literal-misread`](bugs/sql-interval-literal-misread.md). The standard's forms of an INTERVAL were read as seconds.
+- [`sql-jsonb-acts-as-text`](bugs/sql-jsonb-acts-as-text.md). jsonb was compared and joined as text.
+- [`sql-leads`](bugs/sql-leads.md). Leads on SQL.
+- [`sql-month-of-dates-depends-on-zone`](bugs/sql-month-of-dates-depends-on-zone.md). DROP SUBPARTITION of a month of DATEs did nothing in another zone.
+- [`sql-nested-aggregate-internal-error`](bugs/sql-nested-aggregate-internal-error.md). An outer aggregate within another failed with XX000.
+- [`sql-plain-numeric-drops-digits`](bugs/sql-plain-numeric-drops-digits.md). NUMERIC without a scale dropped digits.
+- [`sql-real-in-list`](bugs/sql-real-in-list.md). IN with a REAL compared DOUBLEs.
+- [`sql-regex-captures-differ`](bugs/sql-regex-captures-differ.md). Regular expressions captured other text than PostgreSQL's.
+- [`sql-review`](bugs/sql-review.md). What an independent review of these fixes tried and found.
+- [`sql-six-digit-date-misread`](bugs/sql-six-digit-date-misread.md). '240115' was a day of the year 2401.
+- [`sql-small-wrong-values`](bugs/sql-small-wrong-values.md). Ten rare forms gave wrong values.
+- [`sql-spare-places-overflow`](bugs/sql-spare-places-overflow.md). The spare places of CREATE TABLE AS made later jobs overflow.
+- [`sql-subpartition-wide-literal`](bugs/sql-subpartition-wide-literal.md). A large constant broke the pruning of subpartitions.
+- [`sql-subpartitions-under-search-path`](bugs/sql-subpartitions-under-search-path.md). SUBPARTITIONED BY failed under a search path.
+- [`sql-to-char-garbles-patterns`](bugs/sql-to-char-garbles-patterns.md). to_char misread the keywords that it did not know.
+- [`sql-to-date-ignores-pattern`](bugs/sql-to-date-ignores-pattern.md). to_date guessed when the text did not fit its pattern.
+- [`sql-using-keeps-narrow-type`](bugs/sql-using-keeps-narrow-type.md). A column merged by USING kept one side's type.
+- [`sql-uuid-to-text-fails`](bugs/sql-uuid-to-text-fails.md). A cast of a UUID to text failed after a join.
 
 ### Rights and secrets
+- [`access-bounds-leak-to-other-user`](bugs/access-bounds-leak-to-other-user.md). A new range table took over the bounds of another user's table.
+- [`access-catalog-user-in-errors`](bugs/access-catalog-user-in-errors.md). The error of a failed login to an Iceberg catalog named catalog_user.
+- [`access-commit-after-revoke`](bugs/access-commit-after-revoke.md). COMMIT published writes after their user had lost the right to them.
+- [`access-dropped-user-still-reads`](bugs/access-dropped-user-still-reads.md). A dropped user's session still read pg_stat_activity and its cursors.
+- [`access-export-after-revoke`](bugs/access-export-after-revoke.md). A COPY to a URL was published after its user had lost the right.
+- [`access-files-open-to-all`](bugs/access-files-open-to-all.md). Every account of the machine could read a node's folder and a backup.
+- [`access-guesses-at-many-names`](bugs/access-guesses-at-many-names.md). Guesses at many user names kept everybody at that address from logging in.
+- [`access-http-login-lockout`](bugs/access-http-login-lockout.md). A client without a password kept other addresses from logging in over HTTP.
+- [`access-keys-in-job-text`](bugs/access-keys-in-job-text.md). A statement that failed kept a location's credentials in system.jobs.
+- [`access-leads`](bugs/access-leads.md). The leads about rights.
+- [`access-names-can-be-squatted`](bugs/access-names-can-be-squatted.md). A user who took a name first received others' rows and queries.
+- [`access-password-guessing`](bugs/access-password-guessing.md). Passwords could be guessed at the SQL port without pause or trace.
+- [`access-plain-command-relayed`](bugs/access-plain-command-relayed.md). Without TLS, another account could take over the session of stowage sql.
+- [`access-quota-through-transactions`](bugs/access-quota-through-transactions.md). Transactions let a user publish any multiple of max_stored_bytes.
+- [`access-refused-grant-holds-table`](bugs/access-refused-grant-holds-table.md). A GRANT that was refused held on to another user's table.
+- [`access-review`](bugs/access-review.md). What an independent review of these fixes tried and found.
 - [`access-symlink-race`](bugs/access-symlink-race.md). A folder that was swapped for a link led outside a location.
+- [`access-taken-name-reloaded`](bugs/access-taken-name-reloaded.md). A user who took a name first still received what a superuser loaded under it.
+- [`access-tls-command-relayed`](bugs/access-tls-command-relayed.md). With TLS on, a local process could still take over the session of stowage sql.
+- [`access-view-rows`](bugs/access-view-rows.md). The reader of a view could spell out the rows that it leaves out.
+- [`access-view-statistics-steer-plan`](bugs/access-view-statistics-steer-plan.md). The reader of a view could find a hidden row's value from the plans that she got.
+- [`access-view-stored-values`](bugs/access-view-stored-values.md). Values of a table reached the reader of a view in plans and range bounds.
 
 ### One client stops a node
 - [`limits-catalog-filled-by-names`](bugs/limits-catalog-filled-by-names.md). Sixteen tables with very long names stopped the cluster for good.
@@ -306,16 +401,28 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`limits-coordinator-frozen`](bugs/limits-coordinator-frozen.md). A few statements that computed for long froze a coordinator for everybody.
 - [`limits-ended-http-jobs-fill-heap`](bugs/limits-ended-http-jobs-fill-heap.md). Ended jobs of the HTTP API kept their statements.
 - [`limits-grants-and-definitions`](bugs/limits-grants-and-definitions.md). One user could use up the cluster's grants, and its room for views and comments.
+- [`limits-grants-on-long-names`](bugs/limits-grants-on-long-names.md). Grants on tables with long names stopped the catalog for good.
 - [`limits-health-port-fills-heap`](bugs/limits-health-port-fills-heap.md). Long request heads at the health port killed a small node.
 - [`limits-http-chunks-hold-memory`](bugs/limits-http-chunks-hold-memory.md). Unfinished HTTP requests used up the coordinator's network buffers.
 - [`limits-http-unread-replies`](bugs/limits-http-unread-replies.md). One HTTP connection that never read killed the coordinator.
+- [`limits-large-answer-kills-catalog`](bugs/limits-large-answer-kills-catalog.md). One query of tables with large definitions killed the catalog's leader.
+- [`limits-large-request-at-full-catalog`](bugs/limits-large-request-at-full-catalog.md). A nearly full catalog died of a large statement that it would have refused.
+- [`limits-large-requests-at-once`](bugs/limits-large-requests-at-once.md). Many large statements at the same moment killed a majority of the catalog.
 - [`limits-large-schema-stalls-catalog`](bugs/limits-large-schema-stalls-catalog.md). Renaming or dropping a large schema in a transaction stalled the catalog.
+- [`limits-leads`](bugs/limits-leads.md). Leads on limits.
+- [`limits-lookup-slots`](bugs/limits-lookup-slots.md). Eight long queries of one user stopped everybody's reads of system tables.
 - [`limits-metadata-kills-catalog`](bugs/limits-metadata-kills-catalog.md). Comments, defaults and views could fill the heap of every member of the catalog.
+- [`limits-open-transactions-take-reserve`](bugs/limits-open-transactions-take-reserve.md). One user's open transactions could stop everybody's tables from growing.
+- [`limits-planning-has-no-bound`](bugs/limits-planning-has-no-bound.md). Some valid statements were planned for minutes, and ignored their timeout.
+- [`limits-planning-kills-coordinator`](bugs/limits-planning-kills-coordinator.md). A large view, or many large statements at once, filled the coordinator's heap.
+- [`limits-review`](bugs/limits-review.md). What an independent review of these fixes tried and found.
 - [`limits-savepoint-names-fill-heap`](bugs/limits-savepoint-names-fill-heap.md). Savepoints with long names filled the coordinator's heap.
 - [`limits-unread-catalog-results`](bugs/limits-unread-catalog-results.md). Results that nobody read filled the coordinator's heap.
+- [`limits-unrecorded-poison-job`](bugs/limits-unrecorded-poison-job.md). A statement that killed a coordinator while it was planned went on to kill the next.
 
 ### Others
 - [`build-clean-races-with-launcher`](bugs/build-clean-races-with-launcher.md). `./mvnw clean verify` raced with the build of `./stowage`.
+- [`second-review`](bugs/second-review.md). What a second review of the later fixes tried and found.
 
 ## Open problems
 

@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Wrong outcome: a COPY to a single file runs again if its coordinator dies as the file appears, and another system takes the file away before the takeover.
+"""Wrong answer: a COPY to a single file runs again if its coordinator dies as the file appears, and another system takes the file away before the takeover.
 
 Promise: docs/guarantees.md: a job's output is published once.
 Shown: the store completes the upload, a consumer removes the file, and the coordinator is killed. The next one publishes the file a second time.

@@ -1,5 +1,5 @@
 # Open: rank 3.
-"""False message: while a repeat is open, a job under a new key gets 40003 with the words that this key "has been committed", although it never ran.
+"""Wrong answer: while a repeat is open, a job under a new key gets 40003 with the words that this key "has been committed", although it never ran.
 
 Promise: docs/schemas-and-transactions.md: the words "has been committed" are said of a repeat.
 Shown: a repeat's query fails, so the COMMIT in its message is skipped and it stays open. The client goes on to its next job, and is told not to send that job's work again.

@@ -1,5 +1,5 @@
 # Open: rank 3, by a race.
-"""A transaction's COMMIT counts a copy on a worker that has died in the last 6 seconds, so its rows may be on only one live machine.
+"""Broken promise: a transaction's COMMIT counts a copy on a worker that has died in the last 6 seconds, so its rows may be on only one live machine.
 
 Promise: docs/guarantees.md: a table survives the loss of any one machine's disks from the moment its job is done.
 Shown: with two workers, a transaction inserts rows. One worker is killed, and COMMIT is sent at once. It is confirmed.

@@ -1,5 +1,5 @@
 # Open: rank 3.
-"""Refusal: a sum that CREATE TABLE AS stored refuses later values with more places (22003) if any other column of its input held a DECIMAL of 1e20 or more.
+"""Broken promise: a sum that CREATE TABLE AS stored refuses later values with more places (22003) if any other column of its input held a DECIMAL of 1e20 or more.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: sql/.../typing/OpenScaleDecimals.java, hasHugeNumbers, looks at every column of a table that is read, even at one that the query does not use.

@@ -1,5 +1,5 @@
 # Open: rank 3.
-"""Refusal: CREATE TABLE AS fails with 22003 for a computed DECIMAL of more than 22 whole digits, and so does sum(x::numeric) of a tiny DOUBLE.
+"""Broken promise: CREATE TABLE AS fails with 22003 for a computed DECIMAL of more than 22 whole digits, and so does sum(x::numeric) of a tiny DOUBLE.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: a NUMERIC without a scale has 38 digits, of which 16 or 20 are places, and is never rounded.

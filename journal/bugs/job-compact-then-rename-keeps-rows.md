@@ -2,7 +2,7 @@
 
 **Scripts.** `job-compact-then-rename-keeps-rows`
 
-**How it showed.** The script says.
+**How it showed.** See the script, and [the review that found it](second-review.md).
 
 **Cause.** coordinator/.../session/TransactionWrites.java, repeatErasure, runs the COMPACT again under the name that it had, and ignores its error.
 

@@ -2,7 +2,7 @@
 
 **Scripts.** `sql-char-loses-padding`
 
-**How it showed.** The script says.
+**How it showed.** See the script, and [the review that found it](sql-review.md).
 
 **Cause.** A CHAR(n) is held without its spaces, and its length is known for an expression, not for each value. A plain VARCHAR column is stored as TEXT.
 

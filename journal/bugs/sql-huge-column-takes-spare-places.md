@@ -2,7 +2,7 @@
 
 **Scripts.** `sql-huge-column-takes-spare-places`
 
-**How it showed.** The script says.
+**How it showed.** See the script, and [the review that found it](second-review.md).
 
 **Cause.** sql/.../typing/OpenScaleDecimals.java, hasHugeNumbers, looks at every column of a table that is read, even at one that the query does not use.
 

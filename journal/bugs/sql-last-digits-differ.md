@@ -2,7 +2,7 @@
 
 **Scripts.** `sql-last-digits-differ`
 
-**How it showed.** The script says.
+**How it showed.** See the script, and [the review that found it](sql-review.md).
 
 **Cause.** A DECIMAL has 38 digits and one scale for a whole column, where PostgreSQL chooses one for each value.
 

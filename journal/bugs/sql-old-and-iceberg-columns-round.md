@@ -2,7 +2,7 @@
 
 **Scripts.** `sql-old-and-iceberg-columns-round`
 
-**How it showed.** The script says.
+**How it showed.** See the script, and [the review that found it](sql-review.md).
 
 **Cause.** Their stored types cannot be told from declared ones.
 

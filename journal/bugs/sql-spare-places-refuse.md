@@ -2,7 +2,7 @@
 
 **Scripts.** `sql-spare-places-refuse`
 
-**How it showed.** The script says.
+**How it showed.** See the script, and [the review that found it](sql-review.md).
 
 **Cause.** A NUMERIC without a scale has 38 digits, of which 16 or 20 are places, and is never rounded.
 

@@ -1,0 +1,103 @@
+"""Chooses the workloads of a run, sets them up, and keeps their clients at work."""
+import os
+
+from access import Intruder, Revoked
+from client import PASSWORD, Client
+from layouts import Foreign, Pages, Reuse
+from meaning import Names, Values
+from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap
+
+
+class Workloads:
+    def __init__(self, shared, lake, only):
+        self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
+        self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(lake, 'folder'), Export(lake, 'file.parquet')]
+        only_when_named = [Heavy(), Ordered(), Iceberg(), Values(), Names(), Pages(), Reuse(), Foreign(lake), Revoked(), Intruder(lake)]
+        self.all += [each for each in only_when_named if each.name in (only or [])]
+        self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
+        only = only + ['ledger'] if self.sessions else only
+        self.active = [each for each in self.all if not only or each.name in only]
+        self.crowd = 3 if only else 1
+
+    def set_up(self):
+        admin, ann = Client(self.shared, 'setup', 'admin'), Client(self.shared, 'setup')
+        statements = [(admin, sql) for sql in (f"CREATE USER ann PASSWORD '{PASSWORD}'", f"CREATE USER eve PASSWORD '{PASSWORD}'",
+                                               f"CREATE LOCATION lake 'file://{self.lake}'", 'GRANT ALL ON LOCATION lake TO ann')] + [(ann, 'CREATE SCHEMA yard')]
+        for workload in self.all:
+            if name := {'iceberg': 'ice', 'foreign': 'other'}.get(workload.name):
+                os.makedirs(folder := f'{self.lake}-{workload.name}', exist_ok=True)
+                statements += [(admin, f"CREATE LOCATION {name} 'file://{folder}' WITH (catalog 'jdbc', catalog_uri 'jdbc:sqlite:{folder}.db?busy_timeout=60000')"),
+                               (admin, f'GRANT ALL ON LOCATION {name} TO ann')]
+            if isinstance(workload, Intruder):
+                statements += [(admin, sql) for sql in workload.admin_setup()]
+            statements += [(ann, f'{sql} {clauses}') for sql, clauses in workload.setup]
+            if isinstance(workload, Sequence):
+                self.shared.history.add('model', object=workload.name, engine=workload.engine, twin=getattr(workload, 'model_setup', [sql for sql, _ in workload.setup]))
+        for client, sql in statements:
+            if 'code' in (last := client.other(sql)):
+                raise SystemExit(f'could not set up: {sql}: {last}')
+
+    def start(self):
+        for workload in self.active:
+            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'iceberg': 2, 'revoked': 4}.get(workload.name, 1)):
+                self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann')), workload.write_one, workload.pause / self.crowd)
+            for n in range((2 if workload.name in ('orders', 'ledger') else 1) * self.crowd):
+                self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, .8 / self.crowd)
+            if isinstance(workload, Revoked):
+                self._repeat(Client(self.shared, 'governor'), workload.govern, 2)
+            if workload.maintain:
+                self._repeat(Client(self.shared, f'{workload.name} upkeep'),
+                             lambda client, of=workload: client.other(of.maintain(client.random), object=of.name, upkeep=True), 5 / self.crowd)
+        for n in range(4 * (self.ledger in self.active)):
+            self._repeat(Client(self.shared, f'slow writer {n}', rude=.1), lambda c: self.ledger.write_one(c, c.random.choice(['slow transaction', 'slow temporary'])), 1)
+        if self.sessions:
+            for n in range(4):
+                self._repeat(Client(self.shared, f'sessions writer {n}'), self.sessions.write_one, .4)
+            self._repeat(Client(self.shared, 'night writer', rude=.6), self.sessions.run_night, 2)
+        self._repeat(Client(self.shared, 'operator', 'admin'), self._cancel_a_job, 10)
+
+    def _repeat(self, client, request, pause):
+        def loop():
+            while not self.shared.stopping.wait(client.random.random() * pause):
+                request(client)
+            client.disconnect()
+        loop.__name__ = client.name
+        self.shared.spawn(loop)
+
+    def _cancel_a_job(self, client):
+        running = client.other("SELECT id FROM system.jobs WHERE state IN ('running', 'queued') AND user_name <> 'admin'").get('rows')
+        if running:
+            client.other(f'CANCEL JOB {client.random.choice(running)[0]}', upkeep=True)
+
+    def flood(self, number):
+        for n in range(60):
+            client = Client(self.shared, f'flood {number} {n}', rude=.1)
+            self.shared.spawn(lambda c=client: (self.ledger.write_one(c, c.random.choice(['insert', 'copy', 'transaction', 'http'])), c.disconnect()))
+
+    def await_merged_files(self):
+        if any(isinstance(workload, Reuse) for workload in self.active):
+            client = Client(self.shared, 'file counter')
+            sql = "SELECT files, partitions FROM system.tables WHERE name = 'ra' AND files <= 10 * partitions"
+            self.shared.history.add('merged', in_time='code' not in client.insist(lambda: {} if client.other(sql).get('rows') else {'code': ''}, 60))
+
+    def read_restored(self):
+        """Every file of every table must be there, and the ledger must be as it was when the backup was taken."""
+        client = Client(self.shared, 'restored reader', 'admin')
+        for name, in client.insist(lambda: client.other("SELECT name FROM system.tables WHERE name NOT LIKE 'pg_temp%'"))['rows']:
+            last = client.insist(lambda: client.other(f'SELECT count(*) FROM (SELECT DISTINCT * FROM {name}) s', restored=True), 10)
+            self.shared.history.add('restored table', name=name, code=last.get('code'), message=last.get('message'))
+        client.insist(lambda: client.read(self.ledger.QUERY, model='ledger', object='restored ledger'), 20)
+
+    def read_everything(self, phase, planners=('aware',)):
+        for workload in self.active:
+            client = Client(self.shared, f'{phase} reader', getattr(workload, 'reader', 'ann'))
+            for sql in workload.queries(client.random) if isinstance(workload, Sequence) else [None]:
+                for planner in planners:
+                    def attempt():
+                        last = workload.read_one(client, sql, planner=planner, phase=phase)
+                        return {} if last.get('code') in getattr(workload, 'absent', []) else last
+                    last = client.insist(attempt, 40)
+                    self.shared.history.add('last read', phase=phase, object=workload.name, sql=sql, code=last.get('code'), message=last.get('message'))
+                    if 'code' in last:
+                        break
+            client.disconnect()

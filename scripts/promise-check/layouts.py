@@ -8,7 +8,7 @@ from workloads import Sequence, change, series
 
 class Pages(Sequence):
     """Results that stay on the workers while their client dawdles, so that faults strike between their rows."""
-    name, pause, ROWS = 'pages', 20, 100_000
+    name, pause, ROWS = 'pages', 60, 100_000
     setup = [('CREATE TABLE p (id bigint, v bigint, pad text)', 'PARTITIONED BY HASH (id) SORTED BY (id)'),
              (f'INSERT INTO p SELECT i, i * 7919 % 100003, md5(CAST(i AS text)) || md5(CAST(-i AS text)) FROM {series(1, ROWS)}', '')]
 
@@ -37,7 +37,7 @@ class Reuse(Sequence):
 
     def queries(self, random):
         return ['SELECT count(*), sum(id * v) FROM rc', 'SELECT count(*), sum(id * v) FROM rd',
-                'SELECT /* underestimated */ count(*), sum(w) FROM ra JOIN rb ON ra.v + 1 = rb.id + rb.w WHERE ra.id / 1000000 = 0 AND ra.v / 1000000 = 0 AND (ra.id + ra.v) / 1000000 = 0']
+                'SELECT /* underestimated */ count(*), sum(w) FROM ra JOIN rb ON ra.v = rb.id WHERE ra.id / 1000000 = 0 AND ra.v / 1000000 = 0 AND (ra.id + ra.v) / 1000000 = 0']
 
     def next_changes(self, random):
         self.next_id += 100
@@ -65,7 +65,7 @@ class Foreign(Sequence):
         key, n = random.choice(['id', 'k']), random.randint(1, 3)
         return ['SELECT * FROM other.yard.e', f'SELECT count(*), count(c{n}), sum(c{n}) FROM other.yard.e WHERE c{n} > 3 OR c{n} IS NULL', f'SELECT count(*) FROM other.yard.e WHERE c{n} IS NULL',
                 f'SELECT count(*), sum(e.k * f.id) FROM other.yard.e e JOIN other.yard.f f ON e.{key} = f.id', f'SELECT {key}, count(*) FROM other.yard.e GROUP BY {key}',
-                f'SELECT count(*) FROM other.yard.f f WHERE NOT EXISTS (SELECT 1 FROM other.yard.e e WHERE e.{key} = f.id)',
+                f'SELECT count(*) FROM other.yard.f WHERE id IN (SELECT {key} FROM other.yard.e)',
                 f'SELECT sum(n * id) FROM (SELECT id, rank() OVER (PARTITION BY {key} ORDER BY id) AS n FROM other.yard.e) w', f'SELECT count(*) FROM other.yard.e WHERE {key} = {random.randrange(3000)}']
 
     def next_changes(self, random):

@@ -6,7 +6,9 @@
 
 **Cause.** `DeletedRowEraser` knows a partner by the name or the layout version that the join recorded, and both have changed.
 
-**Fix.** None; the bug is open. [Matching by the layout version](job-compact-misses-stored-joins.md) closed the case of a rename alone. Not tried: emptying a join when its partner is rewritten,
-or keeping the name in the join up to date.
+**Fix.** A stale join is spared only if its partner is certainly another table, which is so if another table has the layout version that it recorded. If no table has, the join can never be read again,
+and emptying it loses nothing. An identity for each table was the alternative, but would not have covered the joins that are stored already.
 
-**Test.** The script, which is expected to fail.
+**Test.** `StoredJoinTest.thePartnersRowsAreErasedAlsoInATransactionOrUnderAnotherName` and `compactingAnotherTableSparesAJoinThatCanBecomeCurrentAgain`.
+
+**Cost.** A COMPACT may empty such a join of other tables, and lists all tables if it meets one. No format changes.

@@ -6,6 +6,6 @@
 
 **Cause.** coordinator/.../session/TransactionWrites.java, repeatErasure, runs the COMPACT again under the name that it had, and ignores its error.
 
-**Fix.** None yet; the bug is open.
+**Fix.** A transaction keeps the tables that it has compacted by their newest names. One that it has also dropped is like any dropped partner: the next COMPACT of any table empties its joins.
 
-**Test.** The script, which is expected to fail.
+**Test.** `StoredJoinTest.thePartnersRowsAreErasedAlsoInATransactionOrUnderAnotherName`.

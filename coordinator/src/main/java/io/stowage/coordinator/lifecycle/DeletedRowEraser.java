@@ -1,8 +1,10 @@
 package io.stowage.coordinator.lifecycle;
 
+import com.google.common.base.Suppliers;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.reply.SecondLayoutSummary;
+import io.stowage.catalog.reply.TableSummary;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
@@ -13,6 +15,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -22,7 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -72,17 +75,40 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
             .formatted(table));
   }
 
+  /**
+   * A join knows its partner by the name and the layout version that it had, and both can change.
+   * So it is spared only if its partner is certainly another table. One whose partner's version no
+   * longer exists can never be read again, and loses nothing.
+   */
   private void emptyStaleJoinsOf(String name) {
-    Optional<Long> version = catalog.tables(List.of(name)).find(name).map(Table::layoutVersion);
-    // A join still names its partner as it was called at the time.
-    Predicate<StoredJoin> hasAsPartner =
-        join -> version.equals(Optional.of(join.partner().layoutVersion()));
-    for (SecondLayoutSummary layout : catalog.allSecondLayouts().toList()) {
-      if (layout.bytes() > 0
+    Supplier<Set<Long>> versionsOfOthers =
+        Suppliers.memoize(
+            () ->
+                catalog
+                    .allTables()
+                    .map(TableSummary::table)
+                    .filter(table -> !table.name().equals(name))
+                    .map(Table::layoutVersion)
+                    .collect(Collectors.toSet()));
+    List<SecondLayoutSummary> joins =
+        catalog.allSecondLayouts().filter(it -> it.layout().isJoin() && it.bytes() > 0).toList();
+    if (joins.isEmpty()) {
+      return;
+    }
+    TableLookup tables =
+        catalog.tables(
+            joins.stream().flatMap(SecondLayoutSummary::tables).collect(Collectors.toSet()));
+    for (SecondLayoutSummary layout : joins) {
+      StoredJoin join = layout.layout().join().orElseThrow();
+      long version = join.partner().layoutVersion();
+      boolean isPartnerAsItWas =
+          tables
+              .find(join.join().partner())
+              .filter(it -> it.layoutVersion() == version)
+              .isPresent();
+      if (layout.isStaleJoin(tables)
           && (layout.tables().anyMatch(name::equals)
-              || layout.layout().join().filter(hasAsPartner).isPresent())
-          && layout.layout().isJoin()
-          && layout.isStaleJoin(catalog.tables(layout.tables().collect(Collectors.toSet())))) {
+              || !(isPartnerAsItWas || versionsOfOthers.get().contains(version)))) {
         empty(layout);
       }
     }

@@ -10,7 +10,9 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -44,8 +46,8 @@ final class TransactionWrites {
   private final TransactionChanges changes = new TransactionChanges();
   private final TransactionFingerprint fingerprint = new TransactionFingerprint();
 
-  /** For each table, a COMPACT that is to erase its deleted rows. */
-  private final Map<String, StatementRequest> erasures = new LinkedHashMap<>();
+  /** The tables whose deleted rows a COMPACT is to erase, by their newest names. */
+  private final Map<String, JobSettings> erasures = new LinkedHashMap<>();
 
   /** The key as the client set it, and how many have been made of it. */
   private String givenKey = "";
@@ -169,13 +171,18 @@ final class TransactionWrites {
    */
   void commit(JobSettings settings, boolean withContext) {
     publishWorkspace(settings, withContext);
-    erasures.values().forEach(this::repeatErasure);
+    erasures.forEach(this::repeatErasure);
   }
 
   /** The stored joins that hold the deleted rows are stale only now that those are published. */
-  private void repeatErasure(StatementRequest compact) {
+  private void repeatErasure(String table, JobSettings settings) {
+    String text = "ALTER TABLE %s COMPACT".formatted(SqlIdentifiers.quoteTable(table));
+    var compact = new SqlStatement.CompactTable(text, table, Optional.empty(), false);
     try {
-      var _ = job.apply(compact.with(inWorkspace(compact.jobSettings(), 0)).withoutKey());
+      var _ =
+          job.apply(
+              new StatementRequest(inWorkspace(settings, 0), compact, List.of(), Duration.ZERO)
+                  .withoutKey());
     } catch (StowageException _) {
       // An error of COMMIT would say that nothing was published. It is in system.jobs.
     }
@@ -287,14 +294,23 @@ final class TransactionWrites {
   private StatementReply write(StatementRequest request) {
     isKeyedFromStart |= key.isPresent() && !hasWrites();
     fingerprint.add(request);
-    if (request.statement() instanceof SqlStatement.CompactTable compact
-        && compact.erasesDeletedRows()) {
-      erasures.put(compact.table(), request);
-    }
     if (!isKeyLookedUp) {
       var _ = becomesRepeat();
     }
-    return fingerprint.addingInput(request, writeOrSkip(request));
+    StatementReply reply = writeOrSkip(request);
+    noteErasure(request);
+    return fingerprint.addingInput(request, reply);
+  }
+
+  private void noteErasure(StatementRequest done) {
+    if (done.statement() instanceof SqlStatement.CompactTable compact
+        && compact.erasesDeletedRows()) {
+      erasures.put(compact.table(), done.jobSettings());
+    } else if (done.statement() instanceof SqlStatement.ChangeSchema change
+        && change.command() instanceof SchemaCommand.RenameObject rename
+        && erasures.containsKey(rename.name())) {
+      erasures.put(rename.newName(), erasures.remove(rename.name()));
+    }
   }
 
   private StatementReply writeOrSkip(StatementRequest request) {

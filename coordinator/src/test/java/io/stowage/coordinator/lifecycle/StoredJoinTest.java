@@ -321,13 +321,28 @@ class StoredJoinTest extends InMemoryClusterTestBase {
   @ValueSource(
       strings = {
         "BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; COMMIT",
-        "ALTER TABLE shipments RENAME TO old; DELETE FROM old WHERE id = 7; ALTER TABLE old COMPACT"
+        "ALTER TABLE shipments RENAME TO old; DELETE FROM old WHERE id = 7; ALTER TABLE old COMPACT",
+        "ALTER TABLE shipments SET PARTITIONED BY HASH (id) PARTITIONS 3; ALTER TABLE shipments RENAME TO old; COMMIT; DELETE FROM old WHERE id = 7; ALTER TABLE old COMPACT",
+        "BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ALTER TABLE shipments RENAME TO old; ALTER TABLE old RENAME TO older; COMMIT",
+        "CREATE SCHEMA yard; BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ALTER TABLE shipments SET SCHEMA yard; COMMIT",
+        "BEGIN; DELETE FROM legs; ALTER TABLE legs COMPACT; ALTER TABLE legs RENAME TO old; COMMIT; ALTER TABLE old RENAME TO legs"
       })
   void thePartnersRowsAreErasedAlsoInATransactionOrUnderAnotherName(String erasure) {
     client.run(ADD);
     client.run(erasure);
 
     assertThat(cluster.manifest("legs").part(new TablePart.InLayout("by_depot")).files()).isEmpty();
+  }
+
+  @Test
+  void compactingAnotherTableSparesAJoinThatCanBecomeCurrentAgain() {
+    client.run(ADD);
+    client.run("ALTER TABLE shipments RENAME TO old");
+    client.run("CREATE TABLE other AS SELECT 1 AS k");
+    client.run("ALTER TABLE other COMPACT");
+    client.run("ALTER TABLE old RENAME TO shipments");
+
+    assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
   }
 
   @Test

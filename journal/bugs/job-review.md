@@ -14,10 +14,10 @@
 **Tests.** `TaskRecoveryTest.aSecondRunThatGivesOtherRowsEndsTheAttempt` is as strict: it needs a lost output, which one failed fetch no longer causes, and it checks the same.
 Three leads had been fixed without a test. Each now has one, which fails without its fix. No promise is weaker.
 
-**Open.** A stored join [keeps the deleted rows of a partner that has been both renamed and given another layout](job-compact-misses-renamed-rewritten-partner.md).
+**Fixed since.** A stored join [kept the deleted rows of a partner that has been both renamed and given another layout](job-compact-misses-renamed-rewritten-partner.md).
 
 **Leads, read from the code and not reproduced.**
-- The files that one task wrote into an unpartitioned table can get different second holders. If their writer is then lost, repair need not bring them together, and COMPACT fails with 53000 until the table is rewritten.
+- The files of one task could end up without a common holder. That was confirmed, and [is fixed](job-compact-files-share-no-holder.md).
 - Two workers that are wrongly declared dead at once can make a job a suspect. That costs time, and fails nothing by itself.
-- Any exception in `SecondLayoutChooser` ends its round. No cause of one is known.
+- Any exception in `SecondLayoutChooser` ends its round. This is cleared: the chooser is a pure function, and the next round starts from a fresh reading. A demand counts only for the very version of the table that it was made for, so the one cause that was found, a table replaced between two readings, lasts one round. No answer or promise depends on it.
 - A healthy task that uses no processor time for a minute is copied, and counts against its worker. That costs work, and changes no answer.

@@ -7,12 +7,14 @@ import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -135,6 +137,7 @@ public final class ReplicaRepairFinder {
     for (TableVersion version : versionSet.versions()) {
       for (FilesToKeep kept :
           filesToKeep(version, newer.isEmpty() && versionSet.current().isPresent())) {
+        Map<List<?>, List<WorkerId>> holdersOfRuns = new HashMap<>();
         kept.files()
             .map(versionSet::group, this::storedFile)
             .filter(file -> !file.sources().isEmpty())
@@ -143,7 +146,14 @@ public final class ReplicaRepairFinder {
                     newer.stream()
                         .noneMatch(other -> other.has(file.group().attempt, file.index())))
             .map(file -> hasVectors ? withVectors(versionSet, file) : List.of(file))
-            .forEach(files -> repairs.addAll(repairs(kept, files, obstacles)));
+            .forEach(
+                files ->
+                    repairs.addAll(
+                        repairs(
+                            kept,
+                            files,
+                            holdersToFollow(kept, files.getFirst(), holdersOfRuns),
+                            obstacles)));
       }
       newer.add(version);
     }
@@ -184,12 +194,29 @@ public final class ReplicaRepairFinder {
     return Stream.concat(Stream.of(file), vectors).toList();
   }
 
+  /**
+   * The holders around which a file that may be anywhere is kept. What one task wrote into one
+   * partition follows its first file, since only a worker that has it all can compact it.
+   */
+  private static List<WorkerId> holdersToFollow(
+      FilesToKeep kept, StoredFile stored, Map<List<?>, List<WorkerId>> holdersOfRuns) {
+    List<WorkerId> own = stored.group().holders(stored.index());
+    if (!kept.current()
+        || !(kept.layout().partitioning() instanceof TablePartitioning.Unpartitioned)) {
+      return own;
+    }
+    DataFile file = stored.group().file(stored.index());
+    return holdersOfRuns.computeIfAbsent(
+        List.of(file.id().attempt(), file.id().task(), file.partition(), file.subpartition()),
+        _ -> own);
+  }
+
   /** The repairs of one data file and its deletion vectors. */
   private List<RankedRepair> repairs(
-      FilesToKeep kept, List<StoredFile> files, RepairObstacles obstacles) {
+      FilesToKeep kept, List<StoredFile> files, List<WorkerId> holders, RepairObstacles obstacles) {
     Predicate<WorkerId> refuses =
         worker -> files.stream().anyMatch(file -> file.isKeptFrom(worker, obstacles));
-    UsualGoal usual = usualGoal(kept, files);
+    UsualGoal usual = usualGoal(kept, files, holders);
     ReplicaGoal goal =
         usual.goal().reached() || usual.goal().wanted().stream().noneMatch(refuses)
             ? usual.goal()
@@ -233,9 +260,8 @@ public final class ReplicaRepairFinder {
     return files.stream().map(StoredFile::sources).toList();
   }
 
-  private UsualGoal usualGoal(FilesToKeep kept, List<StoredFile> files) {
+  private UsualGoal usualGoal(FilesToKeep kept, List<StoredFile> files, List<WorkerId> holders) {
     StoredFile data = files.getFirst();
-    List<WorkerId> holders = data.group().holders(data.index());
     List<List<WorkerId>> sources = sourcesOf(files);
     Optional<List<WorkerId>> declared =
         kept.current()

@@ -17,6 +17,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -188,6 +189,31 @@ class ReplicaTrackerTest {
           .containsExactlyInAnyOrderElementsOf(
               topology.placement().homeOfSlice(slices, i).members());
     }
+  }
+
+  @Test
+  void theFilesOfOneTaskAreBroughtTogetherSoThatTheyCanBeCompacted() {
+    s.join(spec(5, "m5"), List.of());
+    catalog.call(new MembershipCatalogCommand.Rebalance(0));
+    CatalogTestDriver.RunningJob job = s.start("t");
+    DataFile first = CatalogTestDriver.file(job, 0, RoutingInterval.ALL, w(0), w(1), w(2));
+    DataFile second =
+        new DataFile(
+            new FileId(job.attempt(), 0, 1),
+            RoutingInterval.ALL,
+            0,
+            10,
+            100,
+            0,
+            List.of(w(3), w(4), w(5)));
+    s.commit(job, new TableChange.Replace(CatalogTestDriver.unpartitioned(first, second)));
+    repair();
+    repair();
+
+    assertThat(s.files("t"))
+        .hasSize(2)
+        .allSatisfy(file -> assertThat(file.holders()).hasSameElementsAs(first.holders()));
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs()).isEmpty();
   }
 
   @Test

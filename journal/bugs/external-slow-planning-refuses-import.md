@@ -10,4 +10,4 @@
 
 **Test.** The script, which stays: it needs a slow store.
 
-**Cost.** A first attempt over more than 900 files can still be refused because its coordinator is busy or paused. A job that must never be needs the option, or its columns declared.
+A first attempt could still be refused because its coordinator was busy, which was [fixed later](external-busy-machine-refuses-import.md).

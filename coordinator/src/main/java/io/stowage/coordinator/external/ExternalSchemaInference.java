@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
@@ -47,6 +49,12 @@ final class ExternalSchemaInference {
    * If so few are slow to open, that is the fault of the store or the machine, and not the query's.
    */
   private static final int ALWAYS_OPENED_FILES = 900;
+
+  /**
+   * An idle machine opens about so many in time. Up to here only a slow store has a query refused,
+   * and never a coordinator that is busy or was paused.
+   */
+  private static final int FILES_OF_AN_IDLE_MACHINE = 20_000;
 
   /** The text of all CSV files together from which types are inferred, besides a batch of each. */
   private static final long SAMPLE_BYTES = 16 << 20;
@@ -93,6 +101,8 @@ final class ExternalSchemaInference {
   private final boolean isText;
   private final Map<String, InferredColumn> columns = new LinkedHashMap<>();
   private final Set<StoredObject> unsplittable = new HashSet<>();
+  private final AtomicLong quickestNanos = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicInteger cachedFiles = new AtomicInteger();
   private int files;
   private long rows;
   private long bytes;
@@ -147,7 +157,8 @@ final class ExternalSchemaInference {
     if (wanted > ALWAYS_OPENED_FILES
         && files > SAMPLED_FILES
         && spent.compareTo(TIME_TO_JUDGE) > 0
-        && spent.multipliedBy(wanted).dividedBy(files).compareTo(PLANNING_TIME) > 0) {
+        && spent.multipliedBy(wanted).dividedBy(files).compareTo(PLANNING_TIME) > 0
+        && (wanted > FILES_OF_AN_IDLE_MACHINE || isStoreTooSlowFor(wanted))) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "looking for columns in the %,d files from %s on would take more than %d s; %s, or name fewer files with a glob or a subfolder%s"
@@ -162,10 +173,21 @@ final class ExternalSchemaInference {
     }
   }
 
-  private static ExternalFileSummary summary(ObjectStore store, CacheKey key) {
+  /** Load only ever adds to the time of a request, so the quickest shows the store's own pace. */
+  private boolean isStoreTooSlowFor(int wanted) {
+    double rounds = (double) (wanted - cachedFiles.get()) / FILES_AT_ONCE;
+    long quickest = quickestNanos.get();
+    return quickest != Long.MAX_VALUE && rounds * quickest > PLANNING_TIME.toNanos();
+  }
+
+  private ExternalFileSummary summary(ObjectStore store, CacheKey key) {
     ExternalFileSummary summary = SUMMARIES.getIfPresent(key);
-    if (summary == null) {
+    if (summary != null) {
+      cachedFiles.incrementAndGet();
+    } else {
+      long start = nanos.getAsLong();
       summary = ExternalFileSummary.read(store, key.file(), key.format(), key.sampleBytes());
+      quickestNanos.accumulateAndGet(nanos.getAsLong() - start, Math::min);
       if (!key.file().version().isEmpty()) {
         SUMMARIES.put(key, summary);
       }

@@ -21,6 +21,15 @@ public final class ListingLimit {
    */
   private static final int ALWAYS_LISTED_FILES = 10_000;
 
+  /**
+   * An idle machine lists about so many in time. Up to here only a slow store has a query refused,
+   * and never a coordinator that is busy or was paused.
+   */
+  private static final int FILES_OF_AN_IDLE_MACHINE = 100_000;
+
+  /** As many as S3 lists in one answer. */
+  private static final int PAGE = 1000;
+
   private static final Duration PLANNING_TIME = Duration.ofSeconds(3);
 
   /** The rest is left for planning the query. */
@@ -29,12 +38,18 @@ public final class ListingLimit {
   private final LongSupplier nanos;
   private final long start;
   private final String advice;
+  private long pages;
+  private long pageStart;
+
+  /** Load only ever adds to the time of a page, so the quickest shows the store's own pace. */
+  private long quickestPage = Long.MAX_VALUE;
 
   /** Starts the clock. {@code advice} says how to name fewer files. */
   public ListingLimit(LongSupplier nanos, String advice) {
     this.nanos = nanos;
     this.start = nanos.getAsLong();
     this.advice = advice;
+    this.pageStart = start;
   }
 
   /** Throws if listing must stop, after it has seen some files and kept some of those. */
@@ -44,7 +59,14 @@ public final class ListingLimit {
       throw exceeded(
           "%s has more than %,d files that the query may need".formatted(table, MOST_FILES), "");
     }
-    if (seen > ALWAYS_LISTED_FILES && nanos.getAsLong() - start > LISTING_TIME.toNanos()) {
+    long now = nanos.getAsLong();
+    if (seen / PAGE > pages) {
+      quickestPage = Math.min(quickestPage, (now - pageStart) / (seen / PAGE - pages));
+      pages = seen / PAGE;
+      pageStart = now;
+    }
+    long spent = seen > FILES_OF_AN_IDLE_MACHINE ? now - start : pages * quickestPage;
+    if (seen > ALWAYS_LISTED_FILES && spent > LISTING_TIME.toNanos()) {
       throw exceeded(
           "%s has more than %,d files, which cannot be planned in %d s"
               .formatted(table, seen - 1, PLANNING_TIME.toSeconds()),

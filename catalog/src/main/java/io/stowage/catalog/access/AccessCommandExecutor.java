@@ -3,12 +3,14 @@ package io.stowage.catalog.access;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.Location;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,16 +35,19 @@ public final class AccessCommandExecutor {
   private final AccessControl accessControl;
   private final ObjIntConsumer<String> requireShareOfGrants;
   private final LongFunction<JobRecord> jobs;
+  private final Supplier<Stream<JobRecord>> unfinishedJobs;
   private final BiConsumer<JobRecord, JobFailure> cancel;
 
   public AccessCommandExecutor(
       AccessControl accessControl,
       ObjIntConsumer<String> requireShareOfGrants,
       LongFunction<JobRecord> jobs,
+      Supplier<Stream<JobRecord>> unfinishedJobs,
       BiConsumer<JobRecord, JobFailure> cancel) {
     this.accessControl = accessControl;
     this.requireShareOfGrants = requireShareOfGrants;
     this.jobs = jobs;
+    this.unfinishedJobs = unfinishedJobs;
     this.cancel = cancel;
   }
 
@@ -229,7 +235,31 @@ public final class AccessCommandExecutor {
           .filter(name -> !name.equals(BuiltInUsers.PUBLIC))
           .forEach(this::existing);
     }
+    unfinishedJobs.get().forEach(job -> requireStillReachable(job, command));
     accessControl.locations().execute(command);
+  }
+
+  /** Only its location can show what became of a publication. */
+  private static void requireStillReachable(JobRecord job, AccessCommand.LocationCommand command) {
+    Optional<Publication> stranded =
+        job.publication()
+            .filter(
+                started ->
+                    switch (command) {
+                      case AccessCommand.DropLocation drop ->
+                          !drop.cascade() && drop.name().equals(started.location());
+                      case AccessCommand.CreateLocation(Location location, boolean replace) ->
+                          replace
+                              && location.name().equals(started.location())
+                              && !location.contains(started.url());
+                      case AccessCommand.ChangeLocationGrants _ -> false;
+                    });
+    if (stranded.isPresent()) {
+      throw error(
+          SqlState.OBJECT_IN_USE,
+          "job %d is publishing in location \"%s\"; wait until it has ended, or if its store is gone for good, give it up with DROP LOCATION ... CASCADE"
+              .formatted(job.id(), stranded.get().location()));
+    }
   }
 
   private void cancel(CatalogUser actor, JobRecord job) {

@@ -41,7 +41,7 @@ public final class LocationRegistry {
     switch (command) {
       case AccessCommand.CreateLocation(Location location, boolean replace) ->
           create(location, replace);
-      case AccessCommand.DropLocation(String name, boolean ifExists) ->
+      case AccessCommand.DropLocation(String name, boolean ifExists, boolean _) ->
           byName.remove(ifExists ? name : existing(name).location().name());
       case AccessCommand.ChangeLocationGrants change ->
           byName.put(

@@ -235,6 +235,7 @@ final class JobCommandProcessor {
             accessControl,
             workspaces.memory()::requireRoomForGrants,
             jobStore::get,
+            () -> jobStore.unfinished().stream(),
             (other, reason) ->
                 endFromAfar(other, JobState.CANCELLED, reason, JobMetrics.NONE, now));
 

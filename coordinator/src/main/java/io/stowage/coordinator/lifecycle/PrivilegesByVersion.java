@@ -32,6 +32,11 @@ final class PrivilegesByVersion {
           new AccessCommand.GrantPrivileges(restrict(named, cluster));
       case AccessCommand.RevokePrivileges(var named) ->
           new AccessCommand.RevokePrivileges(restrict(named, cluster));
+      // An older catalog knows of no publication that could hold a location.
+      case AccessCommand.DropLocation drop
+          when drop.cascade()
+              && cluster.refresh().clusterVersion() < SoftwareRelease.PUBLICATIONS_VERSION ->
+          new AccessCommand.DropLocation(drop.name(), drop.ifExists(), false);
       default -> command;
     };
   }

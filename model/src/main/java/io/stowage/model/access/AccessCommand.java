@@ -44,7 +44,8 @@ public sealed interface AccessCommand {
 
   record CreateLocation(Location location, boolean replace) implements LocationCommand {}
 
-  record DropLocation(String name, boolean ifExists) implements LocationCommand {}
+  /** {@code cascade} gives up on the jobs that are publishing there. */
+  record DropLocation(String name, boolean ifExists, boolean cascade) implements LocationCommand {}
 
   /** GRANT or REVOKE ... ON LOCATION. */
   record ChangeLocationGrants(

@@ -44,7 +44,8 @@ final class LocationCommandParser {
   Optional<SqlStatement> statement() {
     if (verb.is("drop") && tokens.accept("location")) {
       boolean ifExists = tokens.accept("if", "exists");
-      var drop = new AccessCommand.DropLocation(tokens.name().value(), ifExists);
+      var drop =
+          new AccessCommand.DropLocation(tokens.name().value(), ifExists, tokens.accept("cascade"));
       return Optional.of(new SqlStatement.Administer(text, drop, Optional.empty()));
     }
     if (!verb.is("create")) {

@@ -6,6 +6,12 @@
 
 **Cause.** The only condition that an Iceberg catalog checks for a new table is that its name is free, and it keeps no trace of a dropped one.
 
-**Fix.** None yet; the bug is open.
+**Fix.** In a JDBC catalog the table is created under a name that is used once, and publishing renames it, which can succeed only once. A late creation makes only a provisional table, which
+its coordinator drops. The job's end drops any that a dead coordinator has left. This also keeps a new owner from creating a table again that was created and dropped before the takeover.
 
-**Test.** The script, which is expected to fail.
+**Attempt.** It is still open for REST catalogs, and the script now shows that. The same steps were considered there and rejected. Renaming is an optional part of the protocol, and a server may let a user create tables
+who can neither rename nor drop them. That shows only once the provisional table exists, and each CREATE would then leave one behind for good. The protocol has no other condition for a new table than that its name is free.
+
+**Test.** `IcebergWriteTest.aCoordinatorThatWakesDoesNotCreateADroppedTableAgain` and `aTableWhoseNameIsTakenAtTheLastMomentLeavesNothingBehind`. The script, which is expected to fail.
+
+**Cost.** Other engines can see the provisional table for a moment. It stays if its coordinator dies just then and the job never gets to publish. `Publication` has the case `IcebergRename` (version 5).

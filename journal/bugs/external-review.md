@@ -22,16 +22,14 @@ The helper of `S3LocationTest` still requires that its conditional write succeed
 | Small files that expand hugely | [A new bug](external-dictionary-copied-for-each-row.md), and [an old one](external-shared-prefixes-fill-heap.md). |
 | Two spellings of one folder, with a reader | No read was partial, but [a folder stayed unreadable](external-two-clusters-one-folder.md). |
 | Finalizing under a job | [A false definite error](external-finalizing-hides-publication.md). |
-| Other writers of a single file | [A false success, and a second delivery](external-touched-file-taken-for-output.md), which is open. |
+| Other writers of a single file | [A false success, and a second delivery](external-touched-file-taken-for-output.md). |
 | The limits on planning time | [They refused too much](external-slow-planning-refuses-import.md). The night's workloads read no external files. |
 | No hard links | [A new refusal](external-copy-needs-hard-links.md). |
 | A store that ignores conditions | [Is now refused](external-store-ignores-conditions.md). |
 | Six COPY FROMs at once with lines of 32 MB, on nodes of 640 MB | All succeeded. |
-| A paused Iceberg CREATE that wakes after its table was dropped | Creates it again: `external-iceberg-create-after-drop`, which is open. A catalog checks only that the name is free. |
+| A paused Iceberg CREATE that wakes after its table was dropped | Creates it again: `external-iceberg-create-after-drop`, which is open for REST catalogs. A catalog checks only that the name is free. |
 
 Iceberg's other commits and the listers were only read. The fixes to types, time travel, deletes and CSV were not attacked.
 
 ## Jobs that end with "may exist"
-After a restore, a dropped table, or an expired and rewritten snapshot, nothing is left that could tell. Dropping a location could be refused while a job publishes, but it is a superuser's only way
-to end a job whose store is gone for good, since CANCEL JOB cannot. So it stays. The guarantees did not name two more cases, and now do: jobs from before version 5, and a single file that cannot be read.
-The second is narrower now in a file system. In S3 it would need the same record in the catalog as `external-taken-file-published-again`.
+[Three of the six cases have been fixed since](external-may-exist.md), and the others cannot be.

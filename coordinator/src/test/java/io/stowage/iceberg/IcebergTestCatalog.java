@@ -25,7 +25,9 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
@@ -79,6 +81,20 @@ public final class IcebergTestCatalog implements AutoCloseable {
 
   public Table table(String name) {
     return connection.catalog().loadTable(TableIdentifier.parse(name));
+  }
+
+  public List<String> tablesIn(String namespace) {
+    try {
+      return connection.catalog().listTables(Namespace.of(namespace)).stream()
+          .map(TableIdentifier::name)
+          .toList();
+    } catch (NoSuchNamespaceException _) {
+      return List.of();
+    }
+  }
+
+  public void drop(String name) {
+    connection.catalog().dropTable(TableIdentifier.parse(name), false);
   }
 
   /** The current data files, by their partitions. */

@@ -3,6 +3,7 @@ package io.stowage.iceberg;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
+import io.stowage.storage.objectstore.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -25,8 +27,11 @@ import org.apache.iceberg.util.SnapshotUtil;
  * often.
  *
  * <p>Its snapshot's summary names the job, and it goes ahead only on top of a history in which no
- * snapshot does, and from which none since {@code baseSnapshot} has been expired. Iceberg swaps its
- * metadata only if that history is still current, so a job's rows appear at most once.
+ * snapshot does, and from which none has been expired since the table was looked at. Iceberg swaps
+ * its metadata only if that history is still current, so a job's rows appear at most once.
+ *
+ * <p>Others may expire that snapshot and rewrite its files. So the commit also gives the table a
+ * property, which a later commit removes once the description is gone, and with it the job.
  *
  * @param job a text that all attempts of one job share, and no other job has
  * @param filePrefix the start of the URLs of the data files
@@ -43,6 +48,9 @@ public record IcebergCommit(
     String description) {
   private static final String JOB = "stowage.job";
   private static final String ATTEMPT = "stowage.attempt";
+
+  /** With the attempt, names the property whose value is the URL of the description. */
+  private static final String COMMITTED = "stowage.committed.";
 
   /** How one try at a commit ended. */
   public sealed interface Outcome {
@@ -81,21 +89,25 @@ public record IcebergCommit(
   /** Tries once to add the files, which must be visible already. */
   public Outcome tryCommit() {
     try (CatalogConnection connection = CatalogConnection.open(name.location())) {
-      return recorded().orElseGet(() -> commit(connection));
+      Optional<Table> found = name.pin();
+      return recorded(found).orElseGet(() -> commit(connection, found));
     } catch (RuntimeException e) {
       return new Outcome.Refused(name.translate(e));
     }
   }
 
-  /** Throws only before it has sent anything. */
-  private Outcome commit(CatalogConnection connection) {
+  /**
+   * Throws only before it has sent anything. The description is read after the table was found
+   * without the commit, and so shows that its property cannot have been removed by then.
+   */
+  private Outcome commit(CatalogConnection connection, Optional<Table> found) {
     Optional<CommitDescription> described = CommitDescription.read(name.location(), description);
     if (described.isEmpty()) {
       return new Outcome.Impossible(name.error(SqlState.UNDEFINED_FILE, "lacks " + description));
     }
     Transaction transaction;
     try {
-      transaction = prepare(connection, described.get());
+      transaction = prepare(connection, described.get(), currentSnapshotOf(found));
     } catch (RuntimeException e) {
       return recorded().orElseThrow(() -> e);
     }
@@ -107,7 +119,8 @@ public record IcebergCommit(
     }
   }
 
-  private Transaction prepare(CatalogConnection connection, CommitDescription described) {
+  private Transaction prepare(
+      CatalogConnection connection, CommitDescription described, long seen) {
     Transaction transaction;
     if (tableId.isEmpty()) {
       transaction = described.creator(name).stage(connection, Optional.of(described.folder()));
@@ -123,10 +136,28 @@ public record IcebergCommit(
             .newAppend()
             .set(JOB, job)
             .set(ATTEMPT, attempt())
-            .validateWith(history -> snapshotOf(job, history).isEmpty() && reachesBase(history));
+            .validateWith(history -> snapshotOf(job, history).isEmpty() && reaches(seen, history));
     described.files(transaction.table()).forEach(append::appendFile);
     append.commit();
+    UpdateProperties marks = transaction.updateProperties().set(COMMITTED + attempt(), description);
+    transaction.table().properties().entrySet().stream()
+        .filter(mark -> mark.getKey().startsWith(COMMITTED) && isOfEndedJob(mark.getValue()))
+        .forEach(mark -> marks.remove(mark.getKey()));
+    marks.commit();
     return transaction;
+  }
+
+  private boolean isOfEndedJob(String otherDescription) {
+    try {
+      return ObjectStore.of(name.location()).find(otherDescription).isEmpty();
+    } catch (StowageException _) {
+      // It may lie under another location, whose commits will remove it.
+      return false;
+    }
+  }
+
+  static long currentSnapshotOf(Optional<Table> table) {
+    return table.map(Table::currentSnapshot).map(Snapshot::snapshotId).orElse(0L);
   }
 
   /**
@@ -156,7 +187,10 @@ public record IcebergCommit(
 
   /** The outcome that the table shows, unless the commit is still to be made. */
   private Optional<Outcome> recorded() {
-    Optional<Table> found = name.pin();
+    return recorded(name.pin());
+  }
+
+  private Optional<Outcome> recorded(Optional<Table> found) {
     Optional<Snapshot> own = found.flatMap(table -> snapshotOf(job, table.snapshots()));
     if (own.isPresent()) {
       return Optional.of(
@@ -167,26 +201,25 @@ public record IcebergCommit(
     if (!tableId.isEmpty() && found.filter(table -> idOf(table).equals(tableId)).isEmpty()) {
       return Optional.of(new Outcome.Forgotten(replaced()));
     }
-    if (found.isPresent() && !reachesBase(SnapshotUtil.currentAncestors(found.get()))) {
-      return Optional.of(
-          hasOwnFile(found.get())
-              ? new Outcome.Committed()
-              : new Outcome.Forgotten(
-                  name.error(
-                      SqlState.SERIALIZATION_FAILURE,
-                      "had snapshots expired while the job committed")));
+    if (found.filter(this::hasExpiredCommit).isPresent()) {
+      return Optional.of(new Outcome.Committed());
     }
     return tableId.isEmpty()
         ? found.map(_ -> new Outcome.Impossible(name.alreadyExists()))
         : Optional.empty();
   }
 
-  /** Whether the ancestors of a snapshot include all that were made after the base. */
-  private boolean reachesBase(Iterable<Snapshot> history) {
-    boolean reaches = baseSnapshot == 0;
+  private boolean hasExpiredCommit(Table table) {
+    return table.properties().containsKey(COMMITTED + attempt())
+        || (!reaches(baseSnapshot, SnapshotUtil.currentAncestors(table)) && hasOwnFile(table));
+  }
+
+  /** Whether the ancestors of a snapshot include all that were made after a base. */
+  private static boolean reaches(long base, Iterable<Snapshot> history) {
+    boolean reaches = base == 0;
     for (Snapshot snapshot : history) {
       Long parent = snapshot.parentId();
-      if (snapshot.snapshotId() == baseSnapshot || parent == null || parent == baseSnapshot) {
+      if (snapshot.snapshotId() == base || parent == null || parent == base) {
         return true;
       }
       reaches = false;

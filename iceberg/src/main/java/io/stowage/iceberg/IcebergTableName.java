@@ -57,6 +57,11 @@ public record IcebergTableName(Location location, String path) {
         });
   }
 
+  /** The id of the table that has this name now. */
+  public Optional<String> findId() {
+    return pin().map(IcebergCommit::idOf);
+  }
+
   Table pinExisting() {
     return pin().orElseThrow(() -> error(SqlState.UNDEFINED_TABLE, "does not exist"));
   }
@@ -65,7 +70,7 @@ public record IcebergTableName(Location location, String path) {
     return error(SqlState.DUPLICATE_TABLE, "already exists; append to it with INSERT");
   }
 
-  StowageException error(SqlState state, String problem) {
+  public StowageException error(SqlState state, String problem) {
     return new StowageException(state, "Iceberg table \"%s\" %s".formatted(this, problem));
   }
 

@@ -8,7 +8,6 @@ import io.stowage.model.plan.LogicalWrite;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 
@@ -84,18 +83,21 @@ public final class IcebergWrite {
     return folder;
   }
 
-  /** Writes down what is to be committed, so that another coordinator could commit it too. */
-  public IcebergCommit describe(List<WrittenObject> files, String job) {
+  /**
+   * Writes down what is to be committed, so that another coordinator could commit it too. A new
+   * table may be given another name.
+   */
+  public IcebergCommit describe(List<WrittenObject> files, String job, IcebergTableName under) {
     CommitDescription.of(
             target.table(), files.stream().map(new WrittenFileConverter(target)::convert))
         .write(name.location(), descriptionUrl());
     Optional<Table> current = creates ? Optional.empty() : name.pin();
     return new IcebergCommit(
-        name,
+        under,
         job,
         urlPrefix(),
         creates ? "" : IcebergCommit.idOf(target.table()),
-        current.map(Table::currentSnapshot).map(Snapshot::snapshotId).orElse(0L),
+        IcebergCommit.currentSnapshotOf(current),
         descriptionUrl());
   }
 }

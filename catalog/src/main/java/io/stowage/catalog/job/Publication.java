@@ -18,8 +18,10 @@ public sealed interface Publication {
    *
    * @param token names the pending file
    * @param replacedVersion that of the file which was at the URL before; empty if there was none
+   * @param witness names a second pending file, which is never published; empty if there is none
    */
-  record SingleFile(String location, String url, long rows, String token, String replacedVersion)
+  record SingleFile(
+      String location, String url, long rows, String token, String replacedVersion, String witness)
       implements Publication {}
 
   /**
@@ -47,4 +49,27 @@ public sealed interface Publication {
       long baseSnapshot,
       String description)
       implements Publication {}
+
+  /**
+   * A new Iceberg table, which is complete and has yet to get its name.
+   *
+   * @param commit that which has created it under a provisional name
+   */
+  record IcebergRename(IcebergSnapshot commit, String table, String tableId)
+      implements Publication {
+    @Override
+    public String location() {
+      return commit.location();
+    }
+
+    @Override
+    public String url() {
+      return commit.url();
+    }
+
+    @Override
+    public long rows() {
+      return commit.rows();
+    }
+  }
 }

@@ -31,6 +31,7 @@ public final class CopyToSink implements ExternalSink {
   private final String id = UUID.randomUUID().toString().substring(24);
 
   private List<WrittenObject> files = List.of();
+  private String witness = "";
 
   /**
    * Fails at once if the folder is taken, or its store cannot fence a publication.
@@ -76,15 +77,26 @@ public final class CopyToSink implements ExternalSink {
     if (files.isEmpty()) {
       files = written.isEmpty() ? emptyFile() : written;
     }
-    return Optional.of(
-        copy.isSingleFile()
-            ? new Publication.SingleFile(
-                target.location().name(),
-                copy.url(),
-                rows(),
-                Iterables.getOnlyElement(files).token(),
-                FilePublication.versionAt(store, copy.url()))
-            : ofFolder());
+    if (!copy.isSingleFile()) {
+      return Optional.of(ofFolder());
+    }
+    String version = FilePublication.versionAt(store, copy.url());
+    if (witness.isEmpty()) {
+      witness = FilePublication.newWitness(store, Iterables.getOnlyElement(files));
+    }
+    return Optional.of(ofFile(version).file());
+  }
+
+  private FilePublication ofFile(String replacedVersion) {
+    return new FilePublication(
+        new Publication.SingleFile(
+            target.location().name(),
+            copy.url(),
+            rows(),
+            files.getFirst().token(),
+            replacedVersion,
+            witness),
+        store);
   }
 
   private Publication.Folder ofFolder() {
@@ -105,29 +117,24 @@ public final class CopyToSink implements ExternalSink {
 
   @Override
   public StartedPublication.Outcome publish(Runnable requireOwner) {
-    if (!copy.isSingleFile()) {
-      return new FolderPublication(ofFolder(), store, job, requireOwner)
-          .publish(files, copy.overwrite());
-    }
-    store.publish(copy.url(), files.getFirst().token());
-    return StartedPublication.Outcome.PUBLISHED;
+    return copy.isSingleFile()
+        ? ofFile("").publish()
+        : new FolderPublication(ofFolder(), store, job, requireOwner)
+            .publish(files, copy.overwrite());
   }
 
   @Override
   public void abandon() {
-    // All its files are still pending.
+    if (copy.isSingleFile() && !files.isEmpty()) {
+      ConcurrentFileActions.cleanUp(ofFile("")::discard);
+    }
   }
 
-  /** The pending files of a single URL do not say whose they are, so only the known one goes. */
+  /** The pending files of a single URL are for the job's next owner to settle. */
   @Override
   public void discardPending() {
-    ConcurrentFileActions.cleanUp(
-        () -> {
-          if (copy.isSingleFile()) {
-            files.forEach(file -> store.discard(file.url(), file.token()));
-          } else {
-            store.discardPending(folder.partPrefix(id));
-          }
-        });
+    if (!copy.isSingleFile()) {
+      ConcurrentFileActions.cleanUp(() -> store.discardPending(folder.partPrefix(id)));
+    }
   }
 }

@@ -28,6 +28,6 @@ public interface ExternalSink {
   /** Frees what was prepared, when it is certain that nobody will publish it. */
   void abandon();
 
-  /** Frees whatever has been written and is still pending. It is called after publishing too. */
+  /** Frees what is still pending, unless settling needs it. It is called after publishing too. */
   void discardPending();
 }

@@ -3,13 +3,32 @@ package io.stowage.coordinator.external;
 import io.stowage.catalog.job.Publication;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.objectstore.ObjectStore;
 
-/** One file appears in one step, which its token allows only once. */
+/**
+ * One file appears in one step, which its token allows only once. So every owner of the job tries
+ * to publish the same token.
+ *
+ * <p>Others may take the file away as soon as it has appeared, or write their own, so the URL does
+ * not show what happened. A pending file that is gone has either appeared or been discarded, and a
+ * second pending file, the witness, tells which: it is discarded first, and whatever clears away
+ * pending files takes it too.
+ */
 record FilePublication(Publication.SingleFile file, ObjectStore store)
     implements StartedPublication {
   /** For a link that leads outside the location, or credentials that may only write. */
   private static final String UNREADABLE = "unreadable";
+
+  /** Returns the token of a new witness, or nothing if the store does not show the file. */
+  static String newWitness(ObjectStore store, WrittenObject file) {
+    String witness = store.prepare(file.url(), new byte[0]);
+    if (store.isPending(file.url(), file.token())) {
+      return witness;
+    }
+    var _ = store.discard(file.url(), witness);
+    return "";
+  }
 
   /** What {@link Publication.SingleFile#replacedVersion} is for a URL. */
   static String versionAt(ObjectStore store, String url) {
@@ -27,24 +46,64 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     return store.find(url).map(found -> found.size() + " " + found.version()).orElse("");
   }
 
-  /**
-   * The version decides only if the pending file is gone, since others may have touched the file.
-   * No other job can have published at the URL meanwhile. A store that gives equal bytes one
-   * version may hide that the file appeared, but then nothing has changed either.
-   */
+  Outcome publish() {
+    store.publish(file.url(), file.token());
+    return Outcome.PUBLISHED;
+  }
+
   @Override
   public Outcome settle() {
-    if (store.discard(file.url(), file.token())) {
-      return Outcome.INTERRUPTED;
+    try {
+      return publish();
+    } catch (StowageException e) {
+      if (store.isPending(file.url(), file.token())) {
+        return withdraw(e);
+      }
+    }
+    if (!file.witness().isEmpty() && store.isPending(file.url(), file.witness())) {
+      return Outcome.PUBLISHED;
     }
     if (file.replacedVersion().equals(UNREADABLE)) {
       return new Outcome.Unknowable(
           new StowageException(
               SqlState.INSUFFICIENT_PRIVILEGE,
-              "publishing was interrupted, and %s could not be read".formatted(file.url())));
+              "the pending files of %s were deleted, and it could not be read"
+                  .formatted(file.url())));
     }
-    return readVersion(store, file.url()).equals(file.replacedVersion())
-        ? Outcome.INTERRUPTED
-        : Outcome.PUBLISHED;
+    return outcomeSince(file.replacedVersion());
+  }
+
+  /** An earlier request may yet publish the file, which only reading it would show. */
+  private Outcome withdraw(StowageException refusal) {
+    if (file.replacedVersion().equals(UNREADABLE)) {
+      throw refusal;
+    }
+    String version = readVersion(store, file.url());
+    if (!store.isPending(file.url(), file.token())) {
+      throw refusal;
+    }
+    return discard() ? Outcome.INTERRUPTED : outcomeSince(version);
+  }
+
+  /** A store that gives equal bytes one version may hide the file, but then nothing has changed. */
+  private Outcome outcomeSince(String version) {
+    return readVersion(store, file.url()).equals(version) ? Outcome.INTERRUPTED : Outcome.PUBLISHED;
+  }
+
+  /** Returns true only if that shows that the file has never appeared. */
+  boolean discard() {
+    discardWitness();
+    return store.discard(file.url(), file.token());
+  }
+
+  private void discardWitness() {
+    if (!file.witness().isEmpty()) {
+      var _ = store.discard(file.url(), file.witness());
+    }
+  }
+
+  @Override
+  public void forget() {
+    ConcurrentFileActions.cleanUp(this::discardWitness);
   }
 }

@@ -24,23 +24,18 @@ final class IcebergPublication implements StartedPublication {
   private final ObjectStore store;
   private final Runnable requireOwner;
 
-  IcebergPublication(IcebergCommit commit, Runnable requireOwner) {
-    this.commit = commit;
-    this.store = ObjectStore.of(commit.name().location());
-    this.requireOwner = requireOwner;
-  }
-
   IcebergPublication(
       Publication.IcebergSnapshot recorded, Location location, String job, Runnable requireOwner) {
-    this(
+    this.store = ObjectStore.of(location);
+    this.requireOwner = requireOwner;
+    this.commit =
         new IcebergCommit(
             new IcebergTableName(location, recorded.table()),
             job,
             recorded.url(),
             recorded.tableId(),
             recorded.baseSnapshot(),
-            recorded.description()),
-        requireOwner);
+            recorded.description());
   }
 
   /** The first tries, before which no commit can be on its way. It throws once one may be. */

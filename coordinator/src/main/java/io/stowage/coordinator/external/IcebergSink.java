@@ -3,6 +3,8 @@ package io.stowage.coordinator.external;
 import io.stowage.catalog.job.Publication;
 import io.stowage.iceberg.IcebergCommit;
 import io.stowage.iceberg.IcebergWrite;
+import io.stowage.iceberg.ProvisionalTable;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.ExternalSource;
@@ -11,6 +13,7 @@ import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The files that an attempt writes to an Iceberg table. They first appear in the store, where no
@@ -23,7 +26,12 @@ public final class IcebergSink implements ExternalSink {
   private final String urlPrefix;
   private final String job;
   private final ObjectStore store;
-  private Optional<IcebergCommit> commit = Optional.empty();
+  private final Optional<ProvisionalTable> provisional;
+
+  /** A cancelled job does not wait for its preparation, but abandoning that must. */
+  private final ReentrantLock preparing = new ReentrantLock();
+
+  private Optional<Publication> prepared = Optional.empty();
 
   /** {@code partitionColumns} are as in {@link ExternalOutput}. */
   public IcebergSink(IcebergWrite write, List<Integer> partitionColumns, String job) {
@@ -35,6 +43,7 @@ public final class IcebergSink implements ExternalSink {
     this.urlPrefix = write.urlPrefix();
     this.job = job;
     this.store = ObjectStore.of(location);
+    this.provisional = ProvisionalTable.beside(write.name(), job).filter(_ -> write.creates());
   }
 
   @Override
@@ -45,31 +54,63 @@ public final class IcebergSink implements ExternalSink {
 
   @Override
   public Optional<Publication> prepare(List<WrittenObject> files) {
-    if (write.creates() || !files.isEmpty()) {
-      ConcurrentFileActions.forEach(files, file -> store.publish(file.url(), file.token()));
-      commit = Optional.of(write.describe(files, job));
+    preparing.lock();
+    try {
+      if (write.creates() || !files.isEmpty()) {
+        ConcurrentFileActions.forEach(files, file -> store.publish(file.url(), file.token()));
+        prepared = Optional.of(publicationOf(files));
+      }
+      return prepared;
+    } finally {
+      preparing.unlock();
     }
-    return commit.map(
-        it ->
-            new Publication.IcebergSnapshot(
-                target.location().name(),
-                urlPrefix,
-                files.stream().mapToLong(WrittenObject::rows).sum(),
-                it.name().path(),
-                it.tableId(),
-                it.baseSnapshot(),
-                it.description()));
+  }
+
+  private Publication publicationOf(List<WrittenObject> files) {
+    IcebergCommit commit =
+        write.describe(files, job, provisional.map(ProvisionalTable::name).orElse(write.name()));
+    var snapshot =
+        new Publication.IcebergSnapshot(
+            target.location().name(),
+            urlPrefix,
+            files.stream().mapToLong(WrittenObject::rows).sum(),
+            commit.name().path(),
+            commit.tableId(),
+            commit.baseSnapshot(),
+            commit.description());
+    if (provisional.isEmpty()) {
+      return snapshot;
+    }
+    if (commit.tryCommit() instanceof IcebergCommit.Outcome.Failure failure) {
+      throw failure.error();
+    }
+    String id =
+        commit
+            .name()
+            .findId()
+            .orElseThrow(() -> commit.name().error(SqlState.SERIALIZATION_FAILURE, "was dropped"));
+    return new Publication.IcebergRename(snapshot, write.name().path(), id);
   }
 
   @Override
   public StartedPublication.Outcome publish(Runnable requireOwner) {
-    return new IcebergPublication(commit.orElseThrow(), requireOwner).publish();
+    Publication publication = prepared.orElseThrow();
+    Location location = write.name().location();
+    return publication instanceof Publication.IcebergSnapshot snapshot
+        ? new IcebergPublication(snapshot, location, job, requireOwner).publish()
+        : StartedPublication.of(publication, location, job, requireOwner).settle();
   }
 
   @Override
   public void abandon() {
-    ConcurrentFileActions.cleanUp(() -> store.delete(write.descriptionUrl()));
-    IcebergPublication.deleteFiles(store, urlPrefix);
+    preparing.lock();
+    try {
+      ConcurrentFileActions.cleanUp(() -> provisional.ifPresent(ProvisionalTable::drop));
+      ConcurrentFileActions.cleanUp(() -> store.delete(write.descriptionUrl()));
+      IcebergPublication.deleteFiles(store, urlPrefix);
+    } finally {
+      preparing.unlock();
+    }
   }
 
   @Override

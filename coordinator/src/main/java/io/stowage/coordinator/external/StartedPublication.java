@@ -44,6 +44,8 @@ public interface StartedPublication {
           new FolderPublication(folder, ObjectStore.of(location), job, requireOwner);
       case Publication.IcebergSnapshot snapshot ->
           new IcebergPublication(snapshot, location, job, requireOwner);
+      case Publication.IcebergRename rename ->
+          new IcebergRenamePublication(rename, location, job, requireOwner);
     };
   }
 

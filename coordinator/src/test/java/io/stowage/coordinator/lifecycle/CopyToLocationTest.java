@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -236,6 +237,15 @@ class CopyToLocationTest extends ExternalFilesTestBase {
         () -> assertThat(file.toFile().setLastModified(0)).isTrue(), other -> other.run(at(copy)));
     assertThat(run(copy)).isEqualTo("COPY 1");
     assertThat(file).hasContent("new");
+  }
+
+  @Test
+  void aFileThatAConsumerTookBeforeTheTakeoverIsNotPublishedAgain() throws IOException {
+    takeOverOncePublished(() -> assertThat(lake.resolve("one.csv").toFile().delete()).isTrue());
+    assertThat(run("COPY t TO '@/one.csv'")).isEqualTo("COPY 1000");
+    InMemoryTestCluster.eventually(() -> Objects.requireNonNull(lake.toFile().list()).length == 0);
+    assertThat(client.lastJob("state, retries")).isEqualTo("done|0");
+    assertThat(namesIn("")).isEmpty();
   }
 
   @Test

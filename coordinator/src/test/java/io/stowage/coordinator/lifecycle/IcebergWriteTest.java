@@ -366,8 +366,85 @@ class IcebergWriteTest extends IcebergClusterTestBase {
         });
     assertThat(client.error(CREATE)).startsWith("40003");
     String job = client.lastJob("id");
-    admin.run("DROP LOCATION lake");
+    assertThat(admin.error("DROP LOCATION lake")).startsWith("55006").contains(job);
+    assertThat(admin.error("CREATE OR REPLACE LOCATION lake '/elsewhere'")).startsWith("55006");
+    admin.run("DROP LOCATION lake CASCADE");
     InMemoryTestCluster.eventually(
         () -> admin.run("SELECT error FROM system.jobs WHERE id = " + job).contains("may exist"));
+  }
+
+  /** With or without the job's rows, the table's history is gone and its files are others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobAppendsOnceAlthoughItsTableIsRewrittenAndItsSnapshotsExpire(boolean hasCommitted) {
+    client.run(CREATE);
+    onNextCommit(
+        commit -> {
+          if (hasCommitted) {
+            commit.run();
+          }
+          cluster.connect().run("CREATE TABLE lake.db.copy AS SELECT * FROM lake.db.t");
+          lake.table("db.t").newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+          cluster.connect().run("INSERT INTO lake.db.t SELECT * FROM lake.db.copy");
+          lake.table("db.t").expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+          throw new IllegalStateException("the answer is lost");
+        });
+    assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
+    assertThat(client.run(COUNT)).isEqualTo("150");
+    client.run(APPEND);
+    assertThat(lake.table("db.t").properties().keySet())
+        .filteredOn(key -> key.startsWith("stowage."))
+        .hasSize(1);
+  }
+
+  private void reachTheCatalogByJdbc() {
+    admin.run(
+        "CREATE OR REPLACE LOCATION lake '%s' WITH (catalog 'jdbc', catalog_uri '%s')"
+            .formatted(warehouse, lake.jdbcUri()));
+  }
+
+  /** The first coordinator is paused just before or just after the catalog has its publication. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCoordinatorThatWakesDoesNotCreateADroppedTableAgain(boolean isRecorded) {
+    reachTheCatalogByJdbc();
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    String create = "SET job_key = 'k'; " + CREATE;
+    AtomicReference<List<String>> tables = new AtomicReference<>();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (!(request instanceof JobCatalogCommand.StartPublishing)) {
+            return call.get();
+          }
+          cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+          Object reply = isRecorded ? call.get() : null;
+          cluster
+              .catalog()
+              .call(
+                  new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+          other.tick();
+          other.connect("ann").run(create);
+          InMemoryTestCluster.eventually(() -> lake.tablesIn("db").equals(List.of("t")));
+          tables.set(lake.tablesIn("db"));
+          lake.drop("db.t");
+          return reply == null ? call.get() : reply;
+        };
+    assertThat(client.run(create)).isEqualTo("SELECT 100");
+    assertThat(tables.get()).containsExactly("t");
+    assertThat(lake.tablesIn("db")).isEmpty();
+  }
+
+  @Test
+  void aTableWhoseNameIsTakenAtTheLastMomentLeavesNothingBehind() throws IOException {
+    reachTheCatalogByJdbc();
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.StartPublishing.class,
+            () -> cluster.connect().run(CREATE.replace("100", "7")));
+    assertThat(client.error(CREATE)).startsWith("42P07");
+    assertThat(lake.tablesIn("db")).containsExactly("t");
+    assertTableHas(7, 1);
   }
 }

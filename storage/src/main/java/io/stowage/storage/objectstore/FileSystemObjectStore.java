@@ -185,6 +185,11 @@ final class FileSystemObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean isPending(String url, String token) {
+    return find(folderOf(url) + "/" + token).isPresent();
+  }
+
+  @Override
   public boolean discard(String url, String token) {
     return deleteIfExists(folderOf(url) + "/" + token);
   }

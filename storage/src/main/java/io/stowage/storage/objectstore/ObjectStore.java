@@ -44,6 +44,9 @@ public interface ObjectStore {
   /** As {@link #publish}, unless there is a file. Of several that try at once, one gets true. */
   boolean publishIfAbsent(String url, String token);
 
+  /** Whether a finished file has been neither published nor discarded. */
+  boolean isPending(String url, String token);
+
   /**
    * Frees one unpublished file, if it is still there. It can then never appear. Returns true only
    * if that shows that it never has.

@@ -186,6 +186,28 @@ final class S3ObjectStore implements ObjectStore {
         .multipartUpload(upload -> upload.parts(parts));
   }
 
+  /** Credentials that may only write can still add a part, which publishing leaves out. */
+  @Override
+  public boolean isPending(String url, String token) {
+    List<String> lines = token.lines().toList();
+    String id = lines.getFirst();
+    try {
+      return uploadsFrom(url).stream().anyMatch(upload -> upload.uploadId().equals(id));
+    } catch (StowageException e) {
+      if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE) {
+        throw e;
+      }
+      return succeeds(
+          "write",
+          url,
+          key ->
+              client.uploadPart(
+                  it -> it.bucket(bucket).key(key).uploadId(id).partNumber(lines.size()),
+                  RequestBody.empty()),
+          Set.of(NOT_FOUND));
+    }
+  }
+
   /** A store may accept the abort of an upload that it has completed. */
   @Override
   public boolean discard(String url, String token) {
@@ -195,19 +217,20 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void discardPending(String prefix) {
-    List<MultipartUpload> uploads =
-        request(
-            "list",
-            prefix,
-            key ->
-                client
-                    .listMultipartUploadsPaginator(it -> it.bucket(bucket).prefix(key))
-                    .uploads()
-                    .stream()
-                    .filter(
-                        it -> it.key().startsWith(key) && it.key().indexOf('/', key.length()) < 0)
-                    .toList());
-    uploads.forEach(upload -> abort(urlOf(upload.key()), upload.uploadId()));
+    uploadsFrom(prefix).forEach(upload -> abort(urlOf(upload.key()), upload.uploadId()));
+  }
+
+  private List<MultipartUpload> uploadsFrom(String prefix) {
+    return request(
+        "list",
+        prefix,
+        key ->
+            client
+                .listMultipartUploadsPaginator(it -> it.bucket(bucket).prefix(key))
+                .uploads()
+                .stream()
+                .filter(it -> it.key().startsWith(key) && it.key().indexOf('/', key.length()) < 0)
+                .toList());
   }
 
   private void abort(String url, String uploadId) {

@@ -1,0 +1,183 @@
+package io.stowage.coordinator.external;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.catalog.job.Publication;
+import io.stowage.coordinator.external.StartedPublication.Outcome;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.Location;
+import io.stowage.model.external.WrittenObject;
+import io.stowage.storage.objectstore.ObjectReader;
+import io.stowage.storage.objectstore.ObjectStore;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Settles a COPY to one file, in a file system and in a real S3 server, while others use its URL.
+ */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class FilePublicationTest {
+  @Parameter boolean inS3;
+  private S3TestServer server;
+  private ObjectStore store;
+  private String url;
+
+  @BeforeEach
+  void openStore(@TempDir Path root) throws Exception {
+    server = new S3TestServer(root.resolve("s3"));
+    Location location =
+        inS3
+            ? server.location("bucket")
+            : new Location("lake", "file://" + root.toRealPath(), Map.of());
+    store = ObjectStore.of(location);
+    url = location.url() + "/one.csv";
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void aFileThatWasTakenAwayHasBeenPublished() {
+    Publication.SingleFile file = prepare(store);
+    store.publish(url, file.token());
+    store.delete(url);
+    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.PUBLISHED);
+    assertThat(store.find(url)).isEmpty();
+  }
+
+  @Test
+  void anotherWritersFileIsNotTakenForTheJobsOwn() {
+    Publication.SingleFile file = prepare(store);
+    write("another's");
+    assertThat(new FilePublication(file, refusing("publish")).settle())
+        .isEqualTo(Outcome.INTERRUPTED);
+    assertThat(read()).isEqualTo("another's");
+  }
+
+  @Test
+  void aFileWhosePendingFilesWereClearedAwayHasNotBeenPublished() {
+    Publication.SingleFile file = prepare(store);
+    store.discardPending(url);
+    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.INTERRUPTED);
+    assertThat(store.find(url)).isEmpty();
+  }
+
+  @Test
+  void aFileThatCannotBeReadGetsADefiniteOutcome() {
+    ObjectStore writeOnly = refusing("find");
+    Publication.SingleFile file = prepare(writeOnly);
+    assertThatThrownBy(() -> new FilePublication(file, refusing("find", "publish")).settle())
+        .hasMessage("refused");
+    for (int owner = 0; owner < 2; owner++) {
+      assertThat(new FilePublication(file, writeOnly).settle()).isEqualTo(Outcome.PUBLISHED);
+      assertThat(read()).isEqualTo("new");
+    }
+  }
+
+  /** An owner whom the store may refuse is stopped before each request, and another settles. */
+  @Test
+  void anOwnerThatDiesOrIsPausedAtAnyStepDoesNoHarm() {
+    for (boolean isRefused : List.of(false, true)) {
+      for (boolean wakes : List.of(false, true)) {
+        int step = 0;
+        while (isStoppedAt(step, isRefused, wakes)) {
+          step++;
+        }
+        assertThat(step).isPositive();
+      }
+    }
+  }
+
+  private boolean isStoppedAt(int step, boolean isRefused, boolean wakes) {
+    write("old");
+    Publication.SingleFile file = prepare(store);
+    AtomicInteger left = new AtomicInteger(step);
+    List<Outcome> outcomes = new ArrayList<>();
+    ObjectStore stepwise =
+        intercepting(
+            request -> {
+              if (left.getAndDecrement() == 0) {
+                outcomes.add(new FilePublication(file, store).settle());
+                assertThat(read()).isEqualTo(outcomes.contains(Outcome.PUBLISHED) ? "new" : "old");
+                write("later");
+              }
+              if ((left.get() < 0 && !wakes) || (isRefused && request.equals("publish"))) {
+                throw refusal();
+              }
+            });
+    try {
+      var _ = new FilePublication(file, stepwise).settle();
+    } catch (StowageException _) {
+      // It has lost its job, so its own outcome does not count.
+    }
+    if (!outcomes.isEmpty()) {
+      assertThat(read()).as("after step %d", step).isEqualTo("later");
+    }
+    return !outcomes.isEmpty();
+  }
+
+  private Publication.SingleFile prepare(ObjectStore seen) {
+    String token = store.prepare(url, "new".getBytes(UTF_8));
+    String witness =
+        FilePublication.newWitness(seen, new WrittenObject(url, token, 1, 3, List.of(), List.of()));
+    return new Publication.SingleFile(
+        "lake", url, 1, token, FilePublication.versionAt(seen, url), witness);
+  }
+
+  private void write(String text) {
+    store.publish(url, store.prepare(url, text.getBytes(UTF_8)));
+  }
+
+  private String read() {
+    try (ObjectReader reader = store.open(store.find(url).orElseThrow())) {
+      return new String(reader.read(0, (int) reader.object().size()), UTF_8);
+    }
+  }
+
+  private ObjectStore refusing(String... requests) {
+    return intercepting(
+        request -> {
+          if (List.of(requests).contains(request)) {
+            throw refusal();
+          }
+        });
+  }
+
+  private static StowageException refusal() {
+    return new StowageException(SqlState.INSUFFICIENT_PRIVILEGE, "refused");
+  }
+
+  private ObjectStore intercepting(Consumer<String> before) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              before.accept(method.getName());
+              try {
+                return method.invoke(store, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}

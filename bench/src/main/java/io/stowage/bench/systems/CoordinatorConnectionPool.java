@@ -25,6 +25,7 @@ public final class CoordinatorConnectionPool implements AutoCloseable {
   private static final String SOCKET_TIMEOUT_SECONDS = "60";
 
   private static final String LOGIN_SECONDS = "10";
+  private static final int MOST_FIRST_LOGINS = 6;
 
   private final List<URI> coordinators;
   private final String setUp;
@@ -35,11 +36,11 @@ public final class CoordinatorConnectionPool implements AutoCloseable {
     T apply(Connection connection) throws SQLException, E;
   }
 
-  /** Runs {@code setUp} on each new connection. Fails at once if no coordinator answers. */
+  /** Runs {@code setUp} on each new connection. Fails at once if every coordinator refuses. */
   public CoordinatorConnectionPool(List<URI> coordinators, String setUp) throws SQLException {
     this.coordinators = List.copyOf(coordinators);
     this.setUp = setUp;
-    idle.add(openAny());
+    idle.add(openFirst());
   }
 
   /**
@@ -78,6 +79,21 @@ public final class CoordinatorConnectionPool implements AutoCloseable {
   private static boolean execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return statement.execute(sql);
+    }
+  }
+
+  /** Both sides of the first login run cold code, which on a busy machine can outlast the timeout. */
+  private Connection openFirst() throws SQLException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return openAny();
+      } catch (SQLException e) {
+        // The driver gives a refused connection the same state, but with a cause.
+        boolean timedOut = "08001".equals(e.getSQLState()) && e.getCause() == null;
+        if (!timedOut || tries == MOST_FIRST_LOGINS) {
+          throw e;
+        }
+      }
     }
   }
 

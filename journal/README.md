@@ -428,14 +428,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### First
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
-- `NetworkFaultsTest` failed once, at 5a7aedfd: a keyed transaction got 40001 after its client had timed out. 4e8c25d9 closes such a race, and the test has passed once since.
-  The failed run's record was not kept, so we have not confirmed that this was its cause.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
 - To be tidied: `JobCommandProcessor` (575 lines) and `ExpressionAstBuilder` (495) should be split, and `Draft`, `Uninterrupted`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's recorded run ended as failed, because of the five timeouts below. Four of them remain.
-- `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
-  for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.
+- `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
 - **[The run on 1,000 machines failed](../docs/scale.md#one-thousand-machines)**, on a network with many broken links. Of 54 jobs, 41 failed or did not pass their check, and the reasons were not
@@ -478,7 +475,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Not started
 - The Spark engine.
-- On the code as fixed: 200 jobs on 80 workers with cut links, 100,000 queries of the SQL fuzzer, the long `bench faults`, 10,000 simulated seeds, all planted bugs, `scripts/large-catalog` at full size,
+- On the code as fixed: 100,000 queries of the SQL fuzzer, the long `bench faults`, 10,000 simulated seeds, all planted bugs, `scripts/large-catalog` at full size,
   and a comparison of TPC-H's and TPC-DS's plans with those of 9b87dbd5. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
 - The `*-review` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
 
@@ -548,6 +545,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Tests
 - The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
-- Two clusters with `--port 0` once chose the same port. That run compared with 9615486, which is older than the shared counter of ports and is the probable cause. This is not confirmed.
-- Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.
 - Of the 27 planted bugs, the 24 of the fuzzers and the simulation are caught. The three for real clusters compile, but have not been run against the present code.

@@ -82,7 +82,9 @@ public final class CoordinatorConnectionPool implements AutoCloseable {
     }
   }
 
-  /** Both sides of the first login run cold code, which on a busy machine can outlast the timeout. */
+  /**
+   * Both sides of the first login run cold code, which on a busy machine can outlast the timeout.
+   */
   private Connection openFirst() throws SQLException {
     for (int tries = 1; ; tries++) {
       try {

@@ -1,21 +1,25 @@
 """Chooses the workloads of a run, sets them up, and keeps their clients at work."""
 import os
 
-from access import Intruder, Revoked
+from access import CREDENTIAL, Intruder, Revoked
+from borrowed import S3
 from client import PASSWORD, Client
 from layouts import Foreign, Pages, Reuse
 from meaning import Names, Values
-from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap
+from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn
 
 
 class Workloads:
     def __init__(self, shared, lake, only):
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
-        self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(lake, 'folder'), Export(lake, 'file.parquet')]
-        only_when_named = [Heavy(), Ordered(), Iceberg(), Values(), Names(), Pages(), Reuse(), Foreign(lake), Revoked(), Intruder(lake)]
+        self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet')]
+        only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Revoked(), Intruder(lake),
+                           Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet')]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
-        only = only + ['ledger'] if self.sessions else only
+        self.churns = 'churn' in (only or [])
+        self.bucket = S3() if any(each.name.startswith('s3-') for each in self.all) else None
+        only = only + ['ledger'] if self.sessions or self.churns else only
         self.active = [each for each in self.all if not only or each.name in only]
         self.crowd = 3 if only else 1
 
@@ -23,6 +27,9 @@ class Workloads:
         admin, ann = Client(self.shared, 'setup', 'admin'), Client(self.shared, 'setup')
         statements = [(admin, sql) for sql in (f"CREATE USER ann PASSWORD '{PASSWORD}'", f"CREATE USER eve PASSWORD '{PASSWORD}'",
                                                f"CREATE LOCATION lake 'file://{self.lake}'", 'GRANT ALL ON LOCATION lake TO ann')] + [(ann, 'CREATE SCHEMA yard')]
+        if self.bucket:
+            options = f"endpoint 'http://127.0.0.1:{self.bucket.server.server_port}', access_key_id 'id', secret_access_key '{CREDENTIAL}'"
+            statements += [(admin, f"CREATE LOCATION b 's3://b' WITH ({options})"), (admin, 'GRANT ALL ON LOCATION b TO ann')]
         for workload in self.all:
             if name := {'iceberg': 'ice', 'foreign': 'other'}.get(workload.name):
                 os.makedirs(folder := f'{self.lake}-{workload.name}', exist_ok=True)
@@ -39,7 +46,7 @@ class Workloads:
 
     def start(self):
         for workload in self.active:
-            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'iceberg': 2, 'revoked': 4}.get(workload.name, 1)):
+            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2}.get(workload.name, 1)):
                 self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann')), workload.write_one, workload.pause / self.crowd)
             for n in range((2 if workload.name in ('orders', 'ledger') else 1) * self.crowd):
                 self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, .8 / self.crowd)
@@ -50,6 +57,8 @@ class Workloads:
                              lambda client, of=workload: client.other(of.maintain(client.random), object=of.name, upkeep=True), 5 / self.crowd)
         for n in range(4 * (self.ledger in self.active)):
             self._repeat(Client(self.shared, f'slow writer {n}', rude=.1), lambda c: self.ledger.write_one(c, c.random.choice(['slow transaction', 'slow temporary'])), 1)
+        for n in range(2 * self.churns):
+            self._repeat(Client(self.shared, f'churner {n}'), churn, 1)
         if self.sessions:
             for n in range(4):
                 self._repeat(Client(self.shared, f'sessions writer {n}'), self.sessions.write_one, .4)

@@ -1,4 +1,5 @@
 """Sequences whose model is a real PostgreSQL. It also decides which of their statements must fail, and with which code."""
+from client import step
 from workloads import Sequence, change, layout, series
 
 TEXTS = ['', ' ', 'a,b', 'say "no"', 'back\\slash', '\\N', '\\.', 'two\nlines', 'tab\there', 'cr\rhere', 'NULL', 'é', '\U0001f69a', '\uffff', 'end ', "it's"]
@@ -29,6 +30,19 @@ class Values(Sequence):
               'PARTITIONED BY HASH (f) SORTED BY (f)'), (f'INSERT INTO vt {rows(1, 1500)}', '')]
     # The sum of DOUBLEs must be the exact one, rounded once.
     twins = {'SELECT sum(g) FROM vt': 'SELECT sum(g::bigint)::float8 FROM vt', 'SELECT t, sum(g) FROM vt GROUP BY t': 'SELECT t, sum(g::bigint)::float8 FROM vt GROUP BY t'}
+
+    def __init__(self, lake):
+        self.lake = lake
+
+    def read_one(self, client, sql=None, **options):
+        """Some readings go by way of a file."""
+        if options or client.random.random() < .9:
+            return super().read_one(client, sql, **options)
+        url = f"{self.lake}/values/{next(client.history.ids)}{client.random.choice(['', '.parquet', '.csv.gz'])}"
+        columns = 'id bigint, d numeric(9, 3), f double, g double, s text, t text, at timestamptz, u uuid, y bytea, r real'
+        back = f"read_csv('{url}', header => false, columns => '{columns}')" if 'csv' in url else f"read_parquet('{url}')"
+        op = client.begin('read', sql='SELECT * FROM vt', how='exported', planner='aware', model='sequence', object=self.name, ordered=False, absent=[], outside=True)
+        return client.send(op, [step(f"COPY vt TO '{url}'", snapshot=True), step(f'SELECT * FROM {back}', answer=True)])
 
     def queries(self, random):
         key = random.choice(self.KEYS[1:])

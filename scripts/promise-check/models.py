@@ -2,11 +2,12 @@
 import contextlib
 import hashlib
 import io
-import os
 import re
 import sqlite3
-import sys
 
+import psycopg2
+
+from borrowed import postgres
 from history import digest
 
 
@@ -58,8 +59,7 @@ class Sqlite:
 
 class Postgres:
     def __init__(self, url, setup):
-        import psycopg2
-        self.connection, self.error = psycopg2.connect(url, client_encoding='UTF8'), psycopg2.Error
+        self.connection = psycopg2.connect(url, client_encoding='UTF8')
         as_sent = psycopg2.extensions.new_type(tuple(psycopg2.extensions.string_types), 'AS_SENT', lambda value, _: value)
         psycopg2.extensions.register_type(as_sent, self.connection)
         self.cursor = self.connection.cursor()
@@ -74,7 +74,7 @@ class Postgres:
             if keep:
                 self.connection.commit()
             return self.cursor.rowcount
-        except self.error as error:
+        except psycopg2.Error as error:
             raise Refused(error.pgcode) from None
         finally:
             self.connection.rollback()
@@ -89,7 +89,7 @@ class Postgres:
                 else:
                     self.cursor.execute(sql)
                     self.answers[sql] = digest(self.cursor.fetchall(), ordered)
-            except self.error as error:
+            except psycopg2.Error as error:
                 self.answers[sql] = error.pgcode
             self.connection.rollback()
         return self.answers[sql] == (read.code or read.sending['in_order' if ordered else 'any_order'])
@@ -100,7 +100,5 @@ def model_of(setup):
     if setup.get('engine') != 'postgres':
         yield Sqlite(setup['twin'])
         return
-    sys.path.append(os.path.join(os.path.dirname(__file__), '../bugs'))
-    from harness import postgres
     with postgres() as url:
         yield Postgres(url, setup['twin'])

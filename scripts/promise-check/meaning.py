@@ -99,7 +99,7 @@ class Names(Sequence):
 
     def write_one(self, client):
         """What exists is only a hint, which makes most statements valid."""
-        self.relations = [f'{schema}.{name}' for schema, name, _ in client.other(self.LISTING).get('rows', [])] or self.relations
+        self.relations = [f'{schema}.{name}' for schema, name, _ in client.other(self.LISTING).get('rows', [])]
         self.schemas = [name for name, in client.other("SELECT nspname FROM pg_namespace WHERE nspname IN ('n1', 'n2', 'n3')").get('rows', [])] or self.schemas
         super().write_one(client)
 
@@ -149,4 +149,4 @@ class Names(Sequence):
                                f'DELETE FROM {table} WHERE id % 50 = {n}'])]
 
     def maintain(self, random):
-        return f'ALTER TABLE {random.choice(self.relations)} COMPACT'
+        return f'ALTER TABLE {random.choice(self.relations or ["n1.t1"])} COMPACT'

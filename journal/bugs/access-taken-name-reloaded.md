@@ -6,8 +6,6 @@
 
 **Cause.** The catalog compared her rights only with the tables that the job had pinned.
 
-**Fix.** The coordinator begins such a job, and one that reads STDIN, with the purpose `RELOAD`. The catalog refuses its commit if the table then belongs to another user who is no superuser.
+**Fix.** At first such jobs were refused kind by kind. [One rule](access-taken-name-still-replaced.md) now covers them all.
 
 **Test.** `TakenNamesTest.norIsHerTableReplacedByOneWithRowsFromElsewhere`.
-
-**Cost.** `JobPurpose.RELOAD` needs cluster version 5. A superuser who means to reload an ordinary user's table from files uses TRUNCATE and INSERT, or drops it.

@@ -62,8 +62,7 @@ public final class AccessCommandExecutor {
                   create.name(), create.password(), create.superuser(), job.id(), create.limits()));
       case AccessCommand.AlterUser alter -> alter(actor, alter);
       case AccessCommand.DropUser drop -> drop(actor, drop);
-      case AccessCommand.SetOwner change ->
-          accessControl.owners.put(change.table(), newOwner(actor, change));
+      case AccessCommand.SetOwner change -> setOwner(actor, change);
       case AccessCommand.GrantPrivileges(AccessCommand.Privileges privileges) ->
           grant(actor, privileges);
       case AccessCommand.RevokePrivileges(AccessCommand.Privileges privileges) ->
@@ -82,6 +81,14 @@ public final class AccessCommandExecutor {
       var _ = newOwner(actor, change);
     }
     command.changedPrivileges().ifPresent(privileges -> expandGrants(actor, privileges).close());
+  }
+
+  /** Anybody else can name only herself, and that must not confirm her claim to the name. */
+  private void setOwner(CatalogUser actor, AccessCommand.SetOwner change) {
+    String owner = newOwner(actor, change);
+    if (actor.superuser()) {
+      accessControl.setOwner(change.table(), owner);
+    }
   }
 
   private String newOwner(CatalogUser actor, AccessCommand.SetOwner change) {

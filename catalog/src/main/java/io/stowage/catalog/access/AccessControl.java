@@ -29,14 +29,19 @@ import java.util.stream.Stream;
  * StorageKeys keys}.
  */
 public final class AccessControl {
-  /** The owner of a table. A table without such a record belongs to the admin. */
-  public record TableOwnership(String table, String owner) {}
+  /**
+   * The owner of a table. A table without such a record belongs to the admin.
+   *
+   * @param claimed whether an ordinary user chose its name, and no superuser has confirmed its
+   *     owner since. See {@link #claimantAgainst}.
+   */
+  public record TableOwnership(String table, String owner, boolean claimed) {}
 
   public static final int MAX_GRANTS = 100_000;
 
   private final LocationRegistry locations = new LocationRegistry();
   final NavigableMap<String, CatalogUser> users = new TreeMap<>();
-  final Map<String, String> owners = new TreeMap<>();
+  private final Map<String, TableOwnership> owners = new TreeMap<>();
   final NavigableSet<TableGrant> grants = new TreeSet<>();
   private final Predicate<String> tableExists;
 
@@ -47,7 +52,7 @@ public final class AccessControl {
       Predicate<String> tableExists) {
     this.users.put(BuiltInUsers.ADMIN, CatalogUser.ADMIN);
     users.forEach(user -> this.users.put(user.name(), user));
-    owners.forEach(each -> this.owners.put(each.table(), each.owner()));
+    owners.forEach(each -> this.owners.put(each.table(), each));
     this.grants.addAll(grants);
     this.tableExists = tableExists;
   }
@@ -57,9 +62,7 @@ public final class AccessControl {
   }
 
   public List<TableOwnership> owners() {
-    return owners.entrySet().stream()
-        .map(each -> new TableOwnership(each.getKey(), each.getValue()))
-        .toList();
+    return List.copyOf(owners.values());
   }
 
   public List<TableGrant> grants() {
@@ -83,7 +86,12 @@ public final class AccessControl {
   }
 
   public String ownerOf(String table) {
-    return owners.getOrDefault(table, BuiltInUsers.ADMIN);
+    return ownership(table).owner();
+  }
+
+  private TableOwnership ownership(String key) {
+    TableOwnership found = owners.get(key);
+    return found == null ? new TableOwnership(key, BuiltInUsers.ADMIN, false) : found;
   }
 
   /** Throws unless the user has all the required privileges. */
@@ -122,32 +130,33 @@ public final class AccessControl {
   }
 
   /**
-   * Throws if replacing another user's table would give that user rows that she may not read.
-   * Anybody could otherwise create the table that a superuser's job is going to replace.
-   *
-   * @param hasOtherRows whether the table is to get rows from elsewhere than these inputs
+   * The other user who took this name, if there is one. CREATE with IF NOT EXISTS or OR REPLACE
+   * never settles for her object: its sender goes on as if he had made it, and what he then puts
+   * into it would be hers. A superuser's object will do, since she may read everything anyway.
    */
-  public void requireOwnerMayRead(
-      UserIdentity writer, String table, List<String> inputs, boolean hasOtherRows) {
-    if (!exists(table) || ownerOf(table).equals(writer.name())) {
-      return;
+  public Optional<String> claimantAgainst(String user, String key) {
+    return Optional.of(ownership(key))
+        .filter(TableOwnership::claimed)
+        .map(TableOwnership::owner)
+        .filter(owner -> !owner.equals(user) && !isSuperuser(owner));
+  }
+
+  public static StowageException claimed(ObjectKind kind, String name, String claimant) {
+    return new StowageException(
+        SqlState.INSUFFICIENT_PRIVILEGE,
+        "%s belongs to \"%s\", who took that name first; choose another name or, if it is the one that you mean, have a superuser confirm it with ALTER %s ... OWNER TO %s"
+            .formatted(kind.describe(name), claimant, kind.name(), SqlIdentifiers.quote(claimant)));
+  }
+
+  /** Notes that a user has given an object its name. */
+  public void noteNamedBy(String user, String key) {
+    if (!isSuperuser(user)) {
+      owners.put(key, new TableOwnership(key, ownerOf(key), true));
     }
-    CatalogUser owner = find(ownerOf(table)).orElseThrow();
-    Optional<String> closed =
-        inputs.stream()
-            .filter(input -> !mayRead(owner.principal(), input))
-            .findFirst()
-            .map(input -> "may not read \"%s\"".formatted(StorageKeys.nameOf(input)))
-            .or(
-                () ->
-                    Optional.of("would get all that is loaded into it")
-                        .filter(_ -> hasOtherRows && !owner.superuser()));
-    if (closed.isPresent()) {
-      throw new StowageException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "table \"%s\" belongs to \"%s\", who %s; drop it first or, to hand these rows over, use TRUNCATE and INSERT"
-              .formatted(StorageKeys.nameOf(table), owner.name(), closed.get()));
-    }
+  }
+
+  private boolean isSuperuser(String name) {
+    return find(name).filter(CatalogUser::superuser).isPresent();
   }
 
   public boolean mayRead(UserIdentity user, String table) {
@@ -181,12 +190,12 @@ public final class AccessControl {
     if (change instanceof TableChange.Drop) {
       forget(table);
     } else if (!tableExists.test(table)) {
-      owners.put(table, user);
+      setOwner(table, user);
     }
   }
 
   public void setOwner(String key, String owner) {
-    owners.put(key, owner);
+    owners.put(key, new TableOwnership(key, owner, false));
   }
 
   /** Removes the owner and the grants of an object that no longer exists. */
@@ -198,7 +207,8 @@ public final class AccessControl {
   /** Gives an object the owner and the grants of another, in place of its own. */
   public void copy(String from, String to) {
     forget(to);
-    owners.put(to, ownerOf(from));
+    TableOwnership old = ownership(from);
+    owners.put(to, new TableOwnership(to, old.owner(), old.claimed()));
     List.copyOf(grantsOn(from)).forEach(grant -> grants.add(grant.on(to)));
   }
 
@@ -206,7 +216,11 @@ public final class AccessControl {
   public String describeRights(String key) {
     return grantsOn(key).stream()
         .map(grant -> SqlIdentifiers.quote(grant.grantee()) + grant.privilege())
-        .collect(Collectors.joining("", SqlIdentifiers.quote(ownerOf(key)) + ":", ""));
+        .collect(
+            Collectors.joining(
+                "",
+                SqlIdentifiers.quote(ownerOf(key)) + ":",
+                ownership(key).claimed() ? " claimed" : ""));
   }
 
   /** Whether the user may use the objects in a schema. */
@@ -276,9 +290,9 @@ public final class AccessControl {
   }
 
   public Stream<String> ownedBy(String name) {
-    return owners.entrySet().stream()
-        .filter(each -> each.getValue().equals(name))
-        .map(Map.Entry::getKey);
+    return owners.values().stream()
+        .filter(each -> each.owner().equals(name))
+        .map(TableOwnership::table);
   }
 
   boolean has(CatalogUser user, Privilege privilege, String table) {

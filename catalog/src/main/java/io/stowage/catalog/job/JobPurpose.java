@@ -8,11 +8,7 @@ public enum JobPurpose {
   SECOND_LAYOUT,
   /** It merges files. No job waits for it, and it waits for any that is rewriting the table. */
   COMPACTION,
-  /**
-   * As {@link #ORDINARY}, but it replaces the table with rows that its pinned inputs do not account
-   * for: those of files, the client or system tables, or the ones that later statements will put
-   * into an empty table. It needs cluster version 5.
-   */
+  /** Means {@link #ORDINARY}. It is no longer sent, but logs and snapshots may have it. */
   RELOAD;
 
   public boolean isForUser() {

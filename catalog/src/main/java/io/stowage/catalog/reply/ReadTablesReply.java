@@ -3,14 +3,20 @@ package io.stowage.catalog.reply;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tables and views from one state of the catalog; those asked for that do not exist are left out.
  *
  * @param closed the inputs of the views that the user may read only through them
+ * @param claimants the other ordinary users who took the names that were asked for, by name
  */
 public record ReadTablesReply(
-    List<Table> tables, long topologyVersion, List<View> views, List<String> closed) {
+    List<Table> tables,
+    long topologyVersion,
+    List<View> views,
+    List<String> closed,
+    Map<String, String> claimants) {
   public static final ReadTablesReply NOTHING =
-      new ReadTablesReply(List.of(), 0, List.of(), List.of());
+      new ReadTablesReply(List.of(), 0, List.of(), List.of(), Map.of());
 }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.table.MetadataSize;
@@ -40,14 +41,20 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       Set<String> dropped = withDependents(List.of(table), cascade);
       return () -> dropped.forEach(this::drop);
     }
-    if (!names.kindOf(table).equals(Optional.of(ObjectKind.TABLE))) {
+    boolean isNew = !names.kindOf(table).equals(Optional.of(ObjectKind.TABLE));
+    if (isNew) {
       requireFreeName(table);
+    } else if (change instanceof TableChange.Replace) {
+      requireUnclaimed(table, user.name());
     }
     Optional<ColumnChangePropagation> columns =
         change instanceof TableChange.AlterFields alter
             ? Optional.of(new ColumnChangePropagation(this, table, alter))
             : Optional.empty();
     return () -> {
+      if (isNew) {
+        noteNamed(table);
+      }
       columns.ifPresent(ColumnChangePropagation::apply);
       names.transaction().ifPresent(own -> own.noteChange(table, change));
       names.transaction().ifPresent(own -> own.noteRights(table, user));
@@ -133,6 +140,22 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     }
   }
 
+  /** Throws if anybody but the {@code expected} owner has taken the name of this object. */
+  void requireUnclaimed(String name, String expected) {
+    Optional<String> claimant =
+        names.objects().accessControl().claimantAgainst(expected, names.keyOf(name));
+    if (claimant.isPresent()) {
+      throw AccessControl.claimed(names.kindOf(name).orElseThrow(), name, claimant.get());
+    }
+  }
+
+  /** Notes that the user has created an object under this name, or renamed one to it. */
+  void noteNamed(String name) {
+    if (names.objects().hasStrictRights()) {
+      names.objects().accessControl().noteNamedBy(user.name(), names.keyOf(name));
+    }
+  }
+
   void require(String name, RequiredPrivilege.Right right) {
     new NamespaceReader(names).require(user, new RequiredPrivilege(name, right));
   }
@@ -193,6 +216,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     List<String> members = ObjectNames.isSchema(from) ? names.membersOf(from) : List.of();
     objects.copy(names.keyForChange(from), names.keyForChange(to));
     objects.remove(names.keyOf(from));
+    noteNamed(to);
     names
         .transaction()
         .ifPresentOrElse(

@@ -42,8 +42,13 @@ public record NamespaceReader(Namespace names) {
    * The keys of the tables that a statement needs, and the views that it needs.
    *
    * @param closed the inputs of those views that the user may not read directly
+   * @param claimants who else has taken the names that the statement uses
    */
-  public record RequiredObjects(List<String> tableKeys, List<View> views, List<String> closed) {}
+  public record RequiredObjects(
+      List<String> tableKeys,
+      List<View> views,
+      List<String> closed,
+      Map<String, String> claimants) {}
 
   /**
    * Finds what a statement names and, for each view that it reads, what the view names. Throws
@@ -71,6 +76,12 @@ public record NamespaceReader(Namespace names) {
       }
     }
     List<View> views = found.stream().flatMap(name -> names.view(name).stream()).toList();
+    Map<String, String> claimants = new HashMap<>();
+    for (RequiredPrivilege need : needs) {
+      accessControl()
+          .claimantAgainst(user.name(), names.keyOf(need.table()))
+          .ifPresent(claimant -> claimants.put(need.table(), claimant));
+    }
     return new RequiredObjects(
         found.stream().map(names::keyOf).toList(),
         views,
@@ -79,7 +90,8 @@ public record NamespaceReader(Namespace names) {
             .map(View.Input::relation)
             .distinct()
             .filter(input -> !accessControl().mayRead(user, names.keyOf(input)))
-            .toList());
+            .toList(),
+        claimants);
   }
 
   /** Whether a user's job may pin a table that its plan reads. */

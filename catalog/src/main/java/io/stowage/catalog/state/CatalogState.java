@@ -426,7 +426,8 @@ public final class CatalogState {
             found.stream().flatMap(table -> table.forPlanning(topology).stream()).toList(),
             topology.version(),
             required.views(),
-            required.closed());
+            required.closed(),
+            required.claimants());
   }
 
   private List<TableVersionSet> withSecondLayoutsAfter(String after) {

@@ -428,14 +428,6 @@ final class JobCommandProcessor {
     if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
       return new CommitReply.Conflict("the right to change table \"%s\" was lost".formatted(name));
     }
-    if (command.change() instanceof TableChange.Replace
-        && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
-      accessControl.requireOwnerMayRead(
-          job.submission().principal(),
-          target,
-          attempt.inputs().stream().map(JobAttempt.PinnedInput::table).toList(),
-          attempt.purpose() == JobPurpose.RELOAD);
-    }
     requireNoTransactionOver(name, job, command.change());
     Runnable updateDependents = editor.prepareFor(name, command.change());
     quotas.requireRoom(job.submission().user(), target, command.change());

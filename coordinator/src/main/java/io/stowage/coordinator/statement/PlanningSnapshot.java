@@ -76,6 +76,7 @@ public record PlanningSnapshot(
     ReadTablesReply read =
         needs.isEmpty() ? ReadTablesReply.NOTHING : catalog.call(new ReadTables(user, needs));
     TableLookup stored = TableLookup.of(read.tables());
+    TableChangeBuilder.rejectClaimedName(statement, read);
     ClusterTopology topology = topologies.apply(read.topologyVersion());
     ExternalTableResolver external = new ExternalTableResolver(catalog, user, topology);
     TableLookup tables =

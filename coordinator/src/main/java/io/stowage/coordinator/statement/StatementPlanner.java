@@ -1,7 +1,6 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -68,12 +67,6 @@ public final class StatementPlanner {
 
   /** Plans a request. A COPY FROM also brings its input. */
   public PlannedStatement plan(
-      StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
-    PlannedStatement planned = planByKind(request, input, job);
-    return targets.isReload(request.statement()) ? planned.with(JobPurpose.RELOAD) : planned;
-  }
-
-  private PlannedStatement planByKind(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     SqlStatement statement = request.statement();
     if (job.hasBegun()) {

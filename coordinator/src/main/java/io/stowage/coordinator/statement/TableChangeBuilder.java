@@ -1,8 +1,9 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.request.CatalogQuery.FindLayoutsWithSameRouting;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -18,17 +19,14 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.schema.ObjectKind;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
-import io.stowage.model.table.View;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Checks the table that a statement writes, and builds the change that Commit applies to it. */
 record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
@@ -70,23 +68,16 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     }
   }
 
-  /** Whether a statement that has been bound is a {@link JobPurpose#RELOAD}. */
-  boolean isReload(SqlStatement statement) {
-    SqlStatement subject =
-        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
-    return ifExists(subject).equals(Optional.of(SqlStatement.IfExists.REPLACE))
-        && snapshot.topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
-        && !(subject instanceof SqlStatement.CreateTableAs && readsOnlyStoredTables(subject));
-  }
-
-  private boolean readsOnlyStoredTables(SqlStatement statement) {
-    return snapshot.external().opened().isEmpty()
-        && Stream.concat(
-                statement.reads().stream(),
-                snapshot.views().stream()
-                    .flatMap(view -> view.inputs().stream())
-                    .map(View.Input::relation))
-            .noneMatch(ObjectNames::isProvidedBySystem);
+  /** IF NOT EXISTS commits nothing, so only this can tell it that the name is another user's. */
+  static void rejectClaimedName(SqlStatement statement, ReadTablesReply read) {
+    Optional<String> name =
+        ifExists(statement)
+            .filter(choice -> choice != SqlStatement.IfExists.FAIL)
+            .flatMap(_ -> statement.writes());
+    Optional<String> claimant = name.map(read.claimants()::get);
+    if (claimant.isPresent()) {
+      throw AccessControl.claimed(ObjectKind.TABLE, name.get(), claimant.get());
+    }
   }
 
   TableChange createEmpty(SqlStatement.CreateTable create) {

@@ -28,15 +28,47 @@ class TakenNamesTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void replacingHerTableGivesHerNoRowsThatSheMayNotRead() {
-    String job = "CREATE OR REPLACE TABLE pay_run AS TABLE salaries";
-    admin.run("CREATE TABLE salaries AS SELECT 777 AS amount");
-    eve.run("CREATE TABLE pay_run (amount INT)");
-    assertThat(admin.error(job)).startsWith("42501").contains("belongs to \"eve\"");
+  void noCreateSettlesForWhatSheMadeUntilASuperuserConfirmsIt() {
+    admin.run("CREATE TABLE salaries AS SELECT 777 AS amount; GRANT SELECT ON salaries TO ann");
+    eve.run(
+        """
+        CREATE TABLE pay_run (amount INT); GRANT ALL ON pay_run TO PUBLIC;
+        CREATE VIEW top AS SELECT 1 AS amount; CREATE SCHEMA pay""");
+    eve.run("ALTER TABLE pay_run OWNER TO eve");
+    List<String> jobs =
+        List.of(
+            "CREATE OR REPLACE TABLE pay_run AS TABLE salaries",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT 777 AS amount",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT * FROM salaries LIMIT 0",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT length(definition) AS amount FROM pg_views",
+            "CREATE TABLE IF NOT EXISTS pay_run (amount INT); INSERT INTO pay_run TABLE salaries",
+            "CREATE TABLE IF NOT EXISTS pay_run AS TABLE salaries",
+            "CREATE OR REPLACE VIEW top AS SELECT 777 AS amount",
+            "CREATE SCHEMA IF NOT EXISTS pay");
+    for (String job : jobs) {
+      assertThat(List.of(admin.error(job), client.error(job)))
+          .as(job)
+          .allSatisfy(error -> assertThat(error).startsWith("42501").contains("to \"eve\""));
+    }
+    assertThat(admin.error("CREATE TABLE pay_run (k INT)")).startsWith("42P07");
     assertThat(eve.run("TABLE pay_run")).isEmpty();
+    eve.run("CREATE TABLE IF NOT EXISTS pay_run (k INT); CREATE SCHEMA IF NOT EXISTS pay");
+    admin.run("CREATE SCHEMA IF NOT EXISTS pay AUTHORIZATION eve; INSERT INTO pay_run VALUES (1)");
 
-    admin.run("GRANT SELECT ON salaries TO eve; " + job);
-    assertThat(eve.run("TABLE pay_run")).isEqualTo("777");
+    admin.run(
+        """
+        ALTER TABLE pay_run OWNER TO eve; ALTER VIEW top OWNER TO eve;
+        ALTER SCHEMA pay OWNER TO eve""");
+    jobs.forEach(admin::run);
+    assertThat(eve.run("TABLE pay_run")).contains("777");
+    client.run("CREATE TABLE IF NOT EXISTS pay_run (k INT); CREATE SCHEMA IF NOT EXISTS pay");
+  }
+
+  @Test
+  void aRenameTakesANameToo() {
+    admin.run("CREATE TABLE gift (k INT); ALTER TABLE gift OWNER TO eve");
+    eve.run("BEGIN; ALTER TABLE gift RENAME TO pay_run; COMMIT");
+    assertThat(admin.error("CREATE TABLE IF NOT EXISTS pay_run (k INT)")).startsWith("42501");
   }
 
   @Test

@@ -3,7 +3,7 @@
 **Attacked, on real clusters.**
 - Views: conditions that fail on a hidden row, in joins, LATERAL, UPDATE, DELETE, MERGE and INSERT, over filtering, joining, masking and limiting views; a job's figures for right and wrong
   guesses; the layouts of copies; the system tables. They held, but for [the statistics](access-view-statistics-steer-plan.md), which is fixed.
-- Bounds: [a granted table carries those of another](access-granted-table-carries-bounds.md), which is open.
+- Bounds: [a granted table carries those of another](access-granted-table-carries-bounds.md), which was fixed later.
 - Taken names: [files, system tables, STDIN and an empty table](access-taken-name-reloaded.md) got round the fix, and no longer do. Views and schemas held. IF NOT EXISTS, and values
   written in the statement itself, [were fixed later](access-taken-name-still-replaced.md).
 - Credentials: more names of options, signed URLs and one quoted token [are now cut](access-keys-in-job-text.md). A key that is passed without a name, or put together by an expression, [is still kept](access-unnamed-keys-in-job-text.md)

@@ -131,7 +131,7 @@ public final class Optimizer {
         settings.widths(),
         settings.budget(),
         settings.transformations(),
-        settings.inheritBounds(),
+        settings.hiddenBounds(),
         settings.closedTables());
   }
 

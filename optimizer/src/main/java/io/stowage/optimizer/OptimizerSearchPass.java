@@ -1,5 +1,6 @@
 package io.stowage.optimizer;
 
+import java.util.stream.Collectors;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
@@ -72,7 +73,8 @@ final class OptimizerSearchPass {
                 reuse && settings.broadcast(),
                 feedback.unbroadcastable(),
                 feedback.bounds(),
-                settings.inheritBounds(),
+                settings.hiddenBounds().isEmpty(),
+ settings.hiddenBounds().stream().filter(table -> !settings.closedTables().contains(table)).collect(Collectors.toSet()),
                 draft.declaredSlices()));
   }
 

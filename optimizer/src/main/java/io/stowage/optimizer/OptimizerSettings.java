@@ -11,9 +11,8 @@ import java.util.Set;
  * @param trustContents whether the plan may rely on the tables' contents, such as unique keys. Any
  *     write to those tables then makes the plan stale.
  * @param budget how many alternatives the search may cost for a large job
- * @param inheritBounds whether the range bounds of a table that the plan reads may divide other
- *     rows, in an exchange or a new table. They are values of its rows, and where a row lands tells
- *     of them.
+ * @param hiddenBounds the tables whose range bounds the job's user may not know. Where a row lands
+ *     tells of them, so if there are any, no table's bounds divide other rows, in an exchange or a new table.
  * @param closedTables those that the job's user may read only through views. The values in their
  *     statistics may be those of hidden rows, and a plan that turned on whether {@code salary >
  *     777000} is likely to hold would tell the greatest salary by what it moves. So no estimate
@@ -27,7 +26,7 @@ public record OptimizerSettings(
     ExchangeWidthPolicy widths,
     long budget,
     TransformationMode transformations,
-    boolean inheritBounds,
+    Set<String> hiddenBounds,
     Set<String> closedTables) {
   public static final OptimizerSettings DEFAULT =
       new OptimizerSettings(
@@ -38,7 +37,7 @@ public record OptimizerSettings(
           ExchangeWidthPolicy.DEFAULT,
           10_000,
           TransformationMode.ON,
-          true,
+          Set.of(),
           Set.of());
 
   public OptimizerSettings with(PlannerMode other) {
@@ -50,7 +49,7 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        inheritBounds,
+        hiddenBounds,
         closedTables);
   }
 
@@ -63,7 +62,7 @@ public record OptimizerSettings(
         other,
         budget,
         transformations,
-        inheritBounds,
+        hiddenBounds,
         closedTables);
   }
 
@@ -76,7 +75,7 @@ public record OptimizerSettings(
         widths,
         budget,
         other,
-        inheritBounds,
+        hiddenBounds,
         closedTables);
   }
 
@@ -89,7 +88,7 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        inheritBounds,
+        hiddenBounds,
         closedTables);
   }
 
@@ -102,7 +101,7 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        inheritBounds,
+        hiddenBounds,
         closedTables);
   }
 
@@ -115,7 +114,7 @@ public record OptimizerSettings(
         widths,
         alternatives,
         transformations,
-        inheritBounds,
+        hiddenBounds,
         closedTables);
   }
 
@@ -128,11 +127,11 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        inheritBounds,
+        hiddenBounds,
         closedTables);
   }
 
-  public OptimizerSettings withoutInheritedBounds() {
+  public OptimizerSettings withHiddenBounds(Set<String> names) {
     return new OptimizerSettings(
         planner,
         broadcast,
@@ -141,7 +140,7 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        false,
+        names,
         closedTables);
   }
 
@@ -154,7 +153,7 @@ public record OptimizerSettings(
         widths,
         budget,
         transformations,
-        inheritBounds,
+        hiddenBounds,
         names);
   }
 }

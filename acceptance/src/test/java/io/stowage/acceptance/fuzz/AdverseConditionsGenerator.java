@@ -51,7 +51,7 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
             widths,
             budget,
             TransformationMode.ON,
-            true,
+            Set.of(),
             Set.of()),
         new AdaptiveThresholds(
             random.oneOf(3, 20, 1 << 19),

@@ -150,9 +150,7 @@ public final class AccessCommandExecutor {
           "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
               .formatted(name, StorageKeys.nameOf(owned.get())));
     }
-    accessControl.users.remove(name);
-    accessControl.locations().forgetUser(name);
-    accessControl.grants.removeIf(grant -> grant.grantee().equals(name));
+    accessControl.forgetUser(name);
   }
 
   private void grant(CatalogUser actor, AccessCommand.Privileges privileges) {

@@ -1,5 +1,6 @@
 package io.stowage.catalog.access;
 
+import io.stowage.model.table.Table;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.BuiltInUsers;
@@ -34,8 +35,10 @@ public final class AccessControl {
    *
    * @param claimed whether an ordinary user chose its name, and no superuser has confirmed its
    *     owner since. See {@link #claimantAgainst}.
+   * @param boundsKnownTo if its range bounds were taken from other tables, the user who could read
+   *     those. They are keys of rows that a GRANT on this table does not cover.
    */
-  public record TableOwnership(String table, String owner, boolean claimed) {}
+  public record TableOwnership(String table, String owner, boolean claimed, Optional<String> boundsKnownTo) {}
 
   public static final int MAX_GRANTS = 100_000;
 
@@ -91,7 +94,7 @@ public final class AccessControl {
 
   private TableOwnership ownership(String key) {
     TableOwnership found = owners.get(key);
-    return found == null ? new TableOwnership(key, BuiltInUsers.ADMIN, false) : found;
+    return found == null ? new TableOwnership(key, BuiltInUsers.ADMIN, false, Optional.empty()) : found;
   }
 
   /** Throws unless the user has all the required privileges. */
@@ -151,7 +154,7 @@ public final class AccessControl {
   /** Notes that a user has given an object its name. */
   public void noteNamedBy(String user, String key) {
     if (!isSuperuser(user)) {
-      owners.put(key, new TableOwnership(key, ownerOf(key), true));
+      owners.put(key, new TableOwnership(key, ownerOf(key), true, ownership(key).boundsKnownTo()));
     }
   }
 
@@ -161,6 +164,39 @@ public final class AccessControl {
 
   public boolean mayRead(UserIdentity user, String table) {
     return allows(user, new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT));
+  }
+
+  /** Whether a table has range bounds that reading it does not entitle the user to. */
+  public boolean hidesBoundsFrom(String user, String table) {
+    return ownership(table).boundsKnownTo().filter(known -> !known.equals(user)).isPresent()
+        && !isSuperuser(user)
+        && !user.equals(UserIdentity.SYSTEM.name());
+  }
+
+  /** A user who may know all the range bounds of a table. */
+  public String keeperOfBounds(String table) {
+    return ownership(table).boundsKnownTo().orElse(ownerOf(table));
+  }
+
+  /**
+   * Notes where the range bounds of a table that has just been changed have come from.
+   *
+   * @param mayBorrow whether the job was planned to take over other tables' bounds
+   */
+  public void recordBounds(String user, String key, TableChange change, Table table, boolean mayBorrow) {
+    TableOwnership old = ownership(key);
+    boolean borrowed = table.rangeLayouts().anyMatch(ranges -> mayBorrow || !ranges.scheme().refines(ranges.slices()));
+    Optional<String> knownTo = old.boundsKnownTo();
+    if (change instanceof TableChange.Create || change instanceof TableChange.Replace) {
+      knownTo = Optional.of(user).filter(_ -> borrowed);
+    } else if (borrowed && (change instanceof TableChange.Rewrite || change instanceof TableChange.BuildLayout)) {
+      // A table that grows borrows only from those with the same keeper, whoever sends the job.
+      boolean byKeeper = mayBorrow || user.equals(keeperOfBounds(key)) || user.equals(UserIdentity.SYSTEM.name());
+      knownTo = Optional.of(byKeeper ? keeperOfBounds(key) : BuiltInUsers.ADMIN);
+    }
+    if (!knownTo.equals(old.boundsKnownTo())) {
+      owners.put(key, new TableOwnership(key, old.owner(), old.claimed(), knownTo));
+    }
   }
 
   public boolean mayChange(UserIdentity user, String table, TableChange change) {
@@ -195,7 +231,7 @@ public final class AccessControl {
   }
 
   public void setOwner(String key, String owner) {
-    owners.put(key, new TableOwnership(key, owner, false));
+    owners.put(key, new TableOwnership(key, owner, false, ownership(key).boundsKnownTo()));
   }
 
   /** Removes the owner and the grants of an object that no longer exists. */
@@ -208,19 +244,23 @@ public final class AccessControl {
   public void copy(String from, String to) {
     forget(to);
     TableOwnership old = ownership(from);
-    owners.put(to, new TableOwnership(to, old.owner(), old.claimed()));
+    owners.put(to, new TableOwnership(to, old.owner(), old.claimed(), old.boundsKnownTo()));
     List.copyOf(grantsOn(from)).forEach(grant -> grants.add(grant.on(to)));
   }
 
   /** A text that is equal for two objects exactly if their owners and grants are. */
   public String describeRights(String key) {
+    TableOwnership ownership = ownership(key);
+    String marks =
+        (ownership.claimed() ? " claimed" : "")
+            + ownership.boundsKnownTo().map(SqlIdentifiers::quote).orElse("");
     return grantsOn(key).stream()
         .map(grant -> SqlIdentifiers.quote(grant.grantee()) + grant.privilege())
         .collect(
             Collectors.joining(
                 "",
                 SqlIdentifiers.quote(ownerOf(key)) + ":",
-                ownership(key).claimed() ? " claimed" : ""));
+                marks));
   }
 
   /** Whether the user may use the objects in a schema. */
@@ -245,7 +285,13 @@ public final class AccessControl {
             user,
             Privilege.SELECT::equals,
             key -> nameOf.apply(key).filter(_ -> mayRead(principal, key)),
-            hasSchemas));
+            hasSchemas),
+        owners.values().stream()
+            .filter(each -> each.boundsKnownTo().isPresent())
+            .map(TableOwnership::table)
+            .filter(key -> hidesBoundsFrom(user.name(), key) && mayRead(principal, key))
+            .flatMap(key -> nameOf.apply(key).stream())
+            .collect(Collectors.toSet()));
   }
 
   /**
@@ -283,6 +329,18 @@ public final class AccessControl {
     return new StowageException(
         SqlState.INVALID_AUTHORIZATION,
         "user \"%s\" has been dropped; log in as another".formatted(user.name()));
+  }
+
+  /** Removes all that a user leaves behind, which a new user of that name must not get. */
+  void forgetUser(String name) {
+    users.remove(name);
+    locations.forgetUser(name);
+    grants.removeIf(grant -> grant.grantee().equals(name));
+    owners.replaceAll(
+        (key, old) ->
+            old.boundsKnownTo().equals(Optional.of(name))
+                ? new TableOwnership(key, old.owner(), old.claimed(), Optional.of(BuiltInUsers.ADMIN))
+                : old);
   }
 
   boolean exists(String table) {

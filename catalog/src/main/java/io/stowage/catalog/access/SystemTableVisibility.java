@@ -10,15 +10,17 @@ import java.util.Set;
  * @param tables the tables that the user owns or has a privilege on, or empty if that is true of
  *     all tables
  * @param readable the tables whose rows the user may read, or empty if the user may read all tables
+ * @param hiddenBounds those of them whose range bounds were taken from tables that she may not know
  */
 public record SystemTableVisibility(
     CatalogUser user,
     boolean allJobs,
     Optional<Set<String>> tables,
-    Optional<Set<String>> readable) {
+    Optional<Set<String>> readable,
+    Set<String> hiddenBounds) {
   /** The admin sees everything, so the catalog need not be asked. */
   public static final SystemTableVisibility OF_ADMIN =
-      new SystemTableVisibility(CatalogUser.ADMIN, true, Optional.empty(), Optional.empty());
+      new SystemTableVisibility(CatalogUser.ADMIN, true, Optional.empty(), Optional.empty(), Set.of());
 
   public boolean includes(JobRecord job) {
     return allJobs || user.submitted(job);
@@ -44,7 +46,7 @@ public record SystemTableVisibility(
    * The bounds of range partitions are values from the table's rows, so only its readers see them.
    */
   public boolean seesBoundsOf(String table) {
-    return covers(readable, table);
+    return covers(readable, table) && !hiddenBounds.contains(table);
   }
 
   private static boolean covers(Optional<Set<String>> listed, String table) {

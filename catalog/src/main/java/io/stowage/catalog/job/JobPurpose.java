@@ -9,9 +9,14 @@ public enum JobPurpose {
   /** It merges files. No job waits for it, and it waits for any that is rewriting the table. */
   COMPACTION,
   /** Means {@link #ORDINARY}. It is no longer sent, but logs and snapshots may have it. */
-  RELOAD;
+  RELOAD,
+  /**
+   * As {@link #ORDINARY}, but the table may get range bounds of other tables. It needs cluster
+   * version 5.
+   */
+  BORROWING_BOUNDS;
 
   public boolean isForUser() {
-    return this == ORDINARY || this == RELOAD;
+    return this != SECOND_LAYOUT && this != COMPACTION;
   }
 }

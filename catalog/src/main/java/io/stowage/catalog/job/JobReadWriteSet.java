@@ -48,10 +48,6 @@ public record JobReadWriteSet(
         expanded.stream().collect(Collectors.toMap(View::name, View::version)));
   }
 
-  public JobReadWriteSet with(JobPurpose other) {
-    return new JobReadWriteSet(assumptions, target, other, views);
-  }
-
   /** Whether the job reads a part of this second layout. */
   public boolean readsLayout(String table, String layout) {
     return assumptions.stream()

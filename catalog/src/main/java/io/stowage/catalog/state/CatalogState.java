@@ -406,7 +406,7 @@ public final class CatalogState {
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           overgrownTables.find(
               tables.versionSets().values(),
-              accessControl::ownerOf,
+              key -> List.of(accessControl.ownerOf(key), accessControl.keeperOfBounds(key)),
               nodes.topology().placement().slices(),
               only);
       case CatalogQuery.FindRepairs(int limit, List<CopyRoute> failedRoutes) ->
@@ -427,7 +427,7 @@ public final class CatalogState {
             topology.version(),
             required.views(),
             required.closed(),
-            required.claimants());
+            required.claimants(), required.hiddenBounds());
   }
 
   private List<TableVersionSet> withSecondLayoutsAfter(String after) {
@@ -512,6 +512,7 @@ public final class CatalogState {
     List<Table> alike =
         tables.versionSets().keySet().stream()
             .filter(name -> accessControl.mayRead(reader, name))
+            .filter(name -> !accessControl.hidesBoundsFrom(reader.name(), name))
             .flatMap(name -> tables.table(name).stream())
             .filter(
                 table ->

@@ -472,6 +472,14 @@ final class JobCommandProcessor {
     accessControl.recordChange(job.submission().user(), target, command.change());
     next.ifPresentOrElse(versions -> tables.publish(target, versions), () -> tables.drop(target));
     updateDependents.run();
+    if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
+      accessControl.recordBounds(
+          job.submission().user(),
+          target,
+          change,
+          tables.table(target).orElseThrow(),
+          attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
+    }
     return new CommitReply.Published(
         end(job, JobState.DONE, Optional.empty(), command.metrics(), now));
   }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import java.util.function.Function;
 import com.google.common.collect.MapMaker;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.request.CatalogQuery;
@@ -20,14 +21,14 @@ import java.util.stream.Stream;
  * Finds the range tables that have been given rows since their bounds were set, and now either have
  * an oversized slice or lag behind a sibling.
  *
- * <p>Tables are <em>siblings</em> if they started with the same slices and have one owner. They
+ * <p>Tables are <em>siblings</em> if they started with the same slices and have one owner, and one keeper of their bounds. They
  * join without an exchange only while their slices agree, so when one gains bounds the others adopt
  * them. Bounds are values of rows, and so never pass to another owner's table.
  */
 public final class OvergrownTableFinder {
   private final Map<TableVersionSet, Boolean> oversized = new MapMaker().weakKeys().makeMap();
 
-  private record Siblings(String owner, Scheme originalSlices) {}
+  private record Siblings(List<String> users, Scheme originalSlices) {}
 
   /**
    * Notes the tables as they are now. The result computes the answer, and needs no lock.
@@ -36,7 +37,7 @@ public final class OvergrownTableFinder {
    */
   public Supplier<List<OvergrownTable>> find(
       Collection<TableVersionSet> tables,
-      UnaryOperator<String> ownerOf,
+      Function<String, List<String>> ownerAndKeeperOf,
       int clusterSlices,
       Optional<String> only) {
     Map<Siblings, List<TableVersionSet>> families = new LinkedHashMap<>();
@@ -47,7 +48,7 @@ public final class OvergrownTableFinder {
           .flatMap(RangeGrowthPolicy::rangesOf)
           .isPresent()) {
         Siblings key =
-            new Siblings(ownerOf.apply(tableOf(versions).name()), slicesOf(versions).original());
+            new Siblings(ownerAndKeeperOf.apply(tableOf(versions).name()), slicesOf(versions).original());
         families.computeIfAbsent(key, _ -> new ArrayList<>()).add(versions);
       }
     }

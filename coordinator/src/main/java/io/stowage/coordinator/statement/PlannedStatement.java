@@ -27,10 +27,6 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
     return new PlannedStatement(readWriteSet.through(views), memoryEstimate, body);
   }
 
-  PlannedStatement with(JobPurpose purpose) {
-    return new PlannedStatement(readWriteSet.with(purpose), memoryEstimate, body);
-  }
-
   /** A statement that reads no table, and whose result is known already. */
   static PlannedStatement withKnownResult(Optional<String> target, AttemptResult result) {
     return new PlannedStatement(new JobReadWriteSet(List.of(), target), 0, _ -> result);

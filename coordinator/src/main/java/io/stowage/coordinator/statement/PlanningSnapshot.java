@@ -1,5 +1,7 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.job.JobPurpose;
+import java.util.stream.Collectors;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -48,6 +50,7 @@ import java.util.stream.Stream;
  * @param external opens the external tables that {@code tables} is asked for
  * @param views those among {@code tables} that the statement reads
  * @param closed the inputs of those views that the user may read only through them
+ * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's to know
  */
 public record PlanningSnapshot(
     TableLookup tables,
@@ -56,7 +59,7 @@ public record PlanningSnapshot(
     UserIdentity user,
     ExternalTableResolver external,
     List<View> views,
-    List<String> closed) {
+    List<String> closed, List<String> hiddenBounds) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -98,7 +101,7 @@ public record PlanningSnapshot(
         user,
         external,
         read.views(),
-        read.closed());
+        read.closed(), read.hiddenBounds());
   }
 
   public StatementBinder binder() {
@@ -132,7 +135,7 @@ public record PlanningSnapshot(
     TableLookup replaced =
         name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name);
     return new PlanningSnapshot(
-        replaced.withViews(views, closed), topology, now, user, external, views, closed);
+        replaced.withViews(views, closed), topology, now, user, external, views, closed, hiddenBounds);
   }
 
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */
@@ -147,7 +150,7 @@ public record PlanningSnapshot(
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings wanted) {
     OptimizerSettings settings =
-        (hasHiddenBounds() ? wanted.withoutInheritedBounds() : wanted)
+        wanted.withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
             .withClosedTables(Set.copyOf(closed));
     ClusterShape cluster = cluster();
     PlanSizeLimit.check(query, cluster);
@@ -159,18 +162,18 @@ public record PlanningSnapshot(
         new ExternalData(external.opened(), Optional.empty()));
   }
 
-  private boolean hasHiddenBounds() {
-    return closed.stream()
-        .flatMap(name -> tables.find(name).stream())
-        .flatMap(
-            table ->
-                Stream.concat(
-                    Stream.of(table.layout()),
-                    table.secondLayouts().stream().map(SecondLayout::layout)))
-        .anyMatch(
-            layout ->
-                layout.partitioning() instanceof TablePartitioning.Partitioned partitioned
-                    && partitioned.scheme().routing() instanceof Routing.Range);
+  /** Those of these tables that have a range layout. */
+  Set<String> withRanges(Stream<String> names) {
+    return names
+        .filter(name -> tables.find(name).stream().flatMap(Table::rangeLayouts).findAny().isPresent())
+        .collect(Collectors.toSet());
+  }
+
+  /** The purpose of a job that may give its table the range bounds of others, or will not. */
+  JobPurpose purpose(boolean borrowsBounds) {
+    return borrowsBounds && topology.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
+        ? JobPurpose.BORROWING_BOUNDS
+        : JobPurpose.ORDINARY;
   }
 
   void requireWorker() {

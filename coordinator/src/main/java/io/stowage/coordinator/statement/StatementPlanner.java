@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.activity.ClusterActivity;
@@ -243,8 +244,13 @@ public final class StatementPlanner {
       LogicalQuery query,
       PlanWithReplanSettings plan,
       BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
+    List<TableVersionAssumption> inputs = plan.checked().assumptions();
+    boolean mayInheritBounds =
+        query.root().operator() instanceof LogicalWrite write
+            && write.partitioning().isEmpty()
+            && !snapshot.withRanges(inputs.stream().map(TableVersionAssumption::table)).isEmpty();
     return new PlannedStatement(
-        new JobReadWriteSet(plan.checked().assumptions(), statement.writes()),
+        new JobReadWriteSet(inputs, statement.writes(), snapshot.purpose(mayInheritBounds)),
         new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
         attemptContext -> {
           ExecutedPlan executed = attemptContext.run(plan);

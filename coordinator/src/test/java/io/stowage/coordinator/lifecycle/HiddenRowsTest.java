@@ -201,8 +201,45 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aGrantGivesAwayNoBoundsThatItsTableTookFromAnother() {
+    client.run(
+        """
+        CREATE TABLE grown (id INT, pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('m');
+        CREATE TABLE sibling (pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('m');
+        INSERT INTO grown TABLE staff; INSERT INTO sibling VALUES ('a'), ('z');
+        ALTER TABLE grown SPLIT LARGE PARTITIONS TARGET 1000 ROWS;
+        ALTER TABLE sibling SPLIT LARGE PARTITIONS;
+        CREATE TABLE part AS SELECT * FROM grown WHERE id IN (2, 4);
+        CREATE TABLE sliced (pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('m');
+        INSERT INTO sliced TABLE sibling;
+        CREATE TABLE gift AS TABLE part;
+        CREATE TABLE own PARTITIONED BY RANGE (pin) BOUNDS ('open3') AS TABLE part;
+        GRANT SELECT ON sibling, part, sliced, own TO eve""");
+    admin.run("ALTER TABLE gift OWNER TO eve");
+    eve.run("GRANT SELECT ON gift TO ann");
+    for (String table : List.of("sibling", "part", "sliced", "gift")) {
+      String copy = "CREATE TABLE %1$s_of_%2$s AS TABLE %2$s";
+      client.run(copy.formatted("anns", table));
+      assertThat(client.run("SELECT layout FROM system.tables WHERE name = 'anns_of_%s'".formatted(table))).contains("secret");
+      eve.run(copy.formatted("eves", table));
+      assertThat(eve.run("EXPLAIN SELECT * FROM %s WHERE pin > 'x'".formatted(table))).as(table).doesNotContain("pruned");
+    }
+    eve.run(
+        """
+        CREATE TABLE bait (pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('m');
+        INSERT INTO bait TABLE sibling; ALTER TABLE bait SPLIT LARGE PARTITIONS;
+        CREATE TABLE copied AS TABLE bait""");
+    assertThat(eve.run("SELECT layout FROM system.tables")).contains("open3").doesNotContain("secret");
+    assertThat(eve.run("EXPLAIN SELECT * FROM own WHERE pin > 'x'")).contains("pruned");
+
+    eve.run("SET broadcast = off; SELECT * FROM part JOIN sliced USING (pin)");
+    assertThat(eve.lastJob("shuffled_bytes")).isEqualTo("0");
+  }
+
+  @Test
   void boundsTakeUsageOfTheSchemaToo() {
-    client.run("CREATE SCHEMA s; CREATE TABLE s.t AS TABLE staff; GRANT SELECT ON s.t TO eve");
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t PARTITIONED BY RANGE (pin) PARTITIONS 4 AS TABLE staff");
+    client.run("GRANT SELECT ON s.t TO eve");
     String layout = "SELECT layout FROM system.tables WHERE name = 's.t'";
     assertThat(eve.run(layout)).doesNotContain("secret");
     client.run("GRANT USAGE ON SCHEMA s TO eve");

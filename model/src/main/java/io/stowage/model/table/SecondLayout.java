@@ -115,7 +115,7 @@ public record SecondLayout(
   }
 
   /** The table in a {@link #storedName}. Empty for the name of a table. */
-  static Optional<String> tableOfStoredName(String name) {
+  public static Optional<String> tableOfStoredName(String name) {
     return isStoredName(name)
         ? Optional.of(name.substring(1, name.indexOf(STORED_NAME_SEPARATOR, 1)))
         : Optional.empty();

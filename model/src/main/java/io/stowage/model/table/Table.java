@@ -1,5 +1,8 @@
 package io.stowage.model.table;
 
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.layout.Routing;
+import java.util.stream.Stream;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
@@ -96,6 +99,17 @@ public record Table(
         uniqueKeys,
         statistics.withoutValues(),
         secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList());
+  }
+
+  /** Those of its layouts, the second ones included, that are partitioned by range. */
+  public Stream<TablePartitioning.Partitioned> rangeLayouts() {
+    return Stream.concat(Stream.of(layout), secondLayouts.stream().map(SecondLayout::layout))
+        .flatMap(
+            each ->
+                each.partitioning() instanceof TablePartitioning.Partitioned partitioned
+                        && partitioned.scheme().routing() instanceof Routing.Range
+                    ? Stream.of(partitioned)
+                    : Stream.empty());
   }
 
   public Optional<SecondLayout> findSecondLayout(String layoutName) {

@@ -16,6 +16,8 @@ import java.util.Set;
  *     sampled
  * @param inheritBounds whether the range bounds of the tables that are read may divide other rows
  *     too
+ * @param unpruned the tables whose partitions no filter may rule out, since their reader would learn
+ *     their bounds from it. None of her filters reaches a table that she reads through a view that hides rows.
  * @param declared the slices that the job's write declares
  */
 public record ImplementationRulePolicy(
@@ -24,6 +26,7 @@ public record ImplementationRulePolicy(
     Set<Integer> unbroadcastable,
     Optional<Scheme> bounds,
     boolean inheritBounds,
+    Set<String> unpruned,
     Optional<Scheme> declared) {
 
   /** The scheme itself, unless it is open and has had its bounds chosen. */

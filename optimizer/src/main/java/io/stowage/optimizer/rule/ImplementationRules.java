@@ -43,7 +43,7 @@ public final class ImplementationRules implements AlternativeGenerator {
   public ImplementationRules(Memo memo, ImplementationRulePolicy policy) {
     this.policy = policy;
     enforcers = new SortAndExchangeEnforcers(memo, policy);
-    scans = new ScanRules(memo);
+    scans = new ScanRules(memo, policy.unpruned());
     secondLayouts = new SecondLayoutScanRule(memo.secondLayoutReads());
     storedJoins = memo.storedJoinReads();
     joins = new JoinImplementationRule(memo.costs(), secondLayouts, policy);

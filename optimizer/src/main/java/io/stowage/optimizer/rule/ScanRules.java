@@ -1,5 +1,8 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.table.SecondLayout;
+import java.util.Set;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.GenerateSeries;
@@ -40,6 +43,7 @@ final class ScanRules {
   private static final long LONGEST_SERIES_FOR_ONE_TASK = 1 << 16;
 
   private final Memo memo;
+  private final Set<String> unpruned;
   private final IdentityHashMap<Scan, StoredRows> tableScans = new IdentityHashMap<>();
 
   /**
@@ -56,7 +60,8 @@ final class ScanRules {
       double readCost,
       double runs) {}
 
-  ScanRules(Memo memo) {
+  ScanRules(Memo memo, Set<String> unpruned) {
+    this.unpruned = unpruned;
     this.memo = memo;
   }
 
@@ -77,7 +82,7 @@ final class ScanRules {
               layout.partitioning().partitions();
         };
     return new StoredRows(
-        new TableScan(scan, PartitionPruning.wanted(scan, layout)),
+        new TableScan(scan, unpruned.contains(SecondLayout.tableOfStoredName(scan.table()).orElse(scan.table())) ? List.of(RoutingInterval.ALL) : PartitionPruning.wanted(scan, layout)),
         tables.offersOf(scan).normalized(group.matcher()),
         true,
         tables.readCostOf(scan),

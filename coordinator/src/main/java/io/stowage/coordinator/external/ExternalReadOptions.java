@@ -35,22 +35,9 @@ record ExternalReadOptions(
     Set<String> unrounded,
     Set<String> excluded,
     boolean hivePartitioning) {
-  private static final List<String> OF_PARQUET =
-      List.of(
-          "columns",
-          "types",
-          "unrounded",
-          "exclude",
-          "hive_partitioning",
-          ExternalTableName.SLOW_PLANNING);
-  private static final List<String> OF_CSV =
-      Stream.concat(
-              OF_PARQUET.stream(), Stream.of("header", "delimiter", "quote", "escape", "null"))
-          .toList();
-
   static ExternalReadOptions of(ExternalTableName call) {
     boolean isCsv = call.function().equals(ExternalTableName.READ_CSV);
-    call.requireOnly(isCsv ? OF_CSV : OF_PARQUET);
+    call.requireKnownOptions();
     Map<String, ParsedTypeName> types = new LinkedHashMap<>();
     List<String> columns = namesIn(call, "columns", types);
     if (!types.keySet().containsAll(namesIn(call, "types", types))) {

@@ -49,10 +49,7 @@ final class IcebergExternalTable implements ExternalTable {
 
   IcebergExternalTable(
       ExternalTableName call, IcebergTableName table, boolean trustsClaims, LongSupplier nanos) {
-    call.requireOnly(
-        Stream.concat(
-                SNAPSHOT_OPTIONS.stream(), Stream.of("exclude", ExternalTableName.SLOW_PLANNING))
-            .toList());
+    call.requireKnownOptions();
     this.name = call.toString();
     this.snapshot =
         IcebergSnapshot.open(table, snapshotOf(call), ExternalReadOptions.excludedBy(call), nanos);

@@ -145,6 +145,18 @@ class LocationsTest extends ExternalFilesTestBase {
                 "SELECT * FROM read_csv('s3://b/c', \"secretAccessKey\" => 'TOPSECRET')",
                 "SELECT * FROM read_csv('s3://b/c', accessKeyId => 'TOPSECRET')",
                 "SELECT * FROM read_csv('https://b/c?X-Amz-Signature=TOPSECRET')",
+                "SELECT * FROM read_csv('s3://b/c', 'id', 'TOPSECRET')",
+                "CREATE TABLE t AS SELECT * FROM read_parquet('/c', 'id', 'TOP' || 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://id:' || 'TOPSECRET' || '@b/c')",
+                "SELECT * FROM read_csv(concat('s3://id', ':', 'TOPSECRET', '@b/c'))",
+                "SELECT * FROM read_csv('s3://TOPSECRET@b/c')",
+                "SELECT * FROM read_csv('/c', auth => 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://b/c' 'TOPSECRET')",
+                "SELECT * FROM read_csv('s3://b/c', 'TOPSECRET",
+                "SELECT * FROM read_iceberg('lake', 'db.t', 'TOPSECRET')",
+                "SELECT * FROM s3('https://b/c', 'id', 'TOPSECRET')",
+                "CREATE VIEW v AS SELECT * FROM read_csv('s3://b/c', 'id', 'TOPSECRET')",
+                "COPY (SELECT 1) TO 's3://b/c' (auth 'TOPSECRET')",
                 "SELECT * FROM 's3://id:TOPSECRET@b/c'",
                 "SELECT * FROM read_parquet('s3://b/unreachable')")
             .map(admin::error)

@@ -30,6 +30,15 @@ public record ExternalTableName(String function, List<String> urls, Map<String, 
   /** The option that lets planning take as long as the files need. */
   public static final String SLOW_PLANNING = "slow_planning";
 
+  private static final List<String> OF_PARQUET =
+      List.of("columns", "types", "unrounded", "exclude", "hive_partitioning", SLOW_PLANNING);
+  private static final List<String> OF_CSV =
+      Stream.concat(
+              OF_PARQUET.stream(), Stream.of("header", "delimiter", "quote", "escape", "null"))
+          .toList();
+  private static final List<String> OF_ICEBERG =
+      List.of("snapshot_id", "as_of", "ref", "exclude", SLOW_PLANNING);
+
   private static final Pattern ARGUMENT =
       Pattern.compile("\\G(?:(\\w++) => )?'((?:[^']++|'')*+)'(?:, |\\)\\z)");
 
@@ -62,15 +71,24 @@ public record ExternalTableName(String function, List<String> urls, Map<String, 
     return Optional.ofNullable(options.get(name));
   }
 
-  /** Throws if the call has any option but these. */
-  public void requireOnly(List<String> known) {
-    for (String name : options.keySet()) {
-      if (!known.contains(name)) {
-        throw new StowageException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "%s has no option \"%s\"; it has %s"
-                .formatted(function, name, String.join(", ", known)));
-      }
+  /** Throws if the call has an option that its function does not. */
+  public void requireKnownOptions() {
+    options.keySet().forEach(name -> requireOption(function, name));
+  }
+
+  /** Throws unless one of the {@link #FUNCTIONS} has an option of this name. */
+  public static void requireOption(String function, String name) {
+    List<String> known =
+        switch (function) {
+          case READ_CSV -> OF_CSV;
+          case READ_PARQUET -> OF_PARQUET;
+          default -> OF_ICEBERG;
+        };
+    if (!known.contains(name)) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s has no option \"%s\"; it has %s. Credentials belong in CREATE LOCATION"
+              .formatted(function, name, String.join(", ", known)));
     }
   }
 

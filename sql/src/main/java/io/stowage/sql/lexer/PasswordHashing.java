@@ -28,7 +28,7 @@ public final class PasswordHashing {
 
   private static final Pattern URL_WITH_PASSWORD =
       Pattern.compile(
-          "://(?=[^\\s'/:]{1,200}+:[^\\s'@]{1,200}+@)|[?&](?:x-amz-signature|sig)=",
+          "://(?=[^\\s'/:@]{1,200}+(?::[^\\s'@]{1,200}+)?@)|[?&](?:x-amz-signature|sig)=",
           Pattern.CASE_INSENSITIVE);
 
   /**
@@ -45,6 +45,12 @@ public final class PasswordHashing {
               + "|\\blocation\\b(?=[^,;()=']{0,200}+')"
               + "|"
               + URL_WITH_PASSWORD.pattern(),
+          Pattern.CASE_INSENSITIVE);
+
+  /** Any string may be a credential once a text has named files, whatever word is before it. */
+  private static final Pattern KEYWORD_OR_FILES =
+      Pattern.compile(
+          PASSWORD_KEYWORD.pattern() + "|\\bread_(?:csv|parquet|iceberg)\\b|://",
           Pattern.CASE_INSENSITIVE);
 
   private PasswordHashing() {}
@@ -84,6 +90,11 @@ public final class PasswordHashing {
   }
 
   public static boolean mayBeIn(String text) {
+    return KEYWORD_OR_FILES.matcher(text).find();
+  }
+
+  /** Whether even a word without quotes may be a credential after this text. */
+  static boolean isAnnouncedIn(String text) {
     return PASSWORD_KEYWORD.matcher(text).find();
   }
 
@@ -93,7 +104,7 @@ public final class PasswordHashing {
 
   /** Cuts a text that does not parse at the first place where a password might follow. */
   public static String cutFrom(String text) {
-    Matcher keyword = PASSWORD_KEYWORD.matcher(text);
+    Matcher keyword = KEYWORD_OR_FILES.matcher(text);
     return keyword.find() ? text.substring(0, keyword.end()) + " ..." : text;
   }
 }

@@ -94,7 +94,8 @@ public record SqlToken(
       return "at end of input";
     }
     // The quote that opens this token may be what marks the word before it as an option.
-    return PasswordHashing.mayBeIn(source.substring(0, start + 1))
+    String before = source.substring(0, start + 1);
+    return (kind == Kind.STRING ? PasswordHashing.mayBeIn(before) : PasswordHashing.isAnnouncedIn(before))
             || PasswordHashing.isUrlWithPassword(toString())
         ? "at or near what may be a password"
         : "at or near \"" + this + "\"";

@@ -272,8 +272,12 @@ final class QueryAstBuilder {
     List<ExpressionSyntax> arguments = new ArrayList<>();
     List<FromClauseItem.NamedArgument> options = new ArrayList<>();
     for (var argument : call.sourceArgument()) {
-      refuseCredentials(tokens.first(argument), argument.getChildCount() > 1);
-      refuseCredentials(tokens.last(argument), false);
+      SqlToken function = tokens.last(call.functionName());
+      if (argument.getChildCount() == 1) {
+        FileFunctionArguments.checkUnnamed(function, arguments.size(), tokens.of(argument));
+      } else {
+        FileFunctionArguments.checkOption(function, tokens.first(argument));
+      }
       ExpressionSyntax value = expressions.of(argument.expression());
       if (argument.getChildCount() == 1) {
         arguments.add(value);
@@ -286,17 +290,6 @@ final class QueryAstBuilder {
         List.copyOf(arguments),
         List.copyOf(options),
         alias(call.alias()));
-  }
-
-  /** Refused here and not by the binder, since only a text that does not parse is cut short. */
-  private static void refuseCredentials(SqlToken token, boolean isOptionName) {
-    if (isOptionName
-        ? PasswordHashing.mayBeIn(token.value() + " =>")
-        : PasswordHashing.isUrlWithPassword(token.value())) {
-      throw token.error(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "a query takes no credentials; ask a superuser to CREATE LOCATION with them");
-    }
   }
 
   private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {

@@ -539,7 +539,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Security and upgrades
 - All nodes share one certificate, and every machine has the authority's key.
-- A key's fingerprint of a password is salted without the cluster's identity, so predictable keys allow guesses to be computed beforehand.
 - `RollingUpgradeTest` upgrades from the same build, held at the older cluster version. [An upgrade from 9b87dbd5](cost-of-fixes.md) was run by hand.
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 

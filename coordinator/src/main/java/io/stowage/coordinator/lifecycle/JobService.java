@@ -312,14 +312,33 @@ public final class JobService implements StatementExecutor, AutoCloseable {
    */
   private StatementReply runAccessCommand(
       StatementRequest request, AccessCommand command, StatementCancellation cancellation) {
-    JobCatalogClient jobClient =
-        context.newJobClient(JobSubmissionCodec.of(request, context.clusterView().self()));
     AccessCommand known = PrivilegesByVersion.restrict(command, context.clusterView());
-    cancellation.belongsTo(jobClient::answeringId);
+    boolean hashesPassword =
+        request.jobSettings().key().isPresent()
+            && request.statement() instanceof SqlStatement.Administer statement
+            && statement.password().isPresent();
+    String salt =
+        hashesPassword && context.clusterView().topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
+            ? context.catalog().call(new CatalogQuery.ReadOrigin()).orElseThrow().token()
+            : "";
     return ReplyBuilder.of(
-        request.statement(),
-        new AttemptOutcome.Recorded(
-            jobClient.await(jobClient.runAccessCommand(known), cancellation)));
+        request.statement(), new AttemptOutcome.Recorded(sendAccessCommand(request, known, salt, cancellation)));
+  }
+
+  private JobRecord sendAccessCommand(
+      StatementRequest request, AccessCommand command, String salt, StatementCancellation cancellation) {
+    JobCatalogClient jobClient =
+        context.newJobClient(JobSubmissionCodec.of(request, JobSubmissionCodec.passwordDigest(request, salt), context.clusterView().self()));
+    cancellation.belongsTo(jobClient::answeringId);
+    try {
+      return jobClient.await(jobClient.runAccessCommand(command), cancellation);
+    } catch (StowageException e) {
+      if (salt.isEmpty() || e.state() != SqlState.INVALID_PARAMETER_VALUE) {
+        throw e;
+      }
+      // The key is taken. If that was before the upgrade, its fingerprint lacks the cluster's salt.
+      return sendAccessCommand(request, command, "", cancellation);
+    }
   }
 
   private StatementReply admit(

@@ -53,7 +53,7 @@ public final class JobSubmissionCodec {
   private JobSubmissionCodec() {}
 
   public static JobSubmission of(StatementRequest request, CoordinatorId coordinator) {
-    return of(request, passwordDigest(request), coordinator);
+    return of(request, Optional.empty(), coordinator);
   }
 
   /** {@code input} is the digest of what the text leaves out: the rows of a COPY, or a password. */
@@ -137,8 +137,10 @@ public final class JobSubmissionCodec {
   /**
    * The catalog keeps the fingerprint, so a password enters it only as a slow hash. The salt is the
    * same whenever a user sends one statement under one key, and differs otherwise.
+   *
+   * @param cluster a text that nobody outside the cluster can know, so that guesses cannot be hashed beforehand
    */
-  private static Optional<HashCode> passwordDigest(StatementRequest request) {
+  public static Optional<HashCode> passwordDigest(StatementRequest request, String cluster) {
     JobSettings jobSettings = request.jobSettings();
     if (jobSettings.key().isEmpty()
         || !(request.statement() instanceof SqlStatement.Administer statement)) {
@@ -147,6 +149,7 @@ public final class JobSubmissionCodec {
     byte[] salt =
         Hashing.sha256()
             .newHasher()
+            .putUnencodedChars(cluster)
             .putLong(jobSettings.user().since())
             .putUnencodedChars(
                 String.join(

@@ -2,6 +2,12 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
+import java.util.ArrayList;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
@@ -183,6 +189,27 @@ class UserAdministrationTest extends InMemoryClusterTestBase {
             .isEqualTo("f");
       }
     }
+  }
+
+  @Test
+  void aKeysPasswordIsSaltedWithTheClusterAndAnOlderKeyIsStillARepeat() {
+    String keyed = "SET job_key = 'k'; CREATE USER x PASSWORD 'a'";
+    List<SubmissionFingerprint> sent = new ArrayList<>();
+    // An empty token gives the salt that a key had before the upgrade.
+    AtomicBoolean upgraded = new AtomicBoolean();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof JobCatalogCommand.RunAccessCommand run) {
+            sent.add(run.submission().fingerprint());
+          }
+          return request instanceof CatalogQuery.ReadOrigin && !upgraded.get()
+              ? Optional.of(new CatalogOrigin(1, ""))
+              : call.get();
+        };
+    cluster.first().connect(BuiltInUsers.ADMIN).run(keyed);
+    upgraded.set(true);
+    assertThat(cluster.first().connect(BuiltInUsers.ADMIN).run(keyed)).isEqualTo("CREATE ROLE");
+    assertThat(sent.get(1)).isNotEqualTo(sent.getFirst());
   }
 
   @Test

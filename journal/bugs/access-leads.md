@@ -8,7 +8,7 @@
 | `seesBoundsOf` ignores USAGE of the schema | Confirmed, and [fixed](access-bounds-leak-to-other-user.md) |
 | A dropped user reads `pg_stat_activity` and held cursors | Confirmed, and [fixed](access-dropped-user-still-reads.md) |
 | `catalog_user` appears in errors | Confirmed, and [fixed](access-catalog-user-in-errors.md) |
-| W15: a session on loopback can be taken over | [Fixed with TLS](access-tls-command-relayed.md), and [open without](access-loopback-session-relayed.md) |
+| W15: a session on loopback can be taken over | [Fixed with TLS](access-tls-command-relayed.md), and [without](access-loopback-session-relayed.md) |
 
 What is left, as read from the code and not tried:
 - The reader of a view sees her job's `scanned_rows`, and so roughly how large the hidden table is.

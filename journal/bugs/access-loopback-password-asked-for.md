@@ -1,11 +1,18 @@
-# A local process that holds a stopped coordinator's port can ask a client for its password, and clients with their default settings send it
+# While no coordinator runs, a process on a coordinator's port can ask a client for its password (open)
 
 **Scripts.** `access-loopback-password-asked-for`
 
 **How it showed.** The whole cluster is down. A process on the coordinator's port asks for the password in the clear, and psycopg2 sends admin's.
 
-**Cause.** The protocol lets the listener choose the way to log in. No node takes part, so only the client can refuse.
+**Cause.** The protocol lets the listener choose the way to log in.
 
-**Fix.** None yet; the bug is open.
+**Attempt.** The ports are now [guarded while any coordinator runs](access-loopback-session-relayed.md), which ends this for a coordinator that dies beside another.
+
+**Why no fix is possible.** After `stowage down`, which stops every node, no code of Stowage runs: the exchange is between the client's library and the other process. That leaves three means, and none is ours.
+- The port. Only a process can keep one bound, and none survives a reboot. Ports below 1024 need root, and can be chosen with `--port`.
+- The URL. `require_auth=scram-sha-256` makes libpq refuse, but before version 16 it rejects the URL itself, and the form of the URLs is part of the interface. Most users write their own.
+- The client's settings: `channel_binding=require` with `up --tls`. Stowage's own commands never send a password.
+
+PostgreSQL on a TCP port has the same hole, and gives the same advice.
 
 **Test.** The script, which is expected to fail.

@@ -1,19 +1,17 @@
-# Without TLS, a local process can take over a session (open)
+# Without TLS, a process on a stopped coordinator's port took over a session
 
-**Scripts.** `access-loopback-session-relayed`, `access-loopback-password-asked-for`
+**Scripts.** `access-loopback-session-relayed`
 
-**How it showed.** A process on a stopped coordinator's port relays a client's login to another coordinator, and keeps the session.
+**How it showed.** A process on a stopped coordinator's port relayed a client's login to another coordinator, and kept the session.
 
-**Cause.** Without TLS, nothing ties a SCRAM login to its connection. Only the client can tell that it reached the wrong listener: to the coordinator the relay looks like any proxy.
+**Cause.** Without TLS, nothing ties a SCRAM login to its connection, and to a coordinator the relay looks like any proxy. Anybody could take the port.
 
-**Fix.** None yet for a local cluster without TLS; [with TLS, the commands are now safe](access-tls-command-relayed.md), and so is any client with `channel_binding=require`. Two ways were weighed, and neither was built:
+**Fix.** A relay needs a coordinator that runs, so the coordinators of a local cluster guard each other's SQL and HTTP ports (`PortGuard`). Each binds them with SO_REUSEPORT and does not
+listen. Linux shares such a port only within the account, so the port's own coordinator can come back, and meanwhile connections are refused as before. If somebody took a port while no coordinator ran, `up` starts nothing.
+What a process can do [while the whole cluster is down](access-loopback-password-asked-for.md) stays open.
 
-- Offer TLS on loopback always, and print URLs with `channel_binding=require`. That protects those who use these URLs, but every driver then encrypts by default, and the
-  clients that have no channel binding cannot use the URL.
-- Refuse an unbound login from a socket of another account. That also refuses local poolers, tunnels and other users' clients.
+**Test.** The script, which was replaced: the old one waited until it could take the port, and now never can. The new one tries to, as another account and with every option of a socket, and restarts
+each coordinator. The relay of `access-plain-command-relayed` and `access-tls-command-relayed` now binds the port as the cluster's own account may, so they check the commands as before.
 
-A second attempt [made the commands safe without TLS too](access-plain-command-relayed.md). For other clients it showed that nothing in a node can help: with the whole
-cluster down, the listener simply asks for the password in the clear, and libpq sends it. So coordinators that watched or reserved each other's ports would close
-only one way in. What does work is in the client's settings, or a port below 1024, which only root can listen on.
-
-**Test.** The two scripts, which are marked as open.
+**Cost.** Guarding begins at cluster version 5, since an older coordinator cannot start on a guarded port. A coordinator that was started as the only one guards and is guarded once it has been restarted. Nodes started with
+`stowage node` do not guard: beyond loopback every login has TLS.

@@ -1,10 +1,10 @@
 # Open: rank 2.
-"""Security: a local process that holds a stopped coordinator's port can ask a client for its password, and clients with their default settings send it.
+"""Security: while no coordinator runs, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
 
 Promise: docs/guarantees.md: a process without the cluster's secrets "learns nothing and can do nothing".
 Shown: the whole cluster is down. A process on the coordinator's port asks for the password in the clear, and psycopg2 sends admin's.
 Cause: the protocol lets the listener choose the way to log in. No node takes part, so only the client can refuse.
-Until it is fixed: use `stowage up --tls`, and connect with channel_binding=require. See journal/bugs/access-loopback-session-relayed.md.
+Until it is fixed: use `stowage up --tls`, and connect with channel_binding=require. See journal/bugs/access-loopback-password-asked-for.md.
 """
 import contextlib
 import socket

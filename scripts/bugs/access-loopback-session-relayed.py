@@ -1,28 +1,53 @@
-# Open: rank 2.
 """Security: on loopback without TLS, a local process that holds a stopped coordinator's port can take over a client's session.
 
 Promise: docs/guarantees.md: a process without the cluster's secrets "learns nothing and can do nothing".
-Shown: the process relays admin's login to the other coordinator, and then creates a superuser in that session.
-Cause: without TLS, nothing ties a SCRAM login to its connection, and the coordinator cannot tell this relay from a proxy.
-Until it is fixed: use `stowage up --tls`, and connect with channel_binding=require. See journal/bugs/access-loopback-session-relayed.md.
+Shown: a coordinator is killed, and a process listens on its port. From there it can relay admin's login to the other coordinator, and keep the session.
+Only root can act as another account. For others, this tries only the options that give the cluster's own account no advantage.
+Cause: without TLS, nothing ties a SCRAM login to its connection, and nothing kept the port from others. See journal/bugs/access-loopback-session-relayed.md.
 """
-import contextlib
+import os
+import signal
+import socket
+import time
 
-import psycopg2
+from _relay import act_as, is_listened_on, port_of
+from harness import cluster, expect, expect_equal, main
 
-from _relay import Relay
-from harness import cluster, expect, main
+NOBODY = 65534
+
+
+def can_listen(host, port, options):
+    act_as(NOBODY)
+    try:
+        with socket.socket(socket.AF_INET6 if ':' in host else socket.AF_INET) as listener:
+            for option in options:
+                listener.setsockopt(socket.SOL_SOCKET, option, 1)
+            listener.bind((host, port))
+            listener.listen()
+            return True
+    except OSError:
+        return False
+    finally:
+        act_as(os.geteuid())
 
 
 def reproduce():
+    ways = [(), (socket.SO_REUSEADDR,)]
+    if os.geteuid() == 0:
+        ways += [(socket.SO_REUSEPORT,), (socket.SO_REUSEADDR, socket.SO_REUSEPORT)]
     with cluster(coordinators=2) as c:
-        url = c.url(0)
-        relay = Relay(c)
-        with contextlib.suppress(psycopg2.OperationalError):
-            psycopg2.connect(url).close()
-        relay.join(60)
-        assert relay.called
-        expect('the process ran nothing as admin', not relay.stolen, 'it created a superuser')
+        console = int(c.status()['console'].rsplit(':', 1)[1])
+        # In the second round, the guard is a coordinator that was itself started on a guarded port.
+        for stopped, ports in ((0, [port_of(c.url(0)), console]), (1, [port_of(c.url(1))])):
+            os.kill(c.nodes('coordinator')[stopped]['pid'], signal.SIGKILL)
+            deadline = time.monotonic() + 60
+            while any(map(is_listened_on, ports)):
+                assert time.monotonic() < deadline, 'connections to the stopped coordinator are not refused'
+                time.sleep(0.1)
+            taken = [(host, port, way) for port in ports for host in ('127.0.0.1', '0.0.0.0', '::ffff:127.0.0.1', '::') for way in ways if can_listen(host, port, way)]
+            expect(f'no other process can listen in the place of coordinator {stopped}', not taken, taken[:1])
+            c.stowage('up')
+            expect_equal('the coordinator comes back', c.session(coordinator=stopped).outcome('SELECT 1'), [(1,)])
 
 
 main(reproduce)

@@ -1,6 +1,5 @@
 package io.stowage.optimizer;
 
-import java.util.stream.Collectors;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
@@ -32,6 +31,7 @@ import java.util.SequencedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** One pass of the search over a whole job, with its own memo. */
 final class OptimizerSearchPass {
@@ -74,7 +74,9 @@ final class OptimizerSearchPass {
                 feedback.unbroadcastable(),
                 feedback.bounds(),
                 settings.hiddenBounds().isEmpty(),
- settings.hiddenBounds().stream().filter(table -> !settings.closedTables().contains(table)).collect(Collectors.toSet()),
+                settings.hiddenBounds().stream()
+                    .filter(table -> !settings.closedTables().contains(table))
+                    .collect(Collectors.toSet()),
                 draft.declaredSlices()));
   }
 

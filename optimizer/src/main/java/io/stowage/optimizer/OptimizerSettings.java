@@ -12,7 +12,8 @@ import java.util.Set;
  *     write to those tables then makes the plan stale.
  * @param budget how many alternatives the search may cost for a large job
  * @param hiddenBounds the tables whose range bounds the job's user may not know. Where a row lands
- *     tells of them, so if there are any, no table's bounds divide other rows, in an exchange or a new table.
+ *     tells of them, so if there are any, no table's bounds divide other rows, in an exchange or a
+ *     new table.
  * @param closedTables those that the job's user may read only through views. The values in their
  *     statistics may be those of hidden rows, and a plan that turned on whether {@code salary >
  *     777000} is likely to hold would tell the greatest salary by what it moves. So no estimate

@@ -1,6 +1,5 @@
 package io.stowage.catalog.access;
 
-import io.stowage.model.table.Table;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.BuiltInUsers;
@@ -11,6 +10,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,7 +38,8 @@ public final class AccessControl {
    * @param boundsKnownTo if its range bounds were taken from other tables, the user who could read
    *     those. They are keys of rows that a GRANT on this table does not cover.
    */
-  public record TableOwnership(String table, String owner, boolean claimed, Optional<String> boundsKnownTo) {}
+  public record TableOwnership(
+      String table, String owner, boolean claimed, Optional<String> boundsKnownTo) {}
 
   public static final int MAX_GRANTS = 100_000;
 
@@ -94,7 +95,9 @@ public final class AccessControl {
 
   private TableOwnership ownership(String key) {
     TableOwnership found = owners.get(key);
-    return found == null ? new TableOwnership(key, BuiltInUsers.ADMIN, false, Optional.empty()) : found;
+    return found == null
+        ? new TableOwnership(key, BuiltInUsers.ADMIN, false, Optional.empty())
+        : found;
   }
 
   /** Throws unless the user has all the required privileges. */
@@ -183,15 +186,21 @@ public final class AccessControl {
    *
    * @param mayBorrow whether the job was planned to take over other tables' bounds
    */
-  public void recordBounds(String user, String key, TableChange change, Table table, boolean mayBorrow) {
+  public void recordBounds(
+      String user, String key, TableChange change, Table table, boolean mayBorrow) {
     TableOwnership old = ownership(key);
-    boolean borrowed = table.rangeLayouts().anyMatch(ranges -> mayBorrow || !ranges.scheme().refines(ranges.slices()));
+    boolean borrowed =
+        table
+            .rangeLayouts()
+            .anyMatch(ranges -> mayBorrow || !ranges.scheme().refines(ranges.slices()));
     Optional<String> knownTo = old.boundsKnownTo();
     if (change instanceof TableChange.Create || change instanceof TableChange.Replace) {
       knownTo = Optional.of(user).filter(_ -> borrowed);
-    } else if (borrowed && (change instanceof TableChange.Rewrite || change instanceof TableChange.BuildLayout)) {
+    } else if (borrowed
+        && (change instanceof TableChange.Rewrite || change instanceof TableChange.BuildLayout)) {
       // A table that grows borrows only from those with the same keeper, whoever sends the job.
-      boolean byKeeper = mayBorrow || user.equals(keeperOfBounds(key)) || user.equals(UserIdentity.SYSTEM.name());
+      boolean byKeeper =
+          mayBorrow || user.equals(keeperOfBounds(key)) || user.equals(UserIdentity.SYSTEM.name());
       knownTo = Optional.of(byKeeper ? keeperOfBounds(key) : BuiltInUsers.ADMIN);
     }
     if (!knownTo.equals(old.boundsKnownTo())) {
@@ -256,11 +265,7 @@ public final class AccessControl {
             + ownership.boundsKnownTo().map(SqlIdentifiers::quote).orElse("");
     return grantsOn(key).stream()
         .map(grant -> SqlIdentifiers.quote(grant.grantee()) + grant.privilege())
-        .collect(
-            Collectors.joining(
-                "",
-                SqlIdentifiers.quote(ownerOf(key)) + ":",
-                marks));
+        .collect(Collectors.joining("", SqlIdentifiers.quote(ownerOf(key)) + ":", marks));
   }
 
   /** Whether the user may use the objects in a schema. */
@@ -339,7 +344,8 @@ public final class AccessControl {
     owners.replaceAll(
         (key, old) ->
             old.boundsKnownTo().equals(Optional.of(name))
-                ? new TableOwnership(key, old.owner(), old.claimed(), Optional.of(BuiltInUsers.ADMIN))
+                ? new TableOwnership(
+                    key, old.owner(), old.claimed(), Optional.of(BuiltInUsers.ADMIN))
                 : old);
   }
 

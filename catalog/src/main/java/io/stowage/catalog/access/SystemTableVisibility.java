@@ -20,7 +20,8 @@ public record SystemTableVisibility(
     Set<String> hiddenBounds) {
   /** The admin sees everything, so the catalog need not be asked. */
   public static final SystemTableVisibility OF_ADMIN =
-      new SystemTableVisibility(CatalogUser.ADMIN, true, Optional.empty(), Optional.empty(), Set.of());
+      new SystemTableVisibility(
+          CatalogUser.ADMIN, true, Optional.empty(), Optional.empty(), Set.of());
 
   public boolean includes(JobRecord job) {
     return allJobs || user.submitted(job);

@@ -10,14 +10,16 @@ import java.util.Map;
  *
  * @param closed the inputs of the views that the user may read only through them
  * @param claimants the other ordinary users who took the names that were asked for, by name
- * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's to know
+ * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
+ *     to know
  */
 public record ReadTablesReply(
     List<Table> tables,
     long topologyVersion,
     List<View> views,
     List<String> closed,
-    Map<String, String> claimants, List<String> hiddenBounds) {
+    Map<String, String> claimants,
+    List<String> hiddenBounds) {
   public static final ReadTablesReply NOTHING =
       new ReadTablesReply(List.of(), 0, List.of(), List.of(), Map.of(), List.of());
 }

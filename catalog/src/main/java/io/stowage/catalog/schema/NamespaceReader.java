@@ -43,13 +43,15 @@ public record NamespaceReader(Namespace names) {
    *
    * @param closed the inputs of those views that the user may not read directly
    * @param claimants who else has taken the names that the statement uses
-   * @param hiddenBounds the tables whose range bounds the user may not know although she may use them
+   * @param hiddenBounds the tables whose range bounds the user may not know although she may use
+   *     them
    */
   public record RequiredObjects(
       List<String> tableKeys,
       List<View> views,
       List<String> closed,
-      Map<String, String> claimants, List<String> hiddenBounds) {}
+      Map<String, String> claimants,
+      List<String> hiddenBounds) {}
 
   /**
    * Finds what a statement names and, for each view that it reads, what the view names. Throws
@@ -91,8 +93,11 @@ public record NamespaceReader(Namespace names) {
             .map(View.Input::relation)
             .distinct()
             .filter(input -> !accessControl().mayRead(user, names.keyOf(input)))
-            .toList(), claimants,
- found.stream().filter(name -> accessControl().hidesBoundsFrom(user.name(), names.keyOf(name))).toList());
+            .toList(),
+        claimants,
+        found.stream()
+            .filter(name -> accessControl().hidesBoundsFrom(user.name(), names.keyOf(name)))
+            .toList());
   }
 
   /** Whether a user's job may pin a table that its plan reads. */

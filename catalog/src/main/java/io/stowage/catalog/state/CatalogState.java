@@ -427,7 +427,8 @@ public final class CatalogState {
             topology.version(),
             required.views(),
             required.closed(),
-            required.claimants(), required.hiddenBounds());
+            required.claimants(),
+            required.hiddenBounds());
   }
 
   private List<TableVersionSet> withSecondLayoutsAfter(String after) {

@@ -1,6 +1,5 @@
 package io.stowage.catalog.table;
 
-import java.util.function.Function;
 import com.google.common.collect.MapMaker;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.request.CatalogQuery;
@@ -13,17 +12,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Finds the range tables that have been given rows since their bounds were set, and now either have
  * an oversized slice or lag behind a sibling.
  *
- * <p>Tables are <em>siblings</em> if they started with the same slices and have one owner, and one keeper of their bounds. They
- * join without an exchange only while their slices agree, so when one gains bounds the others adopt
- * them. Bounds are values of rows, and so never pass to another owner's table.
+ * <p>Tables are <em>siblings</em> if they started with the same slices and have one owner, and one
+ * keeper of their bounds. They join without an exchange only while their slices agree, so when one
+ * gains bounds the others adopt them. Bounds are values of rows, and so never pass to another
+ * owner's table.
  */
 public final class OvergrownTableFinder {
   private final Map<TableVersionSet, Boolean> oversized = new MapMaker().weakKeys().makeMap();
@@ -48,7 +48,8 @@ public final class OvergrownTableFinder {
           .flatMap(RangeGrowthPolicy::rangesOf)
           .isPresent()) {
         Siblings key =
-            new Siblings(ownerAndKeeperOf.apply(tableOf(versions).name()), slicesOf(versions).original());
+            new Siblings(
+                ownerAndKeeperOf.apply(tableOf(versions).name()), slicesOf(versions).original());
         families.computeIfAbsent(key, _ -> new ArrayList<>()).add(versions);
       }
     }

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The files of a local cluster: its configuration and secrets, a folder for each node, and the
@@ -150,6 +151,7 @@ public final class LocalClusterFolder {
                         .map(NodeAddress::loopback),
                     NodeLaunchSpec.SqlTls.DEFAULT,
                     Optional.of(NodeAddress.loopback(entry.httpPort())),
+                    guardedBy(entry, config),
                     entry.machine(),
                     "",
                     root.resolve(entry.name()),
@@ -161,6 +163,15 @@ public final class LocalClusterFolder {
                     Objects.requireNonNullElse(
                         config.layoutBudgetPercent(),
                         SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT)))
+        .toList();
+  }
+
+  private static List<NodeAddress> guardedBy(
+      LocalClusterConfig.NodeEntry node, LocalClusterConfig config) {
+    return config.nodes(NodeRole.COORDINATOR).stream()
+        .filter(other -> node.role() == NodeRole.COORDINATOR && !other.equals(node))
+        .flatMap(other -> Stream.of(other.sqlPort(), other.httpPort()))
+        .map(NodeAddress::loopback)
         .toList();
   }
 

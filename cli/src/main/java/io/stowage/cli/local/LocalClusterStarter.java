@@ -3,6 +3,7 @@ package io.stowage.cli.local;
 import io.stowage.cli.node.NodeHealthState;
 import io.stowage.cli.node.NodeLaunchSpec;
 import io.stowage.cli.node.NodeRole;
+import io.stowage.cli.node.PortGuard;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -61,7 +61,7 @@ public final class LocalClusterStarter {
       LocalClusterStarter starter = new LocalClusterStarter(folder, folder.nodes(config));
       int missing = starter.unstarted.size();
       for (NodeLaunchSpec node : starter.unstarted) {
-        requireFreePorts(node);
+        starter.requireFreePorts(node);
       }
       folder.save(config);
       if (tls.isPresent()) {
@@ -86,21 +86,26 @@ public final class LocalClusterStarter {
             "not all of %s are nodes of this cluster; `stowage status` lists them"
                 .formatted(names));
       }
-      Collection<NodeLaunchSpec> missing = new LocalClusterStarter(folder, nodes).unstarted;
+      LocalClusterStarter starter = new LocalClusterStarter(folder, folder.nodes());
+      List<NodeLaunchSpec> missing = nodes.stream().filter(starter.unstarted::contains).toList();
       for (NodeLaunchSpec node : missing) {
-        requireFreePorts(node);
+        starter.requireFreePorts(node);
         NodeProcesses.start(node, folder.log(node));
       }
       return missing.size();
     }
   }
 
-  private static void requireFreePorts(NodeLaunchSpec node) throws InterruptedException {
+  private void requireFreePorts(NodeLaunchSpec node) throws InterruptedException {
     for (NodeAddress address :
         Stream.of(Optional.of(node.listen()), node.sql(), node.http())
             .flatMap(Optional::stream)
             .toList()) {
-      for (int tries = 1; !FreePortAllocator.isFree(address); tries++) {
+      boolean guarded =
+          awaited.keySet().stream().anyMatch(other -> other.guarded().contains(address));
+      for (int tries = 1;
+          !(guarded ? PortGuard.isVacant(address) : FreePortAllocator.isFree(address));
+          tries++) {
         if (tries == PORT_TRIES) {
           throw new StowageException(
               SqlState.IO_ERROR,

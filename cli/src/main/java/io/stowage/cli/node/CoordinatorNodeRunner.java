@@ -16,16 +16,21 @@ import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs a coordinator, and the gateway in front of it. */
-record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer gateway)
+record CoordinatorNodeRunner(
+    CoordinatorNode coordinator, PostgresProtocolServer gateway, PortGuard guard)
     implements RunningNode {
+  private static final Duration BETWEEN_TRIES_TO_GUARD = Duration.ofMillis(500);
+
   static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) {
     ClientTlsPolicy tls = clientTls(node, secrets);
     CoordinatorNode coordinator =
@@ -43,14 +48,35 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
                 node.layoutBudgetPercent()));
     LoginAccounts accounts =
         new LoginAccounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
-    return new CoordinatorNodeRunner(
-        coordinator,
-        PostgresProtocolServer.start(
-            node.sql().orElseThrow(),
-            accounts,
-            tls,
-            coordinator::session,
-            ConnectionLimits.DEFAULT));
+    var runner =
+        new CoordinatorNodeRunner(
+            coordinator,
+            PostgresProtocolServer.start(
+                node.sql().orElseThrow(),
+                !node.guarded().isEmpty(),
+                accounts,
+                tls,
+                coordinator::session,
+                ConnectionLimits.DEFAULT),
+            new PortGuard(node.guarded()));
+    Thread.startVirtualThread(
+        () -> {
+          while (!runner.guardPorts()) {
+            LockSupport.parkNanos(BETWEEN_TRIES_TO_GUARD.toNanos());
+          }
+        });
+    return runner;
+  }
+
+  /**
+   * Waits for the upgrade, since a coordinator of an older release cannot start on a guarded port.
+   */
+  private boolean guardPorts() {
+    return coordinator
+            .statistics()
+            .filter(now -> now.topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION)
+            .isPresent()
+        && guard.hold();
   }
 
   private static ClientTlsPolicy clientTls(NodeLaunchSpec node, ClusterSecrets secrets) {
@@ -118,7 +144,10 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
   }
 
   private WebResponse health() {
-    return isUp()
+    boolean up = isUp();
+    // Once `stowage up` has seen it up, the ports are guarded.
+    var _ = guardPorts();
+    return up
         ? WebResponse.text(HTTP_OK, NodeHealthState.UP + "\n")
         : WebResponse.text(HTTP_UNAVAILABLE, NodeHealthState.JOINING + "\n");
   }

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * @param sql the address at which a coordinator accepts clients
  * @param sqlTls how a coordinator encrypts its clients' connections
  * @param http the address of the health and metrics endpoint
+ * @param guarded the addresses at which the other coordinators on this machine take logins; see
+ *     {@link PortGuard}
  * @param memory the memory that the whole process may use
  */
 public record NodeLaunchSpec(
@@ -30,6 +32,7 @@ public record NodeLaunchSpec(
     Optional<NodeAddress> sql,
     SqlTls sqlTls,
     Optional<NodeAddress> http,
+    List<NodeAddress> guarded,
     String machine,
     String rack,
     Path data,
@@ -61,12 +64,13 @@ public record NodeLaunchSpec(
         identifyingArgument(),
         "listen=" + listen,
         "advertise=" + advertise,
-        "seeds=" + seeds.stream().map(NodeAddress::toString).collect(Collectors.joining(",")),
+        "seeds=" + joined(seeds),
         "sql=" + sql.map(NodeAddress::toString).orElse(""),
         "sqlHosts=" + String.join(",", sqlTls.hosts()),
         "sqlCertificate=" + sqlTls.certificate().map(Path::toString).orElse(""),
         "sqlTlsOptional=" + sqlTls.optional(),
         "http=" + http.map(NodeAddress::toString).orElse(""),
+        "guarded=" + joined(guarded),
         "machine=" + machine,
         "rack=" + rack,
         "secrets=" + secrets,
@@ -88,13 +92,14 @@ public record NodeLaunchSpec(
         value.apply("name"),
         NodeAddress.parse(value.apply("listen")),
         NodeAddress.parse(value.apply("advertise")),
-        Stream.of(value.apply("seeds").split(",")).map(NodeAddress::parse).toList(),
+        addresses(value.apply("seeds")),
         optionalAddress(value.apply("sql")),
         new SqlTls(
             Stream.of(value.apply("sqlHosts").split(",")).filter(not(String::isEmpty)).toList(),
             Optional.of(value.apply("sqlCertificate")).filter(not(String::isEmpty)).map(Path::of),
             Boolean.parseBoolean(value.apply("sqlTlsOptional"))),
         optionalAddress(value.apply("http")),
+        addresses(values.getOrDefault("guarded", "")),
         value.apply("machine"),
         value.apply("rack"),
         Path.of(value.apply("data")),
@@ -104,6 +109,14 @@ public record NodeLaunchSpec(
         Integer.parseInt(value.apply("maxQueued")),
         Integer.parseInt(value.apply("copyDeadline")),
         Integer.parseInt(value.apply("layoutBudget")));
+  }
+
+  private static String joined(List<NodeAddress> addresses) {
+    return addresses.stream().map(NodeAddress::toString).collect(Collectors.joining(","));
+  }
+
+  private static List<NodeAddress> addresses(String text) {
+    return Stream.of(text.split(",")).filter(not(String::isEmpty)).map(NodeAddress::parse).toList();
   }
 
   private static Optional<NodeAddress> optionalAddress(String text) {

@@ -318,17 +318,27 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             && request.statement() instanceof SqlStatement.Administer statement
             && statement.password().isPresent();
     String salt =
-        hashesPassword && context.clusterView().topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
+        hashesPassword
+                && context.clusterView().topology().clusterVersion()
+                    >= SoftwareRelease.STRICT_RIGHTS_VERSION
             ? context.catalog().call(new CatalogQuery.ReadOrigin()).orElseThrow().token()
             : "";
     return ReplyBuilder.of(
-        request.statement(), new AttemptOutcome.Recorded(sendAccessCommand(request, known, salt, cancellation)));
+        request.statement(),
+        new AttemptOutcome.Recorded(sendAccessCommand(request, known, salt, cancellation)));
   }
 
   private JobRecord sendAccessCommand(
-      StatementRequest request, AccessCommand command, String salt, StatementCancellation cancellation) {
+      StatementRequest request,
+      AccessCommand command,
+      String salt,
+      StatementCancellation cancellation) {
     JobCatalogClient jobClient =
-        context.newJobClient(JobSubmissionCodec.of(request, JobSubmissionCodec.passwordDigest(request, salt), context.clusterView().self()));
+        context.newJobClient(
+            JobSubmissionCodec.of(
+                request,
+                JobSubmissionCodec.passwordDigest(request, salt),
+                context.clusterView().self()));
     cancellation.belongsTo(jobClient::answeringId);
     try {
       return jobClient.await(jobClient.runAccessCommand(command), cancellation);

@@ -138,7 +138,8 @@ public final class JobSubmissionCodec {
    * The catalog keeps the fingerprint, so a password enters it only as a slow hash. The salt is the
    * same whenever a user sends one statement under one key, and differs otherwise.
    *
-   * @param cluster a text that nobody outside the cluster can know, so that guesses cannot be hashed beforehand
+   * @param cluster a text that nobody outside the cluster can know, so that guesses cannot be
+   *     hashed beforehand
    */
   public static Optional<HashCode> passwordDigest(StatementRequest request, String cluster) {
     JobSettings jobSettings = request.jobSettings();

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.model.table.View;
 import java.util.List;

@@ -1,9 +1,8 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.catalog.job.JobPurpose;
-import java.util.stream.Collectors;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
@@ -20,13 +19,10 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
-import io.stowage.model.layout.Routing;
-import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
-import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
@@ -41,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -50,7 +47,8 @@ import java.util.stream.Stream;
  * @param external opens the external tables that {@code tables} is asked for
  * @param views those among {@code tables} that the statement reads
  * @param closed the inputs of those views that the user may read only through them
- * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's to know
+ * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
+ *     to know
  */
 public record PlanningSnapshot(
     TableLookup tables,
@@ -59,7 +57,8 @@ public record PlanningSnapshot(
     UserIdentity user,
     ExternalTableResolver external,
     List<View> views,
-    List<String> closed, List<String> hiddenBounds) {
+    List<String> closed,
+    List<String> hiddenBounds) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -101,7 +100,8 @@ public record PlanningSnapshot(
         user,
         external,
         read.views(),
-        read.closed(), read.hiddenBounds());
+        read.closed(),
+        read.hiddenBounds());
   }
 
   public StatementBinder binder() {
@@ -135,7 +135,14 @@ public record PlanningSnapshot(
     TableLookup replaced =
         name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name);
     return new PlanningSnapshot(
-        replaced.withViews(views, closed), topology, now, user, external, views, closed, hiddenBounds);
+        replaced.withViews(views, closed),
+        topology,
+        now,
+        user,
+        external,
+        views,
+        closed,
+        hiddenBounds);
   }
 
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */
@@ -150,7 +157,8 @@ public record PlanningSnapshot(
 
   PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings wanted) {
     OptimizerSettings settings =
-        wanted.withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
+        wanted
+            .withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
             .withClosedTables(Set.copyOf(closed));
     ClusterShape cluster = cluster();
     PlanSizeLimit.check(query, cluster);
@@ -165,7 +173,8 @@ public record PlanningSnapshot(
   /** Those of these tables that have a range layout. */
   Set<String> withRanges(Stream<String> names) {
     return names
-        .filter(name -> tables.find(name).stream().flatMap(Table::rangeLayouts).findAny().isPresent())
+        .filter(
+            name -> tables.find(name).stream().flatMap(Table::rangeLayouts).findAny().isPresent())
         .collect(Collectors.toSet());
   }
 

@@ -60,7 +60,8 @@ record SplitLargePartitionsPlanner(
     var assumption =
         new TableVersionAssumption(table.name(), table.layoutVersion(), OptionalLong.empty());
     return new PlannedStatement(
-        new JobReadWriteSet(List.of(assumption), statement.writes(), snapshot.purpose(!adopted.isEmpty())),
+        new JobReadWriteSet(
+            List.of(assumption), statement.writes(), snapshot.purpose(!adopted.isEmpty())),
         context -> run(table, ranges, adopted, context));
   }
 

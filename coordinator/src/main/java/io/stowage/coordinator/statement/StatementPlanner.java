@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.activity.ClusterActivity;
@@ -26,6 +25,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;

@@ -220,16 +220,23 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
     for (String table : List.of("sibling", "part", "sliced", "gift")) {
       String copy = "CREATE TABLE %1$s_of_%2$s AS TABLE %2$s";
       client.run(copy.formatted("anns", table));
-      assertThat(client.run("SELECT layout FROM system.tables WHERE name = 'anns_of_%s'".formatted(table))).contains("secret");
+      assertThat(
+              client.run(
+                  "SELECT layout FROM system.tables WHERE name = 'anns_of_%s'".formatted(table)))
+          .contains("secret");
       eve.run(copy.formatted("eves", table));
-      assertThat(eve.run("EXPLAIN SELECT * FROM %s WHERE pin > 'x'".formatted(table))).as(table).doesNotContain("pruned");
+      assertThat(eve.run("EXPLAIN SELECT * FROM %s WHERE pin > 'x'".formatted(table)))
+          .as(table)
+          .doesNotContain("pruned");
     }
     eve.run(
         """
         CREATE TABLE bait (pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('m');
         INSERT INTO bait TABLE sibling; ALTER TABLE bait SPLIT LARGE PARTITIONS;
         CREATE TABLE copied AS TABLE bait""");
-    assertThat(eve.run("SELECT layout FROM system.tables")).contains("open3").doesNotContain("secret");
+    assertThat(eve.run("SELECT layout FROM system.tables"))
+        .contains("open3")
+        .doesNotContain("secret");
     assertThat(eve.run("EXPLAIN SELECT * FROM own WHERE pin > 'x'")).contains("pruned");
 
     eve.run("SET broadcast = off; SELECT * FROM part JOIN sliced USING (pin)");
@@ -238,7 +245,8 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
 
   @Test
   void boundsTakeUsageOfTheSchemaToo() {
-    client.run("CREATE SCHEMA s; CREATE TABLE s.t PARTITIONED BY RANGE (pin) PARTITIONS 4 AS TABLE staff");
+    client.run(
+        "CREATE SCHEMA s; CREATE TABLE s.t PARTITIONED BY RANGE (pin) PARTITIONS 4 AS TABLE staff");
     client.run("GRANT SELECT ON s.t TO eve");
     String layout = "SELECT layout FROM system.tables WHERE name = 's.t'";
     assertThat(eve.run(layout)).doesNotContain("secret");

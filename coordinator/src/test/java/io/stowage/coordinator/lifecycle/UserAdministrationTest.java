@@ -2,20 +2,20 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.protocol.origin.CatalogOrigin;
-import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.job.SubmissionFingerprint;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Optional;
-import java.util.ArrayList;
 import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.protocol.origin.CatalogOrigin;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -73,7 +73,8 @@ public final class WebConsoleServer implements AutoCloseable {
     api =
         new JobApiEndpoints(
             new HttpAuthenticator(sqlServer.accounts(), clock), sqlServer.tls(), jobs);
-    server = new CoordinatorHttpServer(address, sqlServer.tls(), this::answer);
+    server =
+        new CoordinatorHttpServer(address, sqlServer.sharesPort(), sqlServer.tls(), this::answer);
     server.repeat(EXPIRY_INTERVAL, jobs::expire);
   }
 

@@ -11,6 +11,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -21,6 +22,7 @@ import io.stowage.gateway.server.UnauthenticatedConnections;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +46,10 @@ public final class CoordinatorHttpServer implements AutoCloseable {
 
   /** Returns once it listens. The handler may block. */
   public CoordinatorHttpServer(
-      NodeAddress address, ClientTlsPolicy tls, Function<WebRequest, WebResponse> handler) {
+      NodeAddress address,
+      boolean sharesPort,
+      ClientTlsPolicy tls,
+      Function<WebRequest, WebResponse> handler) {
     // Credentials belong to a request, so an HTTP connection never counts as authenticated.
     UnauthenticatedConnections connections =
         new UnauthenticatedConnections(MAX_CONNECTIONS, EXCHANGE_TIME);
@@ -52,6 +57,7 @@ public final class CoordinatorHttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
+            .option(NioChannelOption.of(StandardSocketOptions.SO_REUSEPORT), sharesPort)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {

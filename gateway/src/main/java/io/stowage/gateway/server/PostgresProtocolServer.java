@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.Objects;
@@ -47,6 +48,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
 
   private final ServerSocket port;
+  private final boolean sharesPort;
   private final LoginAccounts accounts;
   private final ClientTlsPolicy tls;
   private final Function<UserIdentity, ClientSession> sessionFor;
@@ -57,11 +59,13 @@ public final class PostgresProtocolServer implements AutoCloseable {
 
   private PostgresProtocolServer(
       ServerSocket port,
+      boolean sharesPort,
       LoginAccounts accounts,
       ClientTlsPolicy tls,
       Function<UserIdentity, ClientSession> sessionFor,
       ConnectionLimits limits) {
     this.port = port;
+    this.sharesPort = sharesPort;
     this.accounts = accounts;
     this.tls = tls;
     this.sessionFor = sessionFor;
@@ -70,9 +74,15 @@ public final class PostgresProtocolServer implements AutoCloseable {
     memory = new ClientMemoryPool(limits.memoryBytes());
   }
 
-  /** Returns once it listens. {@code sessionFor} opens a session for a user who has logged in. */
+  /**
+   * Returns once it listens. {@code sessionFor} opens a session for a user who has logged in.
+   *
+   * @param sharesPort whether other processes of this account may bind its port too, to keep other
+   *     accounts from it
+   */
   public static PostgresProtocolServer start(
       NodeAddress address,
+      boolean sharesPort,
       LoginAccounts accounts,
       ClientTlsPolicy tls,
       Function<UserIdentity, ClientSession> sessionFor,
@@ -81,18 +91,25 @@ public final class PostgresProtocolServer implements AutoCloseable {
       InetSocketAddress local = address.resolve();
       ServerSocket port = ServerSocketChannel.open().socket();
       try {
+        if (sharesPort) {
+          port.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+        }
         port.bind(local, limits.handshakes());
       } catch (IOException e) {
         port.close();
         throw e;
       }
       PostgresProtocolServer gateway =
-          new PostgresProtocolServer(port, accounts, tls, sessionFor, limits);
+          new PostgresProtocolServer(port, sharesPort, accounts, tls, sessionFor, limits);
       Thread.ofVirtual().name("gateway").start(gateway::acceptUntilClosed);
       return gateway;
     } catch (IOException e) {
       throw address.cannotListen(e);
     }
+  }
+
+  public boolean sharesPort() {
+    return sharesPort;
   }
 
   public LoginAccounts accounts() {

@@ -102,6 +102,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
     gateway =
         PostgresProtocolServer.start(
             NodeAddress.loopback(0),
+            false,
             new LoginAccounts(
                 PASSWORD,
                 new UUID(0, 0),

@@ -1,13 +1,13 @@
 package io.stowage.model.table;
 
-import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.layout.Routing;
-import java.util.stream.Stream;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.TablePartitioning;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One version of a table, as much of it as planning needs.

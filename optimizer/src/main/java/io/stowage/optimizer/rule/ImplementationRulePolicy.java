@@ -16,8 +16,9 @@ import java.util.Set;
  *     sampled
  * @param inheritBounds whether the range bounds of the tables that are read may divide other rows
  *     too
- * @param unpruned the tables whose partitions no filter may rule out, since their reader would learn
- *     their bounds from it. None of her filters reaches a table that she reads through a view that hides rows.
+ * @param unpruned the tables whose partitions no filter may rule out, since their reader would
+ *     learn their bounds from it. None of her filters reaches a table that she reads through a view
+ *     that hides rows.
  * @param declared the slices that the job's write declares
  */
 public record ImplementationRulePolicy(

@@ -1,9 +1,7 @@
 package io.stowage.optimizer.rule;
 
-import io.stowage.model.layout.RoutingInterval;
-import io.stowage.model.table.SecondLayout;
-import java.util.Set;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.MaterializedScan;
@@ -12,6 +10,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.property.Distribution;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.memo.MaterializedSubplan;
 import io.stowage.optimizer.memo.Memo;
@@ -28,6 +27,7 @@ import io.stowage.optimizer.search.PlanAlternative;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Implements the leaves of a plan. A leaf meets a goal only if its rows already have the required
@@ -82,7 +82,11 @@ final class ScanRules {
               layout.partitioning().partitions();
         };
     return new StoredRows(
-        new TableScan(scan, unpruned.contains(SecondLayout.tableOfStoredName(scan.table()).orElse(scan.table())) ? List.of(RoutingInterval.ALL) : PartitionPruning.wanted(scan, layout)),
+        new TableScan(
+            scan,
+            unpruned.contains(SecondLayout.tableOfStoredName(scan.table()).orElse(scan.table()))
+                ? List.of(RoutingInterval.ALL)
+                : PartitionPruning.wanted(scan, layout)),
         tables.offersOf(scan).normalized(group.matcher()),
         true,
         tables.readCostOf(scan),

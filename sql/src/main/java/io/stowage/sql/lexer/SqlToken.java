@@ -95,7 +95,9 @@ public record SqlToken(
     }
     // The quote that opens this token may be what marks the word before it as an option.
     String before = source.substring(0, start + 1);
-    return (kind == Kind.STRING ? PasswordHashing.mayBeIn(before) : PasswordHashing.isAnnouncedIn(before))
+    return (kind == Kind.STRING
+                ? PasswordHashing.mayBeIn(before)
+                : PasswordHashing.isAnnouncedIn(before))
             || PasswordHashing.isUrlWithPassword(toString())
         ? "at or near what may be a password"
         : "at or near \"" + this + "\"";

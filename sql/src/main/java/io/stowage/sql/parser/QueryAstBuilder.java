@@ -1,10 +1,8 @@
 package io.stowage.sql.parser;
 
-import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
-import io.stowage.sql.lexer.PasswordHashing;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AliasContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AllColumnsContext;

@@ -64,6 +64,7 @@ public final class InProcessCoordinator implements AutoCloseable {
     TlsKeyring plain = TlsKeyring.generate(false);
     return PostgresProtocolServer.start(
         NodeAddress.loopback(0),
+        false,
         new LoginAccounts(password, new UUID(0, 0), _ -> Optional.empty()),
         new ClientTlsPolicy(
             () -> plain, new ClientTlsPolicy.Options(List.of(), Optional.empty(), false), true),

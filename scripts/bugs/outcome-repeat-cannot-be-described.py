@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Broken promise: through asyncpg, a published job with parameters whose table is gone gets 40003 "has been committed", and never its first outcome.
 
 Promise: docs/sql.md, a job that is sent again under its key "waits for or returns its first outcome".

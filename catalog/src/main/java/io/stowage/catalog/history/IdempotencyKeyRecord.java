@@ -12,7 +12,7 @@ import io.stowage.model.error.SqlState;
 import java.util.Optional;
 
 /**
- * What is kept under an idempotency key once its job has ended. It has a fixed size, and is enough
+ * What is kept under an idempotency key once its job has ended. It has a bounded size, and is enough
  * to answer a repeated submission even after the job has left the history.
  *
  * @param key a digest of the user and the key

@@ -71,6 +71,11 @@ public record JobSubmission(
     return scope.map(SessionScope::transaction).filter(number -> number != 0);
   }
 
+  /** The workspace of its session's temporary tables, or 0 if there is none. */
+  public long temporaryTables() {
+    return scope.orElse(SessionScope.NONE).temporary();
+  }
+
   /** Whether it publishes files or an Iceberg snapshot, which the catalog cannot prevent. */
   public boolean writesOutside() {
     return settings.containsKey(WRITES_OUTSIDE);

@@ -1,5 +1,12 @@
 package io.stowage.catalog.job;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Optional;
@@ -14,37 +21,92 @@ import java.util.Optional;
  * @param context of the settings that decide what the text means, and of the rows that a
  *     transaction copies. It is empty before cluster version 5, and if the job failed before it
  *     ran.
+ * @param names what its unqualified names meant, where that was not public
+ * @param parameterTypes by the digest of a statement, the OIDs that its client was told. They are
+ *     not compared, but given again to a repeat, whose tables may be gone.
  */
 public record SubmissionFingerprint(
-    String statement, Optional<String> data, Optional<String> context) {
+    String statement,
+    Optional<String> data,
+    Optional<String> context,
+    List<NameMeaning> names,
+    Map<String, String> parameterTypes) {
   /** For a job without a key, which is never compared with another. */
-  public static final SubmissionFingerprint NONE =
-      new SubmissionFingerprint("", Optional.empty(), Optional.empty());
+  public static final SubmissionFingerprint NONE = ofStatement("");
+
+  /** Ends the reason of a mismatch if, and only if, the contexts differ. */
+  public static final String OTHER_CONTEXT =
+      "a different time zone, search path or temporary table, or different rows in a COPY";
 
   private static final String MISMATCH = "job key ";
 
-  /**
-   * Whether a later submission repeats this one. A job that failed before its data arrived did not
-   * depend on the data, so it matches any data.
-   */
-  public boolean isRepeatedBy(SubmissionFingerprint later) {
-    return statement.equals(later.statement)
-        && (data.isEmpty() || data.equals(later.data))
-        && (context.isEmpty() || later.context.isEmpty() || context.equals(later.context));
+  public SubmissionFingerprint {
+    names = List.copyOf(names);
+    parameterTypes = Collections.unmodifiableMap(new TreeMap<>(parameterTypes));
   }
 
-  /** The error for a later submission that does not repeat this one, which is that of a job. */
-  public StowageException mismatch(SubmissionFingerprint later, String key, long job) {
+  public static SubmissionFingerprint ofStatement(String digest) {
+    return new SubmissionFingerprint(
+        digest, Optional.empty(), Optional.empty(), List.of(), Map.of());
+  }
+
+  /**
+   * Throws unless a later submission repeats this one, which is that of a job. A job that failed
+   * before its data arrived did not depend on the data, so it matches any data.
+   */
+  public void requireRepeatedBy(SubmissionFingerprint later, String key, long job) {
+    List<String> differences = new ArrayList<>();
+    if (!statement.equals(later.statement)) {
+      differences.add("a different statement");
+    } else if (data.isPresent() && !data.equals(later.data)) {
+      differences.add("different parameters or rows, or a different password or statement");
+    }
+    if (context.isPresent() && later.context.isPresent() && !context.equals(later.context)) {
+      differences.add(OTHER_CONTEXT);
+    }
+    if (!differences.isEmpty()) {
+      throw mismatch(key, job, "has " + String.join(", and ", differences) + "; choose another key");
+    }
+  }
+
+  /**
+   * Throws if a name has come to mean another object than it did.
+   *
+   * @param exists as the later session sees what is published, and its temporary tables
+   */
+  public void requireSameObjects(
+      SubmissionFingerprint later,
+      String key,
+      long job,
+      boolean isSameSession,
+      Predicate<String> exists) {
+    if (context.isEmpty() || later.context.isEmpty() || names.equals(later.names)) {
+      return;
+    }
+    for (NameMeaning name : Iterables.concat(names, later.names)) {
+      if (name.use() == NameMeaning.Use.TOO_MANY) {
+        throw new StowageException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "some names mean other tables than they did, and there are too many to tell why");
+      }
+    }
+    for (NameMeaning name : Iterables.concat(names, later.names)) {
+      NameMeaning then = name.among(names);
+      NameMeaning now = name.among(later.names);
+      if (then.isDisplacedBy(now, isSameSession, exists)) {
+        throw mismatch(
+            key,
+            job,
+            "found \"%s\" in the schema \"%s\", and now it means that of \"%s\"; if that is meant, choose another key"
+                .formatted(name.name(), then.schema(), now.schema()));
+      }
+    }
+  }
+
+  private static StowageException mismatch(String key, long job, String reason) {
     return new StowageException(
         SqlState.INVALID_PARAMETER_VALUE,
-        MISMATCH
-            + "\"%s\" belongs to job %d, which has %s; choose another key"
-                .formatted(
-                    key,
-                    job,
-                    statement.equals(later.statement)
-                        ? "different parameters or rows, or a different password, time zone, search path or temporary table"
-                        : "a different statement"));
+        MISMATCH + "\"%s\" belongs to job %d, which %s".formatted(key, job, reason));
   }
 
   /**

@@ -153,6 +153,10 @@ public final class Namespace {
     return scope.temporary() != 0 && !hasTemporaryWorkspace();
   }
 
+  public boolean has(String name) {
+    return kindOf(name).isPresent();
+  }
+
   Optional<ObjectKind> kindOf(String name) {
     return objects.kindOf(keyOf(name));
   }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.model.schema.SessionScope;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
@@ -156,7 +157,7 @@ final class JobCommandProcessor {
     if (committer
             .writtenFiles()
             .anyMatch(file -> topology.liveMachines(file.holders()).size() < Copyset.SAFE_COPIES)
-        && jobStore.holderOfKey(run.submission(), now).isEmpty()) {
+        && holderOfKey(run.submission(), now).isEmpty()) {
       throw new StowageException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the transaction's rows are no longer on two live machines; send it again when more workers are up");
@@ -182,7 +183,7 @@ final class JobCommandProcessor {
                 SchemaCommand.CreateView create)
         && new NamespaceReader(workspaces.namespaceOf(submission)).isStale(create.view())
         && jobStore.madeBy(submission).isEmpty()
-        && jobStore.holderOfKey(submission, now).isEmpty()) {
+        && holderOfKey(submission, now).isEmpty()) {
       throw new StowageException(
           SqlState.SERIALIZATION_FAILURE,
           "the columns that view \"%s\" reads were changed while it was being created; send it again"
@@ -261,6 +262,12 @@ final class JobCommandProcessor {
         end(latest, state, failure, JobMetrics.NONE, now), Optional.empty());
   }
 
+  private Optional<JobRecord> holderOfKey(JobSubmission submission, CatalogTime now) {
+    var outsideTransaction = new SessionScope(submission.temporaryTables(), 0);
+    return jobStore.holderOfKey(
+        submission, name -> workspaces.namespaceOf(outsideTransaction).has(name), now);
+  }
+
   private NamespaceEditor editorFor(JobRecord job) {
     return new NamespaceEditor(
         workspaces.namespaceOf(job.submission()), job.submission().principal());
@@ -281,7 +288,7 @@ final class JobCommandProcessor {
       return then.apply(again.get());
     }
     CatalogUser user = accessControl.requireUser(submission.principal());
-    Optional<JobRecord> first = jobStore.holderOfKey(submission, now);
+    Optional<JobRecord> first = holderOfKey(submission, now);
     if (first.isPresent()) {
       return new SubmitReply.Repeated(first.get());
     }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -131,20 +132,26 @@ final class JobRecordStore {
         .or(() -> history.findByToken(submission.token()));
   }
 
-  /** The job that has this submission's key. Throws if the submission is not a repeat of it. */
-  Optional<JobRecord> holderOfKey(JobSubmission submission, CatalogTime now) {
+  /**
+   * The job that has this submission's key. Throws if the submission is not a repeat of it.
+   *
+   * @param exists whether the submission's session has an object of this name
+   */
+  Optional<JobRecord> holderOfKey(
+      JobSubmission submission, Predicate<String> exists, CatalogTime now) {
     keys.sweep(now);
     Optional<ByteString> key = IdempotencyKeyStore.digest(submission);
     Optional<JobRecord> running = key.map(unfinishedByKey::get).map(this::get);
     if (running.isPresent()) {
-      requireRepeat(submission, running.get().id(), running.get().submission().fingerprint());
+      requireRepeat(submission, running.get(), running.get().submission().fingerprint(), exists);
       return running.map(job -> job.abridgedTo(JobSubmission.SHOWN_CHARS));
     }
     return key.flatMap(digest -> keys.find(digest, now))
         .map(
             use -> {
-              requireRepeat(submission, use.job(), use.fingerprint());
-              return find(use.job()).get().orElseGet(() -> use.asJob(submission));
+              JobRecord job = find(use.job()).get().orElseGet(() -> use.asJob(submission));
+              requireRepeat(submission, job, use.fingerprint(), exists);
+              return job;
             });
   }
 
@@ -155,17 +162,15 @@ final class JobRecordStore {
     if (running != null) {
       JobRecord job = get(running);
       return Optional.of(
-          new KeyHolder(
-              job.abridgedTo(0), Optional.of(job.submission().fingerprint().statement())));
+          KeyHolder.of(job.abridgedTo(0), job.submission().fingerprint()));
     }
     return keys.find(digest, now)
         .map(
             use ->
-                new KeyHolder(
-                    find(use.job())
+                KeyHolder.of(find(use.job())
                         .get()
                         .orElseGet(() -> use.asJob(JobSubmission.forgotten(user, key))),
-                    Optional.of(use.fingerprint().statement())));
+                    use.fingerprint()));
   }
 
   JobRecord add(JobSubmission submission, CatalogTime now) {
@@ -220,9 +225,12 @@ final class JobRecordStore {
   }
 
   private static void requireRepeat(
-      JobSubmission submission, long job, SubmissionFingerprint first) {
-    if (!first.isRepeatedBy(submission.fingerprint())) {
-      throw first.mismatch(submission.fingerprint(), submission.key().orElseThrow(), job);
+      JobSubmission later, JobRecord job, SubmissionFingerprint first, Predicate<String> exists) {
+    String key = later.key().orElseThrow();
+    first.requireRepeatedBy(later.fingerprint(), key, job.id());
+    if (job.failure().isEmpty()) {
+      boolean isSameSession = job.submission().temporaryTables() == later.temporaryTables();
+      first.requireSameObjects(later.fingerprint(), key, job.id(), isSameSession, exists);
     }
   }
 }

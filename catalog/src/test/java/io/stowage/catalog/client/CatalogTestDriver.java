@@ -98,8 +98,7 @@ public final class CatalogTestDriver {
         token(),
         coordinator,
         key,
-        new SubmissionFingerprint(
-            Integer.toString(text.hashCode()), Optional.empty(), Optional.empty()),
+        SubmissionFingerprint.ofStatement(Integer.toString(text.hashCode())),
         "admin",
         0,
         text,

@@ -111,8 +111,7 @@ final class JobHistoryBenchmark {
         UUID.randomUUID().toString(),
         coordinator,
         Optional.of("night-" + n),
-        new SubmissionFingerprint(
-            Base64.getEncoder().encodeToString(digest), Optional.empty(), Optional.empty()),
+        SubmissionFingerprint.ofStatement(Base64.getEncoder().encodeToString(digest)),
         "admin",
         0,
         text.toString(),

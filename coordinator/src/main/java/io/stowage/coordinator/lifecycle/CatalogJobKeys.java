@@ -28,7 +28,7 @@ record CatalogJobKeys(CoordinatorContext context, JobRecovery recovery) {
       JobRecord job = jobClient.abort(failure, JobMetrics.NONE);
       return jobClient.id().isPresent()
           ? Optional.empty()
-          : Optional.of(new KeyHolder(job, Optional.empty()));
+          : Optional.of(KeyHolder.of(job));
     } catch (CatalogUnreachableException e) {
       recovery.end(jobClient, failure);
       if (submission.key().isPresent()) {
@@ -56,7 +56,7 @@ record CatalogJobKeys(CoordinatorContext context, JobRecovery recovery) {
   Optional<KeyHolder> holderOf(UserIdentity user, String key) {
     return context.clusterView().topology().clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION
         ? context.catalog().call(new JobCatalogCommand.FindKeyHolder(user, key))
-        : latestInHistory(user, key).map(job -> new KeyHolder(job, Optional.empty()));
+        : latestInHistory(user, key).map(KeyHolder::of);
   }
 
   /** An older catalog cannot be asked. The time of its newest job tells which keys have expired. */

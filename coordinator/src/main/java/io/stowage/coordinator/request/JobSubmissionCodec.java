@@ -191,7 +191,7 @@ public final class JobSubmissionCodec {
    * on one connection and leave open on the next.
    */
   private static SubmissionFingerprint fingerprint(
-      String text, List<String> parameters, Optional<HashCode> input, Optional<String> context) {
+      String text, List<String> parameters, Optional<HashCode> input, Optional<KeyContext> context) {
     Hasher data = Hashing.sha256().newHasher();
     for (String parameter : parameters) {
       Optional<String> value = valueOf(parameter);
@@ -203,7 +203,9 @@ public final class JobSubmissionCodec {
         parameters.isEmpty() && input.isEmpty()
             ? Optional.empty()
             : Optional.of(shortened(data.hash())),
-        context);
+        context.map(KeyContext::digest),
+        context.map(KeyContext::namesToKeep).orElse(List.of()),
+        context.map(KeyContext::typesToKeep).orElse(Map.of()));
   }
 
   /**

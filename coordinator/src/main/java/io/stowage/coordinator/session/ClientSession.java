@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.coordinator.request.KeyContext;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
@@ -250,7 +251,11 @@ public final class ClientSession implements AutoCloseable {
       SqlStatement statement, List<Optional<DataType>> declared, boolean infersTypes) {
     try {
       transaction.requireAccepted(statement);
-      return timeZone().apply(() -> bind(statement, declared));
+      Optional<List<PgType>> asBefore =
+          infersTypes && !declared.isEmpty() ? typesOfEarlierSending(statement) : Optional.empty();
+      return asBefore.isPresent()
+          ? new StatementDescription(asBefore.get(), Optional.empty())
+          : timeZone().apply(() -> bind(statement, declared));
     } catch (StowageException e) {
       if (!infersTypes
           && !transaction.hasFailed()
@@ -265,6 +270,19 @@ public final class ClientSession implements AutoCloseable {
           ? failBeforeRunning(statement.text(), e)
           : failTransaction(e);
     }
+  }
+
+  /**
+   * A repeat must encode its values as the first sending did, though the tables that their types
+   * were inferred from may be gone or changed.
+   */
+  private Optional<List<PgType>> typesOfEarlierSending(SqlStatement statement) {
+    return transaction
+        .upcomingKey()
+        .filter(_ -> statement instanceof SqlStatement.Planned)
+        .filter(_ -> ImplicitTransactionRule.mayWrite(statement) && transaction.keysCoverContext())
+        .flatMap(key -> executor.holderOfKey(user, key))
+        .flatMap(holder -> KeyContexts.describedTypes(holder, statement));
   }
 
   /** For a caller that needs all of the description. */
@@ -289,17 +307,23 @@ public final class ClientSession implements AutoCloseable {
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
   public StatementReply execute(SqlStatement statement, List<ParameterValue> parameters) {
+    return execute(statement, parameters, List.of());
+  }
+
+  /** Likewise, where the client has encoded its values for types that were inferred. */
+  public StatementReply execute(
+      SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
     keyed = Optional.empty();
     try {
       transaction.requireAccepted(statement);
-      return timeZone().apply(() -> dispatch(statement, parameters));
+      return timeZone().apply(() -> dispatch(statement, parameters, describedTypes));
     } catch (StowageException e) {
       // A key that waits for the next job is not used up by an error of anything else.
       throw keyed.isPresent() ? settle(e) : failTransaction(e);
     }
   }
 
-  private StatementReply dispatch(SqlStatement statement, List<ParameterValue> parameters) {
+  private StatementReply dispatch(SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
     switch (statement) {
       case SqlStatement.SetSetting set -> settings.set(set.name(), set.value(), set.local());
       case SqlStatement.ResetSetting reset -> settings.reset(reset.name(), reset.local());
@@ -353,7 +377,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
         transaction.prepareFor(statement);
-        return transaction.run(requestFor(statement, parameters));
+        return transaction.run(requestFor(statement, parameters, describedTypes));
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
@@ -401,7 +425,7 @@ public final class ClientSession implements AutoCloseable {
     return PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement);
   }
 
-  private StatementRequest requestFor(SqlStatement statement, List<ParameterValue> parameters) {
+  private StatementRequest requestFor(SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
     Duration parsed = parsing;
     parsing = Duration.ZERO;
     try {
@@ -409,6 +433,14 @@ public final class ClientSession implements AutoCloseable {
       if (settings.isReadOnly()) {
         ReadOnlyRule.requireAllowed(resolved.statement());
       }
+      Optional<KeyContext> context =
+          transaction.keysCoverContext()
+                  && (transaction.hasKey() || transaction.isOpen())
+              ? Optional.of(
+                  
+                  new KeyContexts(statement, resolved, settings.searchPath())
+                      .context(transaction.isOpen(), describedTypes))
+              : Optional.empty();
       return new StatementRequest(
           resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),
           resolved.statement(),
@@ -418,36 +450,11 @@ public final class ClientSession implements AutoCloseable {
           inTransaction() && !transaction.isImplicit()
               ? Optional.of(Instant.now())
               : Optional.empty(),
-          transaction.keysCoverContext()
-              ? Optional.of(contextOf(statement, resolved))
-              : Optional.empty(),
+          context,
           Optional.empty());
     } catch (StowageException e) {
       throw failBeforeRunning(statement.text(), e);
     }
-  }
-
-  /**
-   * What else decides what a statement writes. The search path stands for the meaning of its names,
-   * since the first sending may itself have changed what they mean, as by dropping a table. A
-   * transaction's writes to temporary tables are not tied to this session, because a repeat runs
-   * them.
-   */
-  private String contextOf(SqlStatement statement, SessionNameResolver.ResolvedStatement resolved) {
-    List<Object> parts = new ArrayList<>();
-    if (!timeZone().isUtc()) {
-      parts.add(timeZone().name());
-    }
-    List<String> path = settings.searchPath();
-    if (!path.equals(SessionNameResolver.ONLY_PUBLIC)
-        && !SessionNameResolver.unqualifiedNames(statement).isEmpty()) {
-      parts.add(path);
-    }
-    if (!transaction.isOpen()
-        && resolved.statement().changes().stream().anyMatch(ObjectNames::isTemporary)) {
-      parts.add(resolved.settings().scope().temporary());
-    }
-    return parts.isEmpty() ? "" : JobSubmissionCodec.digestOf(parts.toString());
   }
 
   /** A repeat skips its writes, whose schemas the first sending may have dropped. */

@@ -89,7 +89,14 @@ final class TransactionBlock {
   }
 
   boolean hasKey() {
-    return writes.key().isPresent() || settings.hasKey();
+    return upcomingKey().isPresent();
+  }
+
+  /** The key that would name the next write. */
+  Optional<String> upcomingKey() {
+    return writes
+        .key()
+        .or(() -> Optional.of(settings.get(SettingDefinition.JOB_KEY)).filter(key -> !key.isEmpty()));
   }
 
   /** The number of its workspace, or 0 if it has none. */

@@ -1,5 +1,8 @@
 package io.stowage.coordinator.session;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.stowage.coordinator.request.KeyContext;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -25,13 +28,9 @@ import java.util.function.Function;
 final class TransactionFingerprint {
   private final Hasher statements = Hashing.sha256().newHasher();
   private final Hasher context = Hashing.sha256().newHasher();
+  private final Set<KeyContext> contexts = new HashSet<>();
   private Optional<SubmissionFingerprint> onlyWrite = Optional.empty();
   private boolean isEmpty = true;
-
-  /**
-   * Such a transaction publishes nothing, so it must not pass for one of the same text that does.
-   */
-  private boolean isAllTemporary = true;
 
   boolean isEmpty() {
     return isEmpty;
@@ -42,8 +41,10 @@ final class TransactionFingerprint {
     SubmissionFingerprint own = JobSubmissionCodec.fingerprint(write, Optional.empty());
     statements.putUnencodedChars(own.statement() + own.data().orElse(""));
     context.putUnencodedChars(own.context().orElse("") + ";");
-    isAllTemporary &= write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
-    onlyWrite = Optional.of(own).filter(_ -> isEmpty && !isAllTemporary);
+    write.context().ifPresent(contexts::add);
+    // A write to a temporary table is tied to its session only if it is sent by itself.
+ boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
+    onlyWrite = Optional.of(own).filter(_ -> isEmpty && !isTemporary);
     isEmpty = false;
   }
 
@@ -88,10 +89,10 @@ final class TransactionFingerprint {
   void commit(JobSettings settings, boolean withContext, Consumer<StatementRequest> job) {
     List<ParameterValue> digest =
         List.of(new ParameterValue.Untyped(Optional.of(statements.hash().toString())));
-    Optional<String> contexts =
+    Optional<KeyContext> whole =
         Optional.of(
-                JobSubmissionCodec.digestOf(context.hash() + (isAllTemporary ? " temporary" : "")))
-            .filter(_ -> withContext);
+                JobSubmissionCodec.digestOf(context.hash().toString()))
+            .filter(_ -> withContext).map(all -> KeyContext.of(all, contexts));
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->
             new StatementRequest(
@@ -101,15 +102,19 @@ final class TransactionFingerprint {
                 Duration.ZERO,
                 Optional.empty(),
                 Optional.empty(),
-                contexts,
-                write);
+whole,                write);
     try {
       job.accept(commitAs.apply(onlyWrite));
     } catch (StowageException e) {
       if (!SubmissionFingerprint.isMismatch(e) || onlyWrite.isEmpty()) {
         throw e;
       }
-      job.accept(commitAs.apply(Optional.empty()));
+      try {
+        job.accept(commitAs.apply(Optional.empty()));
+      } catch (StowageException second) {
+        // Only the first comparison says how the write differs.
+        throw SubmissionFingerprint.isMismatch(second) ? e : second;
+      }
     }
   }
 }

@@ -333,7 +333,7 @@ final class TransactionWrites {
   }
 
   private static boolean hasSameTemporaryTables(JobRecord first, StatementRequest request) {
-    return first.submission().scope().orElse(SessionScope.NONE).temporary()
+    return first.submission().temporaryTables()
         == request.jobSettings().scope().temporary();
   }
 

@@ -2,6 +2,12 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.coordinator.session.ClientSession;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.reply.CopyInSink;
@@ -308,5 +314,119 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     String transaction = KEY + "BEGIN; INSERT INTO t TABLE source; DROP TABLE source; COMMIT";
     client.run(transaction);
     assertThat(other.run(transaction)).isEqualTo("COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          mine, public | INSERT INTO t VALUES (1)                     | CREATE TABLE mine.t (k INTEGER)
+          public, mine | INSERT INTO own VALUES (1)                   | CREATE TABLE public.own (k INTEGER)
+          mine, public | INSERT INTO t TABLE source                   | CREATE VIEW mine.source AS SELECT 2
+          mine, public | INSERT INTO t VALUES (1); DELETE FROM source | CREATE TABLE mine.source (k INTEGER)
+          public       | INSERT INTO t VALUES (1); DELETE FROM source | CREATE TEMP TABLE source (k INTEGER)
+          new, public  | CREATE OR REPLACE TABLE u AS SELECT 1        | CREATE SCHEMA new
+          """)
+  void aNameThatHasComeToHideItsTableMakesAnotherJob(String path, String writes, String hide) {
+    client.run("CREATE SCHEMA mine; CREATE TABLE mine.own (k INTEGER); SET search_path = " + path);
+    client.message(KEY + writes);
+    client.run(hide);
+    for (String again : List.of(writes, "BEGIN; " + writes + "; COMMIT")) {
+      assertThat(SessionTestClient.errorOf(client.startMessage(KEY + again))).startsWith("22023");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO own VALUES (1)                                 | DROP TABLE mine.own
+          INSERT INTO t TABLE own                                    | ALTER TABLE mine.own RENAME TO old
+          INSERT INTO own VALUES (1)                                 | CREATE OR REPLACE TABLE mine.own (j TEXT)
+          INSERT INTO own VALUES (1); DELETE FROM own                | DROP SCHEMA mine CASCADE
+          INSERT INTO t VALUES (1)                                   | DROP TABLE t; CREATE TABLE mine.t (k INTEGER)
+          INSERT INTO public.t VALUES (1)                            | CREATE TABLE mine.t (k INTEGER)
+          CREATE TABLE u AS SELECT 1                                 | CREATE TABLE public.u (k INTEGER)
+          CREATE TABLE u AS SELECT 1                                 | DROP SCHEMA mine CASCADE
+          DROP TABLE own                                             | SELECT 1
+          ALTER TABLE own RENAME TO source                           | SELECT 1
+          CREATE TABLE t AS TABLE t                                  | SELECT 1
+          INSERT INTO t VALUES (1); CREATE TABLE mine.t (k INTEGER)  | SELECT 1
+          INSERT INTO t VALUES (1); ALTER TABLE own RENAME TO t      | SELECT 1
+          INSERT INTO t VALUES (1); CREATE TEMP TABLE t (k INTEGER)  | SELECT 1
+          CREATE TABLE u (k INTEGER); CREATE SCHEMA new              | SELECT 1
+          CREATE TEMP TABLE t AS TABLE source; DELETE FROM t; DROP TABLE source | SELECT 1
+          """)
+  void aRepeatGetsItsOutcomeWhateverItsNamesMeanNow(String writes, String change) {
+    String work = "SET search_path = new, mine, public; " + KEY + writes;
+    client.run("CREATE SCHEMA mine; CREATE TABLE mine.own (k INTEGER); CREATE TABLE own (k INTEGER)");
+    client.message(work);
+    other.run(change);
+    String jobs = "SELECT count(*) FROM system.jobs WHERE job_key = 'k'";
+    for (SessionTestClient each : List.of(client, other)) {
+      each.message(work);
+      assertThat(each.run(jobs)).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aWriteToATemporaryTableDoesNotStandForOneToAPublishedTable() {
+    String work = KEY + "BEGIN; INSERT INTO source VALUES (1); INSERT INTO t VALUES (2); COMMIT";
+    client.run("CREATE TEMP TABLE source (k INTEGER); " + work);
+    assertThat(other.error(work)).startsWith("22023");
+    assertThat(client.run("DROP TABLE source; " + work)).isEqualTo("COMMIT");
+    assertThat(other.run("DROP TABLE source; " + work)).isEqualTo("COMMIT");
+  }
+
+  @Test
+  void aRepeatOnANewConnectionDoesNotNeedTheTemporaryTableThatItRead() {
+    String write = KEY + "INSERT INTO t TABLE source";
+    client.run("CREATE TEMP TABLE source AS VALUES (1), (2); " + write);
+    assertThat(other.run(write)).isEqualTo("INSERT 0 2");
+  }
+
+  @Test
+  void aRepeatWithTooManyNamesToCompareIsNeitherDroppedNorToldThatItFailed() {
+    List<String> tables = IntStream.range(10, 30).mapToObj(i -> "t".repeat(50) + i).toList();
+    client.run("CREATE SCHEMA mine");
+    tables.forEach(table -> client.run("CREATE VIEW mine.%s AS SELECT 1".formatted(table)));
+    String write =
+        "SET search_path = public, mine; "
+            + KEY
+            + "INSERT INTO t TABLE "
+            + String.join(" UNION ALL TABLE ", tables);
+    client.run(write);
+    assertThat(other.run(write)).isEqualTo("INSERT 0 20");
+    client.run("CREATE TABLE %s AS SELECT 2".formatted(tables.getLast()));
+    assertThat(other.error(write)).startsWith("40003").contains("has been committed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          RESET planner | RESET planner         | DROP TABLE source
+          RESET planner | RESET planner         | CREATE OR REPLACE TABLE source (k TEXT)
+          BEGIN         | DELETE FROM t; COMMIT | DROP TABLE source
+          """)
+  void aRepeatIsToldTheTypesThatItsParametersHad(String start, String end, String change) {
+    ClientSession session = client.session();
+    SqlStatement insert =
+        session.parse("INSERT INTO t SELECT 1 FROM source WHERE k = $1").getFirst();
+    Supplier<List<PgType>> send =
+        () -> {
+          client.run(KEY + start);
+          List<PgType> types = session.describe(insert, List.of(Optional.empty())).parameters();
+          var _ =
+              session.execute(insert, List.of(new ParameterValue.Untyped(Optional.of("1"))), types);
+          client.run(end);
+          return types;
+        };
+    List<PgType> first = send.get();
+    other.run(change);
+    assertThat(send.get()).isEqualTo(first);
   }
 }

@@ -86,7 +86,8 @@ final class ConnectionObjects {
 
   /** Runs any statement. The portal that it is {@code running} in survives whatever that closes. */
   StatementReply execute(
-      SqlStatement statement, List<ParameterValue> parameters, StatementPortal running) {
+      PreparedSqlStatement sent, List<ParameterValue> parameters, StatementPortal running) {
+    SqlStatement statement = sent.statement();
     ClientSession session = client.session();
     boolean wasInTransaction = session.inTransaction();
     if (wasInTransaction
@@ -95,7 +96,7 @@ final class ConnectionObjects {
       throw new StowageException(
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
-    StatementReply reply = session.execute(statement, parameters);
+    StatementReply reply = session.execute(statement, parameters, sent.describedTypes());
     if (wasInTransaction && !session.inTransaction()) {
       portals.removeIf(portal -> !portal.equals(running) && !portal.outlivesTransaction());
     }
@@ -104,7 +105,7 @@ final class ConnectionObjects {
         case ConnectionCommand.Execute execute -> {
           PreparedSqlStatement prepared = named(execute);
           return session.execute(
-              prepared.statement(), prepared.parameters(execute.arguments(), session));
+              prepared.statement(), prepared.parameters(execute.arguments(), session), prepared.describedTypes());
         }
         case ConnectionCommand.Fetch fetch -> {
           return fetch(statement, fetch);

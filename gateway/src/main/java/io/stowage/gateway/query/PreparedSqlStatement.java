@@ -87,6 +87,11 @@ final class PreparedSqlStatement {
     return parameterTypes.orElseThrow();
   }
 
+  /** The types that the client was told, if it left some of them open. */
+  List<PgType> describedTypes() {
+    return parameterTypes.filter(_ -> declared.contains(Optional.<PgType>empty())).orElse(List.of());
+  }
+
   private List<PgType> declaredOrInferred(StatementDescription description) {
     return IntStream.range(0, declared.size())
         .mapToObj(

@@ -142,7 +142,7 @@ final class StatementPortal implements AutoCloseable {
   private StatementReply start() {
     if (reply == null) {
       ran = connection.meaningOf(prepared.statement());
-      reply = connection.execute(prepared.statement(), parameters, this);
+      reply = connection.execute(prepared, parameters, this);
       switch (reply) {
         case StatementReply.Rows(ResultRowStream rows) -> reserveFor(rows);
         case StatementReply.CopyOut(ResultRowStream rows) -> reserveFor(rows);

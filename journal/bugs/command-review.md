@@ -12,6 +12,5 @@ Others had read-only settings and RESET ALL. `stowage sql` was given a transacti
 The one that now expects a refusal is right, since either order may lose rows. Three cases failed, one of them for a real change of order. The tutorial's night needs its two files for the same reason, and shows the same.
 The documents no longer say that a job waits for a later statement of its own file. That was the bug, and the promise of the order given is stronger for it.
 
-**Limits.** An INSERT still runs after an earlier reader of its table has failed or been skipped. If that reader is corrected and the night resumed, [it sees the added rows](command-run-resumed-reader-sees-later-rows.md).
-A finished transaction that has been reformatted [gets 22023](command-run-reformatted-transaction.md).
-A failed job whose only correction is an earlier SET keeps its key, and fails again.
+**Found, and fixed later.** A corrected reader [saw rows that were added after it](command-run-resumed-reader-sees-later-rows.md), [a reformatted transaction got 22023](command-run-reformatted-transaction.md),
+and [a job that was corrected by an earlier SET failed again](command-run-keeps-corrected-failure.md). Another review broke [the fix for respelled jobs](command-run-skips-respelled-job.md), which was then replaced.

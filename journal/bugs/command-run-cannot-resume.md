@@ -9,5 +9,3 @@
 **Fix.** CREATE INDEX is sent as a query without rows, and EXPLAIN is treated as SELECT is. If the key belongs to another spelling, `run` asks whether that job is done.
 
 **Test.** `CommandOutcomesTest.aNightIsResumedThoughItLooksAtTablesThatItHasDropped` and `aNightIsResumedThoughItsFileHasBeenReformatted`.
-
-**Cost.** A finished transaction that has been reformatted still gets 22023, and is not repeated. The cluster cannot tell it from one under another search path.

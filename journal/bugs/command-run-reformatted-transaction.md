@@ -1,12 +1,11 @@
-# A night cannot be resumed after a finished transaction has been reformatted
+# A night could not be resumed after a finished transaction had been reformatted
 
 **Scripts.** `command-run-reformatted-transaction`
 
-**How it showed.** With line breaks added to a finished transaction, the night got 22023 for it, and skipped the INSERT after it. Nothing was repeated or lost, and the error names the job.
+**How it showed.** With line breaks added to a finished transaction, the night got 22023 for it, and skipped the INSERT after it. Nothing was repeated or lost.
 
-**Cause.** The key is made of the words, but the cluster compares the exact text under it.
+**Cause.** The key is made of the words, but the cluster compares the exact text under it, and its error did not tell another spelling from another search path.
 
-**Fix.** None; the bug is open. For a single statement, `run` [asks whether the key's job is done](command-run-cannot-resume.md). That was not extended to transactions,
-where the cluster cannot tell another spelling from another search path. Comparing words in the cluster has not been tried.
+**Fix.** The error now says whether the settings differ, whatever else does. If they do not, the key's job is this one, and `run` reports that job's outcome.
 
-**Test.** The script, which is expected to fail.
+**Test.** `CommandOutcomesTest.aNightIsResumedThoughATransactionOrALongStatementHasBeenReformatted`.

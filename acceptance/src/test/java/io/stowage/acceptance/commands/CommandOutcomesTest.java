@@ -9,6 +9,7 @@ import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
+import io.stowage.cli.night.NightHistory;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import java.io.IOException;
 import java.net.URI;
@@ -17,7 +18,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that what the commands report is what has happened to the tables. */
@@ -173,16 +177,91 @@ final class CommandOutcomesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO t VALUES (2)", "insert into t values (2)"})
-  void aJobIsNotCalledDoneUnderAnotherSearchPath(String again) throws Exception {
+  @CsvSource({
+    "INSERT INTO t VALUES (2), INSERT INTO t VALUES (2)",
+    "INSERT INTO t VALUES (2), insert into t values (2)",
+    "BEGIN; INSERT INTO t VALUES (2); COMMIT, BEGIN; INSERT INTO t VALUES (2); COMMIT",
+    "BEGIN; INSERT INTO t VALUES (2); COMMIT, BEGIN; insert into t values (2); COMMIT"
+  })
+  void aJobIsNotCalledDoneUnderAnotherSearchPath(String first, String again) throws Exception {
     cluster.execute("CREATE SCHEMA yard; CREATE TABLE yard.t (k int)");
-    cluster.stowage("run", "--night", "monday", write("INSERT INTO t VALUES (2)")).succeeded();
+    cluster.stowage("run", "--night", "monday", write(first)).succeeded();
 
     ExternalProcessRun resumed =
         cluster.stowage("run", "--night", "monday", write("SET search_path = yard; " + again));
 
     assertThat(resumed.exit()).isEqualTo(1);
     assertThat(resumed.out()).contains("[22023]");
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
+  }
+
+  static Stream<String> reformattedJobs() {
+    return Stream.of(
+        "BEGIN; INSERT INTO t VALUES (2); INSERT INTO archive VALUES (3); COMMIT;",
+        "BEGIN; INSERT INTO t VALUES (2); COMMIT;",
+        "INSERT INTO t /* %s */ VALUES (2);"
+            .formatted("longer than system.jobs shows ".repeat(200)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("reformattedJobs")
+  void aNightIsResumedThoughATransactionOrALongStatementHasBeenReformatted(String job)
+      throws Exception {
+    monday(job).succeeded();
+    monday(job.replace(" VALUES", "\n  values") + "INSERT INTO t VALUES (5)").succeeded();
+
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2", "5");
+  }
+
+  @Test
+  void aNightIsResumedThoughItHasHiddenATableThatItWrote() throws Exception {
+    String night =
+        "CREATE SCHEMA yard; SET search_path = yard, public; INSERT INTO t VALUES (2); CREATE TABLE t (k int)";
+    monday(night).succeeded();
+    monday(night).succeeded();
+
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
+  }
+
+  @Test
+  void aCorrectedJobReadsNoRowsThatALaterJobAdds() throws Exception {
+    String night = "INSERT INTO archive SELECT %s FROM t; INSERT INTO t VALUES (2)";
+    assertThat(monday(night.formatted("misspelled")).exit()).isEqualTo(1);
+    monday(night.formatted("k")).succeeded();
+
+    assertThat(cluster.column("TABLE archive")).containsExactly("0", "1");
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO archive TABLE %s; INSERT INTO t VALUES (2)",
+        "INSERT INTO %s VALUES (2); CREATE TABLE report AS TABLE t",
+        "TRUNCATE %s; INSERT INTO t VALUES (2)"
+      })
+  void aNightIsRefusedIfACorrectedJobBelongsBeforeOneThatIsDone(String night) throws Exception {
+    assertThat(monday(night.formatted("misspelled")).out()).contains("1 done, 1 failed");
+    List<String> rows = cluster.column(ROWS);
+
+    assertThat(monday(night.formatted("t")).failed()).contains("night.sql:1 must run before");
+    assertThat(cluster.column(ROWS)).isEqualTo(rows);
+    assertThat(cluster.column("TABLE archive")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET search_path = yard, public;", "CREATE VIEW stock AS SELECT 2 AS k;"})
+  void aFailedJobRunsAgainOnlyOnceTheNightHasChanged(String correction) throws Exception {
+    cluster.execute("CREATE SCHEMA yard; CREATE TABLE yard.stock AS SELECT 2 AS k");
+    String night = "INSERT INTO t TABLE stock;";
+    String failures = "SELECT count(*) FROM system.jobs WHERE state = 'failed'";
+    for (String unchanged : List.of(night, night, "insert into t table stock")) {
+      assertThat(monday(unchanged).out()).contains("[42P01]");
+      assertThat(cluster.column(failures)).containsExactly("1");
+    }
+
+    monday(correction + night).succeeded();
+    monday(correction + night + "SET broadcast = off; TABLE t").succeeded();
     assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
   }
 
@@ -206,11 +285,12 @@ final class CommandOutcomesTest {
             + change;
     var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
     try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
-      var steps =
-          JobDependencyGraph.of(JobFileParser.parse("f", "/f", night), submitter.clusterNames());
+      var jobs = JobFileParser.parse("f", "/f", night);
+      var history = new NightHistory("n", jobs, Map.of());
+      var steps = JobDependencyGraph.of(jobs, submitter.clusterNames(), history);
       var endings =
           CompletableFuture.supplyAsync(
-              () -> new JobGraphRunner("n", submitter, 1, _ -> {}).run(steps));
+              () -> new JobGraphRunner(history, submitter, 1, _ -> {}).run(steps));
       while (cluster.column("SELECT id FROM system.jobs WHERE state = 'running'").isEmpty()) {
         assertThat(endings).isNotDone();
       }
@@ -218,6 +298,10 @@ final class CommandOutcomesTest {
 
       assertThat(endings.get()).containsExactly(JobEndState.UNKNOWN, JobEndState.SKIPPED);
     }
+  }
+
+  private ExternalProcessRun monday(String night) throws IOException {
+    return cluster.stowage("run", "--night", "mon_day%", write(night));
   }
 
   private Path write(String night) throws IOException {

@@ -1,15 +1,15 @@
 package io.stowage.catalog.job;
 
 import com.google.common.collect.Iterables;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
-import java.util.Optional;
 
 /**
  * Digests of what was sent under an idempotency key. They distinguish a repeated submission from a
@@ -65,7 +65,8 @@ public record SubmissionFingerprint(
       differences.add(OTHER_CONTEXT);
     }
     if (!differences.isEmpty()) {
-      throw mismatch(key, job, "has " + String.join(", and ", differences) + "; choose another key");
+      throw mismatch(
+          key, job, "has " + String.join(", and ", differences) + "; choose another key");
     }
   }
 

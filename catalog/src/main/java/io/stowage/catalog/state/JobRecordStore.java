@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -161,13 +161,13 @@ final class JobRecordStore {
     Long running = unfinishedByKey.get(digest);
     if (running != null) {
       JobRecord job = get(running);
-      return Optional.of(
-          KeyHolder.of(job.abridgedTo(0), job.submission().fingerprint()));
+      return Optional.of(KeyHolder.of(job.abridgedTo(0), job.submission().fingerprint()));
     }
     return keys.find(digest, now)
         .map(
             use ->
-                KeyHolder.of(find(use.job())
+                KeyHolder.of(
+                    find(use.job())
                         .get()
                         .orElseGet(() -> use.asJob(JobSubmission.forgotten(user, key))),
                     use.fingerprint()));

@@ -7,6 +7,7 @@ import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
+import io.stowage.cli.night.NightHistory;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.cli.night.ScriptJob;
 import io.stowage.cli.night.ScriptParameters;
@@ -76,9 +77,13 @@ public final class RunJobFilesCommand extends CliSubcommand {
       jobs.addAll(JobFileParser.parse(file.toString(), realPath(file).toString(), text));
     }
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
-      List<JobWithDependencies> steps = JobDependencyGraph.of(jobs, submitter.clusterNames());
+      boolean mayBeResumed = spec.commandLine().getParseResult().hasMatchedOption("--night");
+      var history =
+          new NightHistory(name, jobs, mayBeResumed ? submitter.statesOf(name) : Map.of());
+      List<JobWithDependencies> steps =
+          JobDependencyGraph.of(jobs, submitter.clusterNames(), history);
       out().printf("Running %d jobs as %s%n", jobs.size(), name);
-      Multiset<JobEndState> endings = HashMultiset.create(run(steps, submitter));
+      Multiset<JobEndState> endings = HashMultiset.create(run(steps, history, submitter));
       out()
           .printf(
               "%d done, %d failed, %d skipped%n",
@@ -104,7 +109,8 @@ public final class RunJobFilesCommand extends CliSubcommand {
     }
   }
 
-  private List<JobEndState> run(List<JobWithDependencies> jobs, RetryingJobSubmitter submitter) {
+  private List<JobEndState> run(
+      List<JobWithDependencies> jobs, NightHistory history, RetryingJobSubmitter submitter) {
     AtomicInteger ended = new AtomicInteger();
     try (ProgressLine bar = progressOption.line(spec)) {
       IntConsumer show =
@@ -114,7 +120,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
                   "%,d of %,d jobs have ended".formatted(count, jobs.size()));
       show.accept(0);
       return new JobGraphRunner(
-              name,
+              history,
               submitter,
               concurrency,
               line -> {

@@ -50,17 +50,23 @@ final class ExternalFileOrder {
     return touchingBefore(job).filter(other -> writesFiles(job) && !writesFiles(other));
   }
 
+  /** The later jobs that need or follow this one. */
+  Stream<Integer> orderedAfter(int job) {
+    return urls.keySet().stream()
+        .filter(other -> urls.containsKey(job) && other > job)
+        .filter(other -> (writesFiles(job) || writesFiles(other)) && touch(job, other));
+  }
+
   private Stream<Integer> touchingBefore(int job) {
+    return urls.keySet().stream()
+        .takeWhile(other -> urls.containsKey(job) && other < job)
+        .filter(other -> touch(job, other));
+  }
+
+  private boolean touch(int job, int other) {
     List<String> own = urls.getOrDefault(job, List.of());
-    return urls.entrySet().stream()
-        .takeWhile(other -> !own.isEmpty() && other.getKey() < job)
-        .filter(
-            other ->
-                other.getValue().stream()
-                    .anyMatch(
-                        url ->
-                            own.stream().anyMatch(it -> it.startsWith(url) || url.startsWith(it))))
-        .map(Map.Entry::getKey);
+    return urls.getOrDefault(other, List.of()).stream()
+        .anyMatch(url -> own.stream().anyMatch(it -> it.startsWith(url) || url.startsWith(it)));
   }
 
   private boolean writesFiles(int job) {

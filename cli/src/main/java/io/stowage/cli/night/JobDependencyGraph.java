@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Derives the dependencies between jobs from the objects that they read and write, so that running
@@ -36,15 +37,17 @@ public final class JobDependencyGraph {
    * A job, and the positions of the earlier jobs that it waits for.
    *
    * @param needs the jobs that write its input or its target
-   * @param follows the jobs that only read what this job changes
+   * @param follows the jobs that only read what this job changes, or that see it in system tables
+   * @param readers those of the first kind
    */
-  public record JobWithDependencies(ScriptJob job, Set<Integer> needs, Set<Integer> follows) {
+  public record JobWithDependencies(
+      ScriptJob job, Set<Integer> needs, Set<Integer> follows, Set<Integer> readers) {
     /**
      * The jobs without which this one must not run. It would read or write the wrong rows, or
-     * destroy those that another has yet to read.
+     * change those that another has yet to read, once it is corrected and the night is resumed.
      */
     Set<Integer> prerequisites() {
-      return job.destroys() ? Sets.union(needs, follows) : needs;
+      return Sets.union(needs, job.destroys() ? follows : readers);
     }
   }
 
@@ -86,11 +89,65 @@ public final class JobDependencyGraph {
   }
 
   /** Returns the jobs with their dependencies, in topological order. */
-  public static List<JobWithDependencies> of(List<ScriptJob> jobs, ClusterNames cluster) {
+  public static List<JobWithDependencies> of(
+      List<ScriptJob> jobs, ClusterNames cluster, NightHistory history) {
     JobDependencyGraph order = new JobDependencyGraph(jobs, cluster);
     order.breakCycles();
     order.awaited.keySet().forEach(order::requireNoDrop);
+    order.requireResumable(history);
     return order.steps();
+  }
+
+  /**
+   * A job that is new, or corrected so that it names other tables, cannot take its place before one
+   * that is done. Only jobs that add rows to one table may change places, and queries, whose rows
+   * nobody reads.
+   */
+  private void requireResumable(NightHistory history) {
+    Set<Integer> done =
+        IntStream.range(0, jobs.size())
+            .filter(job -> isWrite(job) && history.isDone(jobs.get(job)))
+            .boxed()
+            .collect(Collectors.toSet());
+    for (int job = 0; job < jobs.size() && !done.isEmpty(); job++) {
+      if (done.contains(job) || !isWrite(job) || jobs.get(job).key().isPresent()) {
+        continue;
+      }
+      Optional<Integer> later = mustComeAfter(job).filter(done::contains).findFirst();
+      if (later.isPresent()) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            ("%s must run before %s, which an earlier run of this night has done. To run it on the"
+                    + " tables as they are now, move it behind that job")
+                .formatted(jobs.get(job).origin(), jobs.get(later.get()).origin()));
+      }
+    }
+  }
+
+  private boolean isWrite(int job) {
+    return jobs.get(job).statements().stream()
+        .map(StatementEffect::withoutExplain)
+        .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());
+  }
+
+  /** The jobs that would change this one's result if they came first, or whose results it would. */
+  private Stream<Integer> mustComeAfter(int job) {
+    Stream.Builder<Integer> later = Stream.builder();
+    for (String object : objects.queriedBy(job)) {
+      int version = source(job, object).orElse(-1);
+      writers.get(object).stream().filter(writer -> writer > version).forEach(later);
+    }
+    for (String object : objects.changedBy(job)) {
+      readers.get(object).stream()
+          .filter(reader -> source(reader, object).orElse(-1) >= job)
+          .filter(reader -> objects.queriedBy(reader).contains(object))
+          .forEach(later);
+      writers.get(object).stream()
+          .filter(writer -> writer > job)
+          .filter(writer -> jobs.get(job).destroys() || jobs.get(writer).destroys())
+          .forEach(later);
+    }
+    return Stream.concat(later.build(), files.orderedAfter(job));
   }
 
   /** A SET within a transaction holds for the rest of its file only if the transaction commits. */
@@ -195,7 +252,8 @@ public final class JobDependencyGraph {
           new JobWithDependencies(
               jobs.get(job),
               needs(job).stream().map(positions::get).collect(Collectors.toSet()),
-              follows(job).stream().map(positions::get).collect(Collectors.toSet())));
+              follows(job).stream().map(positions::get).collect(Collectors.toSet()),
+              earlierReaders(job).stream().map(positions::get).collect(Collectors.toSet())));
     }
     return steps;
   }
@@ -214,7 +272,7 @@ public final class JobDependencyGraph {
     return needs;
   }
 
-  private Set<Integer> follows(int job) {
+  private Set<Integer> earlierReaders(int job) {
     Set<Integer> follows = new TreeSet<>();
     for (String object : changed.get(job)) {
       int oldest = oldestVersionEndedBy(job, object);
@@ -226,6 +284,11 @@ public final class JobDependencyGraph {
       }
     }
     files.follows(job).forEach(follows::add);
+    return follows;
+  }
+
+  private Set<Integer> follows(int job) {
+    Set<Integer> follows = earlierReaders(job);
     // What system tables say depends on any job, so their queries keep their place in their file.
     (systemReaders.contains(job) ? IntStream.range(0, job).boxed() : systemReaders.stream())
         .filter(other -> other < job && fileOf(other).equals(fileOf(job)))

@@ -16,12 +16,14 @@ import java.util.stream.Stream;
 /**
  * Runs a graph of jobs, each as soon as the jobs that it depends on have ended.
  *
- * @param name the prefix of the job keys; running the jobs again under the same name repeats none
- *     of them
+ * @param history gives the job keys, under which nothing is repeated
  * @param progress receives one line for each job that ends
  */
 public record JobGraphRunner(
-    String name, RetryingJobSubmitter submitter, int concurrency, Consumer<String> progress) {
+    NightHistory history,
+    RetryingJobSubmitter submitter,
+    int concurrency,
+    Consumer<String> progress) {
   /** How a job ended. */
   public enum JobEndState {
     DONE,
@@ -42,9 +44,6 @@ public record JobGraphRunner(
       for (JobDependencyGraph.JobWithDependencies step : steps) {
         List<CompletableFuture<JobEndState>> needed =
             step.prerequisites().stream().map(endStates::get).toList();
-        // A reader whose outcome is unknown may still be waiting to start.
-        List<CompletableFuture<JobEndState>> readers =
-            step.follows().stream().map(endStates::get).toList();
         CompletableFuture<?>[] awaited =
             Stream.concat(step.needs().stream(), step.follows().stream())
                 .map(endStates::get)
@@ -54,8 +53,6 @@ public record JobGraphRunner(
                 .thenApplyAsync(
                     _ ->
                         needed.stream().allMatch(need -> need.join() == JobEndState.DONE)
-                                && readers.stream()
-                                    .noneMatch(it -> it.join() == JobEndState.UNKNOWN)
                             ? submit(step.job())
                             : new Result(
                                 JobEndState.SKIPPED, "a job that must come before it is not done"),
@@ -80,14 +77,16 @@ public record JobGraphRunner(
   private Result submit(ScriptJob job) {
     long start = System.nanoTime();
     try {
-      long rows = submitter.submit(job, job.key().orElse(name + "/" + job.identity()));
+      long rows = submitter.submit(job, history.keyOf(job));
       return new Result(
           JobEndState.DONE,
           String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
     } catch (SQLException e) {
-      return new Result(
-          SqlErrorClassifier.leavesOutcomeUnknown(e) ? JobEndState.UNKNOWN : JobEndState.FAILED,
-          SqlErrorClassifier.describe(e));
+      if (SqlErrorClassifier.leavesOutcomeUnknown(e)) {
+        return new Result(JobEndState.UNKNOWN, SqlErrorClassifier.describe(e));
+      }
+      history.noteOfFailure(job).ifPresent(submitter::note);
+      return new Result(JobEndState.FAILED, SqlErrorClassifier.describe(e));
     } catch (IOException e) {
       return new Result(JobEndState.FAILED, e.toString());
     } catch (InterruptedException _) {

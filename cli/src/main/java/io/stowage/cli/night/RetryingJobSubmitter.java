@@ -2,6 +2,7 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
@@ -14,6 +15,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,8 +37,8 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       Pattern.compile(
           "job \\d+( has run this query under the same key|, which has this key, has been committed)");
 
-  private static final Pattern KEY_HAS_OTHER_TEXT =
-      Pattern.compile("job key \".*\" belongs to job (\\d+), which has a different statement");
+  private static final Pattern KEY_IS_TAKEN =
+      Pattern.compile("job key \".*\" belongs to job (\\d+), which (.*)", Pattern.DOTALL);
 
   private final CoordinatorConnector coordinators;
 
@@ -71,6 +74,35 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
+  /** The state of the latest job under each of a night's keys. Call it before any job runs. */
+  public Map<String, String> statesOf(String night) throws SQLException {
+    String query =
+        """
+        SELECT job_key, state FROM system.jobs
+        WHERE user_name = current_user AND submitted_at > now() - INTERVAL '24 hours' AND job_key LIKE %s
+        ORDER BY id"""
+            .formatted(SqlQuoting.literal(night.replaceAll("[%_\\\\]", "\\\\$0") + "/%"));
+    Map<String, String> states = new HashMap<>();
+    try (Statement statement = idle.element().createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      while (rows.next()) {
+        states.put(rows.getString(1), rows.getString(2));
+      }
+    }
+    return states;
+  }
+
+  /** Leaves a key in {@code system.jobs}, if the cluster takes it at once. */
+  void note(String key) {
+    try (Connection connection = coordinators.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET job_key = " + SqlQuoting.literal(key));
+      statement.execute("SELECT 'a job of this night has failed'");
+    } catch (SQLException _) {
+      // A note that has failed or been refused is listed too. Without one, the failure just stays.
+    }
+  }
+
   /** Returns the number of rows that the job wrote or returned. */
   long submit(ScriptJob job, String key) throws SQLException, IOException, InterruptedException {
     boolean isQuery = job.statements().getFirst() instanceof Select;
@@ -82,7 +114,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         // A query ends with its connection, and its key keeps that failure. It is safe to repeat.
         Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key);
         sent = true;
-        return send(connection, job, key);
+        return send(connection, job);
       } catch (SQLException e) {
         if (sent && SqlErrorClassifier.leavesOutcomeUnknown(e)) {
           unsettled = Optional.of(e);
@@ -123,8 +155,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  private long send(Connection connection, ScriptJob job, String key)
-      throws SQLException, IOException {
+  private long send(Connection connection, ScriptJob job) throws SQLException, IOException {
     long rows = 0;
     try {
       for (SqlStatement next : job.statements()) {
@@ -132,10 +163,11 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       }
     } catch (SQLException e) {
       connection.close();
-      if (job.key().isEmpty() && wasDoneInAnotherSpelling(job, key, e)) {
-        return 0;
+      if (job.key().isPresent()) {
+        throw e;
       }
-      throw e;
+      requireDoneBefore(e);
+      return 0;
     }
     idle.add(connection);
     return rows;
@@ -164,35 +196,28 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   }
 
   /**
-   * A job's key ignores spaces, comments and case, but the cluster compares the exact text. So the
-   * first spelling is sent again, which fails if the search path or the time zone has changed too.
+   * A job's key stands for its words. The cluster also compares their spelling, and the tables that
+   * they meant, which later jobs of the night may have hidden. If nothing else differs, the job
+   * that has the key is this one, and this returns only if that is done.
    */
-  private boolean wasDoneInAnotherSpelling(ScriptJob job, String key, SQLException error)
-      throws SQLException {
-    Matcher other = KEY_HAS_OTHER_TEXT.matcher(SqlErrorClassifier.messageOf(error));
-    if (!other.lookingAt()) {
-      return false;
+  private void requireDoneBefore(SQLException error) throws SQLException {
+    Matcher other = KEY_IS_TAKEN.matcher(SqlErrorClassifier.messageOf(error));
+    if (!other.matches() || other.group(2).contains(SubmissionFingerprint.OTHER_CONTEXT)) {
+      throw error;
     }
-    String query = "SELECT sql_text FROM system.jobs WHERE state = 'done' AND id = ";
-    String text;
+    String query = "SELECT state, error, error_code FROM system.jobs WHERE id = " + other.group(1);
     try (Connection connection = coordinators.connect();
         Statement statement = connection.createStatement();
-        ResultSet done = statement.executeQuery(query + other.group(1))) {
-      if (!done.next()) {
-        return false;
+        ResultSet holder = statement.executeQuery(query)) {
+      if (!holder.next()) {
+        throw error;
       }
-      text = done.getString(1);
-    }
-    try (Connection connection = prepare(job, key);
-        Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      statement.execute(text);
-      return true;
-    } catch (SQLException e) {
-      if (QUERY_HAS_RUN.matcher(SqlErrorClassifier.messageOf(e)).lookingAt()) {
-        return true;
+      if (holder.getString(2) != null) {
+        throw new SQLException(holder.getString(2), holder.getString(3), error);
       }
-      throw e;
+      if (!holder.getString(1).equals("done")) {
+        throw new SQLException("an earlier sending is still running", "40003", error);
+      }
     }
   }
 }

@@ -9,6 +9,7 @@ import com.google.common.collect.Multimap;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -170,9 +171,9 @@ final class JobDependencyGraphTest {
   }
 
   @Test
-  void aJobThatOnlyAddsRowsRunsEvenIfAnEarlierReaderFails() {
+  void aJobThatOnlyAddsRowsNeedsItsEarlierReadersToo() {
     assertThat(steps(NO_VIEWS, SAVE + "INSERT INTO t VALUES (1)").getLast().prerequisites())
-        .isEmpty();
+        .containsExactly(0);
   }
 
   @Test
@@ -207,7 +208,8 @@ final class JobDependencyGraphTest {
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
-    return JobDependencyGraph.of(jobs, new ClusterNames("ana", "public", views));
+    return JobDependencyGraph.of(
+        jobs, new ClusterNames("ana", "public", views), new NightHistory("n", jobs, Map.of()));
   }
 
   /** Each step's target, what it needs and what it follows. */

@@ -26,9 +26,7 @@ record CatalogJobKeys(CoordinatorContext context, JobRecovery recovery) {
     JobCatalogClient jobClient = context.newJobClient(submission);
     try {
       JobRecord job = jobClient.abort(failure, JobMetrics.NONE);
-      return jobClient.id().isPresent()
-          ? Optional.empty()
-          : Optional.of(KeyHolder.of(job));
+      return jobClient.id().isPresent() ? Optional.empty() : Optional.of(KeyHolder.of(job));
     } catch (CatalogUnreachableException e) {
       recovery.end(jobClient, failure);
       if (submission.key().isPresent()) {

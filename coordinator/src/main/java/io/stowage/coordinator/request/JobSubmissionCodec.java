@@ -191,7 +191,10 @@ public final class JobSubmissionCodec {
    * on one connection and leave open on the next.
    */
   private static SubmissionFingerprint fingerprint(
-      String text, List<String> parameters, Optional<HashCode> input, Optional<KeyContext> context) {
+      String text,
+      List<String> parameters,
+      Optional<HashCode> input,
+      Optional<KeyContext> context) {
     Hasher data = Hashing.sha256().newHasher();
     for (String parameter : parameters) {
       Optional<String> value = valueOf(parameter);

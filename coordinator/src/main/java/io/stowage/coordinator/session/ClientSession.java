@@ -1,12 +1,11 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.coordinator.request.KeyContext;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.KeyContext;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -15,7 +14,6 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.PlanningMemory;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.analyzer.BindingEnvironment;
@@ -31,7 +29,6 @@ import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -323,7 +320,8 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
-  private StatementReply dispatch(SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
+  private StatementReply dispatch(
+      SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
     switch (statement) {
       case SqlStatement.SetSetting set -> settings.set(set.name(), set.value(), set.local());
       case SqlStatement.ResetSetting reset -> settings.reset(reset.name(), reset.local());
@@ -425,7 +423,8 @@ public final class ClientSession implements AutoCloseable {
     return PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement);
   }
 
-  private StatementRequest requestFor(SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
+  private StatementRequest requestFor(
+      SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
     Duration parsed = parsing;
     parsing = Duration.ZERO;
     try {
@@ -434,10 +433,8 @@ public final class ClientSession implements AutoCloseable {
         ReadOnlyRule.requireAllowed(resolved.statement());
       }
       Optional<KeyContext> context =
-          transaction.keysCoverContext()
-                  && (transaction.hasKey() || transaction.isOpen())
+          transaction.keysCoverContext() && (transaction.hasKey() || transaction.isOpen())
               ? Optional.of(
-                  
                   new KeyContexts(statement, resolved, settings.searchPath())
                       .context(transaction.isOpen(), describedTypes))
               : Optional.empty();

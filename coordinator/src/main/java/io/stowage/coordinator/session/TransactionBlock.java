@@ -96,7 +96,9 @@ final class TransactionBlock {
   Optional<String> upcomingKey() {
     return writes
         .key()
-        .or(() -> Optional.of(settings.get(SettingDefinition.JOB_KEY)).filter(key -> !key.isEmpty()));
+        .or(
+            () ->
+                Optional.of(settings.get(SettingDefinition.JOB_KEY)).filter(key -> !key.isEmpty()));
   }
 
   /** The number of its workspace, or 0 if it has none. */

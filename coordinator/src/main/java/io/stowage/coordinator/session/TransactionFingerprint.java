@@ -1,8 +1,5 @@
 package io.stowage.coordinator.session;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.stowage.coordinator.request.KeyContext;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -12,6 +9,7 @@ import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.KeyContext;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.StowageException;
@@ -19,8 +17,10 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.bind.ParameterValue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -43,7 +43,7 @@ final class TransactionFingerprint {
     context.putUnencodedChars(own.context().orElse("") + ";");
     write.context().ifPresent(contexts::add);
     // A write to a temporary table is tied to its session only if it is sent by itself.
- boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
+    boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
     onlyWrite = Optional.of(own).filter(_ -> isEmpty && !isTemporary);
     isEmpty = false;
   }
@@ -90,9 +90,9 @@ final class TransactionFingerprint {
     List<ParameterValue> digest =
         List.of(new ParameterValue.Untyped(Optional.of(statements.hash().toString())));
     Optional<KeyContext> whole =
-        Optional.of(
-                JobSubmissionCodec.digestOf(context.hash().toString()))
-            .filter(_ -> withContext).map(all -> KeyContext.of(all, contexts));
+        Optional.of(JobSubmissionCodec.digestOf(context.hash().toString()))
+            .filter(_ -> withContext)
+            .map(all -> KeyContext.of(all, contexts));
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->
             new StatementRequest(
@@ -102,7 +102,8 @@ final class TransactionFingerprint {
                 Duration.ZERO,
                 Optional.empty(),
                 Optional.empty(),
-whole,                write);
+                whole,
+                write);
     try {
       job.accept(commitAs.apply(onlyWrite));
     } catch (StowageException e) {

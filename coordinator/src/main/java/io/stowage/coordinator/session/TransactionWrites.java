@@ -333,8 +333,7 @@ final class TransactionWrites {
   }
 
   private static boolean hasSameTemporaryTables(JobRecord first, StatementRequest request) {
-    return first.submission().temporaryTables()
-        == request.jobSettings().scope().temporary();
+    return first.submission().temporaryTables() == request.jobSettings().scope().temporary();
   }
 
   /** Whether the key is only now found to have been committed. */

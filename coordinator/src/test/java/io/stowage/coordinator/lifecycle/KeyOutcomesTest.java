@@ -2,26 +2,26 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import io.stowage.sql.pgtype.PgType;
-import io.stowage.sql.statement.SqlStatement;
-import io.stowage.coordinator.session.ClientSession;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client is told when it sends a job or a transaction again under its key. */
@@ -361,7 +361,8 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
           """)
   void aRepeatGetsItsOutcomeWhateverItsNamesMeanNow(String writes, String change) {
     String work = "SET search_path = new, mine, public; " + KEY + writes;
-    client.run("CREATE SCHEMA mine; CREATE TABLE mine.own (k INTEGER); CREATE TABLE own (k INTEGER)");
+    client.run(
+        "CREATE SCHEMA mine; CREATE TABLE mine.own (k INTEGER); CREATE TABLE own (k INTEGER)");
     client.message(work);
     other.run(change);
     String jobs = "SELECT count(*) FROM system.jobs WHERE job_key = 'k'";

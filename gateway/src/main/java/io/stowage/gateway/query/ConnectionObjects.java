@@ -105,7 +105,9 @@ final class ConnectionObjects {
         case ConnectionCommand.Execute execute -> {
           PreparedSqlStatement prepared = named(execute);
           return session.execute(
-              prepared.statement(), prepared.parameters(execute.arguments(), session), prepared.describedTypes());
+              prepared.statement(),
+              prepared.parameters(execute.arguments(), session),
+              prepared.describedTypes());
         }
         case ConnectionCommand.Fetch fetch -> {
           return fetch(statement, fetch);

@@ -89,7 +89,9 @@ final class PreparedSqlStatement {
 
   /** The types that the client was told, if it left some of them open. */
   List<PgType> describedTypes() {
-    return parameterTypes.filter(_ -> declared.contains(Optional.<PgType>empty())).orElse(List.of());
+    return parameterTypes
+        .filter(_ -> declared.contains(Optional.<PgType>empty()))
+        .orElse(List.of());
   }
 
   private List<PgType> declaredOrInferred(StatementDescription description) {

@@ -1,0 +1,87 @@
+package io.stowage.cli.night;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What earlier runs under a night's name have done, and so under which key each job is sent.
+ *
+ * <p>A key keeps its failure. But a job may be corrected without a change to its own words, by an
+ * earlier SET or CREATE. So a run notes with which edition of the files a job has failed, and a run
+ * of another edition gives that job its next key:
+ *
+ * <pre>
+ * monday/1f-0          failed   the job
+ * monday/1f-0@77c2     done     the note, which is a query that does nothing
+ * monday/1f-0/2        done     the job, once the files have changed
+ * </pre>
+ */
+public final class NightHistory {
+  private static final Set<String> FAILED = Set.of("failed", "cancelled");
+  private static final String NOTE = "@";
+
+  private final String name;
+  private final String edition;
+  private final NavigableMap<String, String> states;
+
+  /** {@code states} has those of the night's jobs in {@code system.jobs}, by their keys. */
+  public NightHistory(String name, List<ScriptJob> jobs, Map<String, String> states) {
+    this.name = name;
+    this.states = new TreeMap<>(states);
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    for (ScriptJob job : jobs) {
+      hasher.putString(job.identity(), UTF_8);
+      job.settings().forEach(setting -> hasher.putString(setting.text(), UTF_8));
+    }
+    edition = Long.toHexString(hasher.hash().asLong());
+  }
+
+  String keyOf(ScriptJob job) {
+    return job.key().orElseGet(() -> derivedKeyOf(job));
+  }
+
+  /** A key that a file gives may be that of another night, and so says nothing of this one. */
+  boolean isDone(ScriptJob job) {
+    return job.key().isEmpty() && "done".equals(states.get(keyOf(job)));
+  }
+
+  /** The key of the note for a job that has just failed, unless it had failed before. */
+  Optional<String> noteOfFailure(ScriptJob job) {
+    String key = keyOf(job);
+    return Optional.of(key + NOTE + edition)
+        .filter(_ -> job.key().isEmpty() && !hasFailed(key) && !isDone(job));
+  }
+
+  private String derivedKeyOf(ScriptJob job) {
+    String first = name + "/" + job.identity();
+    int latest =
+        keysAfter(first + "/").stream()
+            .map(key -> key.substring(first.length() + 1))
+            .filter(rest -> rest.matches("\\d{1,9}"))
+            .mapToInt(Integer::parseInt)
+            .max()
+            .orElse(1);
+    String key = latest == 1 ? first : first + "/" + latest;
+    boolean isCorrected =
+        hasFailed(key)
+            && !keysAfter(key + NOTE).isEmpty()
+            && !states.containsKey(key + NOTE + edition);
+    return isCorrected ? first + "/" + (latest + 1) : key;
+  }
+
+  private boolean hasFailed(String key) {
+    return FAILED.contains(states.getOrDefault(key, ""));
+  }
+
+  private Set<String> keysAfter(String prefix) {
+    return states.subMap(prefix, prefix + Character.MAX_VALUE).keySet();
+  }
+}

@@ -42,10 +42,8 @@ public record NameMeaning(int path, String name, Use use, String schema) {
    * published nothing, and so cannot stand for a write to a published table.
    */
   boolean isDisplacedBy(NameMeaning later, boolean isSameSession, Predicate<String> exists) {
-    boolean stands =
-        ObjectNames.isTemporary(object()) && !isSameSession
-            ? use != Use.READ
-            : exists.test(object());
+    boolean isOutOfSight = ObjectNames.isTemporary(object()) && !isSameSession;
+boolean stands = isOutOfSight ? use != Use.READ : exists.test(object());
     return !equals(later) && stands && (use == Use.CREATE || exists.test(later.object()));
   }
 }

@@ -1,11 +1,11 @@
-# While a repeat is open, a job under a new key gets 40003 with the words that this key "has been committed", although it never ran
+# While a repeat was open, a job under a new key was told that this key "has been committed"
 
 **Scripts.** `outcome-new-key-told-committed`
 
-**How it showed.** A repeat's query fails, so the COMMIT in its message is skipped and it stays open. The client goes on to its next job, and is told not to send that job's work again.
+**How it showed.** A repeat's query failed, so the COMMIT in its message was skipped and it stayed open. The client went on to its next job, which never ran, and was told not to send that job's work again.
 
-**Cause.** coordinator/.../session/TransactionBlock.java, fail, settles the refusal of a second key (25001) by the outcome of the first.
+**Cause.** The refusal of a second key (25001) was settled by the outcome of the first.
 
-**Fix.** None yet; the bug is open.
+**Fix.** In a repeat it is settled by the second key, and does not use that up. The transaction then fails, so that no write of the next job is acknowledged as part of the repeat.
 
-**Test.** The script, which is expected to fail.
+**Test.** `KeyOutcomesTest.aJobThatFollowsAnOpenRepeatIsToldOfItsOwnKey`.

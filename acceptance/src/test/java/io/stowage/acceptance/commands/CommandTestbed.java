@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** A cluster within this process, and the {@code stowage} command as its client. */
 final class CommandTestbed implements AutoCloseable {
-  private static final String PASSWORD = "secret";
+  static final String PASSWORD = "secret";
 
   private final InProcessCluster cluster = new InProcessCluster(3);
   private final PostgresProtocolServer gateway = cluster.listen(PASSWORD);

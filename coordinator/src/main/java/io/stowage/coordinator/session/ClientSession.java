@@ -180,14 +180,33 @@ public final class ClientSession implements AutoCloseable {
    *
    * @param isLast tells whether nothing else will run before the Sync. It is asked only if that
    *     matters.
+   * @param upcoming likewise, gives at least the SETs, COMMITs and ROLLBACKs before the Sync
    */
-  public void beginStep(SqlStatement statement, BooleanSupplier isLast) {
+  public void beginStep(
+      SqlStatement statement, BooleanSupplier isLast, Supplier<List<SqlStatement>> upcoming) {
     if (!transaction.isOpen()
         && (ImplicitTransactionRule.mayWrite(statement)
             || (settings.hasKey() && ImplicitTransactionRule.isQuery(statement)))
         && !isLast.getAsBoolean()) {
       transaction.beginImplicitly();
     }
+    if (transaction.isOneJob()
+        && !transaction.hasKey()
+        && !transaction.hasFailed()
+        && (ImplicitTransactionRule.mayWrite(statement) || ImplicitTransactionRule.isQuery(statement))) {
+      ImplicitTransactionRule.firstKeyOf(ImplicitTransactionRule.firstTransaction(upcoming.get()))
+          .ifPresent(transaction::expectKey);
+    }
+  }
+
+  /**
+   * What the client is to be told in place of a settled error, for which this statement is skipped.
+   * If it sets a key that has been committed, the error is only that of a repeat.
+   */
+  public StowageException skip(SqlStatement statement, StowageException error) {
+    return ImplicitTransactionRule.keySetBy(statement)
+        .map(key -> transaction.learnOfKey(key, error))
+        .orElse(error);
   }
 
   /**

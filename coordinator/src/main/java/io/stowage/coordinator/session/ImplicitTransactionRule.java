@@ -63,7 +63,7 @@ final class ImplicitTransactionRule {
         || statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Declare _);
   }
 
-  private static Optional<String> keySetBy(SqlStatement statement) {
+  static Optional<String> keySetBy(SqlStatement statement) {
     return statement instanceof SqlStatement.SetSetting set
             && set.name().equals(SettingDefinition.JOB_KEY.name())
         ? Optional.of(set.value()).filter(key -> !key.isEmpty())

@@ -91,6 +91,22 @@ final class KeyOutcomes {
         });
   }
 
+  /**
+   * For an error that came before a key could take effect. It does not use the key up, since the
+   * client may have meant that for its next job.
+   */
+  StowageException unlessTaken(String key, StowageException error) {
+    return answer(
+        error,
+        () ->
+            executor
+                .holderOfKey(user, key)
+                .map(KeyHolder::job)
+                .filter(job -> job.failure().isEmpty())
+                .map(job -> outcomeOf(job, error))
+                .orElse(error));
+  }
+
   private StowageException answer(StowageException error, Supplier<StowageException> settled) {
     try {
       return isClientGone || error.state().leavesOutcomeUnknown() ? error : settled.get();

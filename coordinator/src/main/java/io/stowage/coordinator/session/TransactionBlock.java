@@ -184,10 +184,23 @@ final class TransactionBlock {
             || (statement instanceof SqlStatement.Savepoint savepoint
                 && savepoint.action() == SqlStatement.Savepoint.Action.ROLL_BACK_TO);
     if (hasFailed() && !repairs) {
-      throw new StowageException(
+      var refusal = new StowageException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
+      throw ImplicitTransactionRule.keySetBy(statement)
+          .map(key -> learnOfKey(key, refusal))
+          .orElse(refusal);
     }
+  }
+
+  /** What the client is to be told of an error that kept it from setting this key. */
+  StowageException learnOfKey(String key, StowageException error) {
+    StowageException told = outcomes.unlessTaken(key, error);
+    if (hasFailed() && writes.key().isEmpty() && !told.equals(error)) {
+      writes.adopt(key);
+      failure = Optional.of(told);
+    }
+    return told;
   }
 
   /** Runs a statement, and keeps what it writes private if it can. */
@@ -313,9 +326,7 @@ final class TransactionBlock {
   }
 
   private StowageException settle(StowageException error, boolean recoverable) {
-    return writes
-        .key()
-        .map(key -> outcomes.settle(key, names.scope(workspace()), recoverable, error))
+    return writes.keyToSettle().map(key -> outcomes.settle(key, names.scope(workspace()), recoverable, error))
         .orElse(error);
   }
 

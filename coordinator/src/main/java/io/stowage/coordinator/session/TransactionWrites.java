@@ -68,6 +68,9 @@ final class TransactionWrites {
   /** Whether the key came before the first write, so that a repeat can be known from its start. */
   private boolean isKeyedFromStart;
 
+  /** Whether the client of a repeat has gone on to another key without ending it. */
+  private boolean isAbandoned;
+
   private boolean hasTemporaryWrites;
   private boolean hasOtherWrites;
 
@@ -88,6 +91,11 @@ final class TransactionWrites {
     return key;
   }
 
+  /** The key whose outcome an error must agree with. */
+  Optional<String> keyToSettle() {
+    return key.filter(_ -> !isAbandoned);
+  }
+
   boolean isNamed(String other) {
     return other.equals(givenKey);
   }
@@ -103,10 +111,13 @@ final class TransactionWrites {
       return;
     }
     if (key.isPresent() && (hasWrites() || forgiven.isPresent())) {
-      throw new StowageException(
+      var refusal = new StowageException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
               .formatted(givenKey));
+      // A repeat has its outcome already, so this can only be that of the other key's job.
+      isAbandoned = isRepeat();
+      throw isAbandoned ? outcomes.unlessTaken(other, refusal) : refusal;
     }
     givenKey = other;
     parts = 1;
@@ -142,7 +153,7 @@ final class TransactionWrites {
   boolean forgives(StowageException error, StowageException told) {
     // After an unknown outcome the catalog may be out of reach, and is not asked.
     boolean forgives =
-        told.state().leavesOutcomeUnknown()
+        !isAbandoned && told.state().leavesOutcomeUnknown()
             && (error.state().leavesOutcomeUnknown() ? first.isPresent() : isRepeat());
     if (forgives) {
       forgiven = Optional.of(told);

@@ -430,4 +430,31 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     other.run(change);
     assertThat(send.get()).isEqualTo(first);
   }
+
+  @ParameterizedTest
+  @CsvSource({"new, 25001", "old, 40003"})
+  void aJobThatFollowsAnOpenRepeatIsToldOfItsOwnKey(String key, String state) {
+    String work = KEY + "BEGIN; TABLE source; DROP TABLE source; COMMIT";
+    String next = "BEGIN; SET job_key = '%s'; INSERT INTO t VALUES (2); COMMIT";
+    client.message(next.formatted("old"));
+    client.message(work);
+    assertThat(SessionTestClient.errorOf(other.startMessage(work))).startsWith("40003");
+
+    assertThat(SessionTestClient.errorOf(other.startMessage(next.formatted(key))))
+        .startsWith(state);
+    assertThat(other.error("INSERT INTO t VALUES (3)")).doesNotStartWith("no error");
+    other.run("ROLLBACK");
+    assertThat(other.message(next.formatted(key))).isEqualTo("COMMIT");
+  }
+
+  @Test
+  void aRepeatThatHasFailedBeforeItsKeyLearnsOfItsOutcomeWhenItSetsIt() {
+    String start = "BEGIN; CREATE TABLE u (k INTEGER); ";
+    client.run(start + KEY + "COMMIT");
+    assertThat(other.error(start)).startsWith("42P07");
+    assertThat(other.error("SET job_key = 'unused'")).startsWith("25P02");
+    assertThat(other.error(KEY)).startsWith("40003").contains("has been committed");
+    assertThat(other.error("COMMIT")).startsWith("40003");
+    assertThat(other.run("SET job_key = 'unused'; INSERT INTO t VALUES (1)")).isEqualTo("INSERT 0 1");
+  }
 }

@@ -221,7 +221,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
   void theStepsBeforeASyncAreOneTransaction() {
     ClientSession session = client.session();
     session.beginMessage();
-    session.beginStep(session.parse("DELETE FROM t").getFirst(), () -> false);
+    session.beginStep(session.parse("DELETE FROM t").getFirst(), () -> false, List::of);
     client.run("DELETE FROM t");
     assertThat(other.run(COUNT)).isEqualTo("1000");
     session.endMessage();

@@ -1,5 +1,6 @@
 package io.stowage.gateway.query;
 
+import org.jspecify.annotations.Nullable;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.gateway.wire.BackendMessageWriter;
@@ -19,6 +20,9 @@ import java.util.Optional;
 
 /** Handles an authenticated client's messages, one after another, until it disconnects. */
 public final class ClientMessageLoop {
+  /** How long an error waits for the rest of its batch, if the client sends nothing. */
+  private static final Duration ERROR_PATIENCE = Duration.ofSeconds(1);
+
   private final AuthenticatedClient client;
   private final BackendMessageWriter out;
   private final ExtendedQueryProtocol extended;
@@ -26,6 +30,11 @@ public final class ClientMessageLoop {
 
   /** After an error in an extended query, the client's messages are ignored until its next Sync. */
   private boolean awaitingSync;
+
+  /** That error is held back until the client asks for output, since a job key may yet follow. */
+  private @Nullable StowageException unsent;
+
+  private BatchPreview ignored;
 
   /** What is reserved for the session's settings and savepoints. */
   private long stateBytes;
@@ -38,6 +47,7 @@ public final class ClientMessageLoop {
     this.client = client;
     this.out = client.out();
     this.extended = new ExtendedQueryProtocol(client);
+    this.ignored = extended.newPreview();
   }
 
   /** Ends only by throwing: an IOException when the client goes, or a protocol violation. */
@@ -46,6 +56,9 @@ public final class ClientMessageLoop {
     try {
       ready();
       while (true) {
+        if (unsent != null && client.in().peek(0, ERROR_PATIENCE).isEmpty()) {
+          sendError();
+        }
         requireMessageInTime();
         receive(client.in().take());
       }
@@ -79,13 +92,18 @@ public final class ClientMessageLoop {
       case FrontendMessage.DESCRIBE -> step(extended::describe, message);
       case FrontendMessage.EXECUTE -> step(extended::execute, message);
       case FrontendMessage.CLOSE -> step(extended::close, message);
-      case FrontendMessage.FLUSH -> out.flush();
+      case FrontendMessage.FLUSH -> {
+        sendError();
+        out.flush();
+      }
       case FrontendMessage.SYNC -> {
+        sendError();
         attempt(_ -> client.session().endMessage(), message);
         ready();
       }
       case FrontendMessage.COPY_DATA, FrontendMessage.COPY_DONE, FrontendMessage.COPY_FAIL -> {
         // The rest of a COPY that has failed.
+        sendError();
       }
       default ->
           throw FrontendMessage.violation("there is no message of type " + (int) message.type());
@@ -136,24 +154,35 @@ public final class ClientMessageLoop {
     if (!awaitingSync) {
       client.session().beginMessage();
       awaitingSync = !attempt(handler, message);
+      ignored = extended.newPreview();
+    } else if (unsent != null) {
+      StowageException error = unsent;
+      unsent = ignored.follow(message).map(next -> client.session().skip(next, error)).orElse(error);
     }
   }
 
   /**
-   * Handles a message. Returns false if that failed, in which case the client has been sent the
-   * error.
+   * Handles a message. Returns false if that failed, in which case {@link #sendError} must follow.
    */
   private boolean attempt(MessageHandler handler, FrontendMessage message) throws IOException {
     Optional<StowageException> error =
         PlanningCharge.during(
             client.memory(), () -> StatementErrors.of(() -> handler.handle(message)));
     if (error.isPresent()) {
-      out.error(client.session().settle(error.get()));
+      unsent = client.session().settle(error.get());
     }
     return error.isEmpty();
   }
 
+  private void sendError() throws IOException {
+    if (unsent != null) {
+      out.error(unsent);
+      unsent = null;
+    }
+  }
+
   private void ready() throws IOException {
+    sendError();
     awaitingSync = false;
     if (!client.session().inTransaction()) {
       extended.endTransaction();

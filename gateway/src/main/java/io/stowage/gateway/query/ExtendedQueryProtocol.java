@@ -1,5 +1,6 @@
 package io.stowage.gateway.query;
 
+import java.util.ArrayList;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.PlanningCharge;
@@ -83,7 +84,7 @@ final class ExtendedQueryProtocol {
           .session()
           .beginStep(
               prepared.statement(),
-              () -> syncFollows(FrontendMessage.DESCRIBE, FrontendMessage.EXECUTE));
+              () -> syncFollows(FrontendMessage.DESCRIBE, FrontendMessage.EXECUTE), this::upcoming);
       var _ = portal.fields();
     }
   }
@@ -102,7 +103,7 @@ final class ExtendedQueryProtocol {
   void execute(FrontendMessage message) throws IOException {
     StatementPortal portal = portals.get(message.string());
     int limit = message.int32();
-    client.session().beginStep(portal.statement(), () -> syncFollows());
+    client.session().beginStep(portal.statement(), () -> syncFollows(), this::upcoming);
     portal.execute(limit > 0 ? limit : StatementPortal.ALL_ROWS);
   }
 
@@ -136,6 +137,33 @@ final class ExtendedQueryProtocol {
       next = isAhead(next, type) ? passIdle(next + 1) : next;
     }
     return isAhead(next, FrontendMessage.SYNC);
+  }
+
+  BatchPreview newPreview() {
+    return new BatchPreview(connection);
+  }
+
+  /**
+   * What {@link BatchPreview} finds before the Sync, as far as messages are read ahead. After a
+   * Flush, the client may be waiting for an answer.
+   */
+  private List<SqlStatement> upcoming() {
+    List<SqlStatement> found = new ArrayList<>();
+    BatchPreview preview = newPreview();
+    Duration patience = SYNC_PATIENCE;
+    for (int next = 0; ; next++) {
+      Optional<FrontendMessage> message =
+          client.in().peekMessage(next, patience).filter(ExtendedQueryProtocol::continuesBatch);
+      if (message.isEmpty()) {
+        return found;
+      }
+      preview.follow(message.get()).ifPresent(found::add);
+      patience = message.get().type() == FrontendMessage.FLUSH ? Duration.ZERO : SYNC_PATIENCE;
+    }
+  }
+
+  private static boolean continuesBatch(FrontendMessage message) {
+    return message.type() != FrontendMessage.SYNC && message.type() != FrontendMessage.QUERY;
   }
 
   /** The position of the first message from this one on that is neither a Flush nor a Close. */

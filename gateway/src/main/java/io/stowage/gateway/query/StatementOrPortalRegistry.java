@@ -1,5 +1,6 @@
 package io.stowage.gateway.query;
 
+import java.util.Optional;
 import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -67,6 +68,10 @@ final class StatementOrPortalRegistry<T> {
       throw new StowageException(missing, "there is no %s \"%s\"".formatted(kind, name));
     }
     return entry.value();
+  }
+
+  Optional<T> find(String name) {
+    return Optional.ofNullable(entries.get(name)).map(Entry::value);
   }
 
   void remove(String name) {

@@ -70,7 +70,12 @@ public final class ClientMessageQueue implements AutoCloseable {
    * The type of the message that {@link #take} will give after so many others. Empty if it has not
    * come within the time, or cannot come until others are taken.
    */
-  public synchronized Optional<Character> peek(int others, Duration patience) {
+  public Optional<Character> peek(int others, Duration patience) {
+    return peekMessage(others, patience).map(FrontendMessage::type);
+  }
+
+  /** Likewise, the message itself, which must not be read but through a copy. */
+  public synchronized Optional<FrontendMessage> peekMessage(int others, Duration patience) {
     memory.release(takenMessageBytes);
     takenMessageBytes = 0;
     notifyAll();
@@ -78,14 +83,13 @@ public final class ClientMessageQueue implements AutoCloseable {
     try {
       while (messages.size() <= others
           && !ended
-          && bytes < MAX_BYTES
-          && deadline - System.nanoTime() > 0) {
+          && messages.size() < MAX_MESSAGES && bytes < MAX_BYTES && deadline - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    return messages.stream().skip(others).findFirst().map(FrontendMessage::type);
+    return messages.stream().skip(others).findFirst();
   }
 
   /** Why reading ended, if it was the client's fault. */

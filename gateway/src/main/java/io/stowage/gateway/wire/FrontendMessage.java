@@ -69,6 +69,11 @@ public final class FrontendMessage {
     }
   }
 
+  /** The same message, to be read independently of this one. */
+  public FrontendMessage fromStart() {
+    return refusal == null ? new FrontendMessage(type, body.array()) : this;
+  }
+
   public char type() {
     return type;
   }

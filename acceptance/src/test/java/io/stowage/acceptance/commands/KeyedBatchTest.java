@@ -1,0 +1,64 @@
+package io.stowage.acceptance.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.net.URI;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Job keys that are set late among the statements before one Sync of the extended protocol. */
+final class KeyedBatchTest {
+  private static final String KEY = "SET job_key = 'k'";
+
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    cluster.execute("CREATE TABLE t (k int); CREATE TABLE source AS SELECT 1 AS k");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void aRepeatGetsItsFirstOutcome(String form) throws SQLException {
+    String batch = form.formatted("CREATE TABLE u (k int); INSERT INTO t VALUES (1); " + KEY);
+    assertThat(send(batch)).isEqualTo("success");
+    assertThat(send(batch)).isEqualTo("success");
+    assertThat(cluster.column("TABLE t")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aRepeatThatFailsLongBeforeItsKeyGetsNoDefiniteError(int settings) {
+    String batch =
+        "TABLE source; DROP TABLE source; " + "SET broadcast = off; ".repeat(settings) + KEY;
+    assertThat(send(batch)).isEqualTo("success");
+    assertThat(send(batch)).isEqualTo("40003");
+  }
+
+  @Test
+  void aKeyAfterACommitNamesOnlyWhatFollows() throws SQLException {
+    String batch = "BEGIN; INSERT INTO t VALUES (1); COMMIT; " + KEY + "; INSERT INTO t VALUES (2)";
+    assertThat(send(batch)).isEqualTo("success");
+    assertThat(send(batch)).isEqualTo("success");
+    assertThat(cluster.column("TABLE t")).containsExactly("1", "1", "2");
+  }
+
+  /** The driver splits the text, and sends one Sync at its end. */
+  private String send(String batch) {
+    String url = "jdbc:postgresql://127.0.0.1:%d/stowage".formatted(URI.create(cluster.url()).getPort());
+    try (Connection connection = DriverManager.getConnection(url, "admin", CommandTestbed.PASSWORD);
+        Statement statement = connection.createStatement()) {
+      statement.execute(batch);
+      return "success";
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+}

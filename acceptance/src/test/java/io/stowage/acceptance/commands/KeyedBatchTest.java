@@ -2,11 +2,11 @@ package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.net.URI;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,8 +52,10 @@ final class KeyedBatchTest {
 
   /** The driver splits the text, and sends one Sync at its end. */
   private String send(String batch) {
-    String url = "jdbc:postgresql://127.0.0.1:%d/stowage".formatted(URI.create(cluster.url()).getPort());
-    try (Connection connection = DriverManager.getConnection(url, "admin", CommandTestbed.PASSWORD);
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/stowage".formatted(URI.create(cluster.url()).getPort());
+    try (Connection connection =
+            DriverManager.getConnection(url, "admin", CommandTestbed.PASSWORD);
         Statement statement = connection.createStatement()) {
       statement.execute(batch);
       return "success";

@@ -43,7 +43,7 @@ public record NameMeaning(int path, String name, Use use, String schema) {
    */
   boolean isDisplacedBy(NameMeaning later, boolean isSameSession, Predicate<String> exists) {
     boolean isOutOfSight = ObjectNames.isTemporary(object()) && !isSameSession;
-boolean stands = isOutOfSight ? use != Use.READ : exists.test(object());
+    boolean stands = isOutOfSight ? use != Use.READ : exists.test(object());
     return !equals(later) && stands && (use == Use.CREATE || exists.test(later.object()));
   }
 }

@@ -193,7 +193,8 @@ public final class ClientSession implements AutoCloseable {
     if (transaction.isOneJob()
         && !transaction.hasKey()
         && !transaction.hasFailed()
-        && (ImplicitTransactionRule.mayWrite(statement) || ImplicitTransactionRule.isQuery(statement))) {
+        && (ImplicitTransactionRule.mayWrite(statement)
+            || ImplicitTransactionRule.isQuery(statement))) {
       ImplicitTransactionRule.firstKeyOf(ImplicitTransactionRule.firstTransaction(upcoming.get()))
           .ifPresent(transaction::expectKey);
     }

@@ -1,17 +1,18 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
-import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -42,6 +43,10 @@ final class TransactionBlock {
   private final WorkspaceSlot workspace;
   private State state = State.NONE;
   private TransactionWrites writes;
+  private PostponedUserChanges userChanges = new PostponedUserChanges();
+
+  /** See {@link #prepareFor}. */
+  private boolean isPartlyPublished;
 
   /** What the client was told, while the state is FAILED. */
   private Optional<StowageException> failure = Optional.empty();
@@ -154,7 +159,9 @@ final class TransactionBlock {
     if (isOneJob()) {
       takeKeyIfNone();
     }
-    StowageException told = settle(error, writes.changes().hasSavepoints());
+    StowageException told =
+        settle(
+            isPartlyPublished ? partlyPublished(error) : error, writes.changes().hasSavepoints());
     if (state == State.OPEN) {
       if (!writes.forgives(error, told)) {
         state = State.FAILED;
@@ -184,9 +191,10 @@ final class TransactionBlock {
             || (statement instanceof SqlStatement.Savepoint savepoint
                 && savepoint.action() == SqlStatement.Savepoint.Action.ROLL_BACK_TO);
     if (hasFailed() && !repairs) {
-      var refusal = new StowageException(
-          SqlState.IN_FAILED_SQL_TRANSACTION,
-          "current transaction is aborted, commands ignored until end of transaction block");
+      var refusal =
+          new StowageException(
+              SqlState.IN_FAILED_SQL_TRANSACTION,
+              "current transaction is aborted, commands ignored until end of transaction block");
       throw ImplicitTransactionRule.keySetBy(statement)
           .map(key -> learnOfKey(key, refusal))
           .orElse(refusal);
@@ -205,6 +213,10 @@ final class TransactionBlock {
 
   /** Runs a statement, and keeps what it writes private if it can. */
   StatementReply run(StatementRequest request) {
+    if (userChanges.take(
+        request, dropped -> request.jobSettings().key().isEmpty() && mayDropLater(dropped))) {
+      return new StatementReply.Done(CommandTag.of(request.statement(), 0));
+    }
     if (isOneJob()) {
       return writes.run(request);
     }
@@ -214,23 +226,45 @@ final class TransactionBlock {
   }
 
   /**
-   * DROP USER looks at what is published, where the user may still own what this message has
-   * dropped. So the message's earlier statements are committed first, unless they have a key or it
-   * would fail all the same.
+   * A user who has been dropped and created again exists only once the statements before are
+   * published. So a statement that names that user has them committed first.
    */
   void prepareFor(SqlStatement statement) {
-    if (isImplicit()
-        && !hasKey()
-        && workspace() != 0
-        && statement instanceof SqlStatement.Administer administer
-        && administer.decree() instanceof AccessCommand.DropUser drop
-        && executor.withListing(
-            settingsInScope(),
-            new StatementCancellation(),
-            listing -> UserDropCheck.passes(listing, user.name(), drop.name()))) {
+    if (userChanges.areNeededBy(statement)) {
+      State before = state;
       commit();
       beginImplicitly();
+      state = before;
+      isPartlyPublished = true;
     }
+  }
+
+  private boolean mayDropLater(String dropped) {
+    return isImplicit() && writes.key().isEmpty() && workspace() != 0 && mayDrop(dropped);
+  }
+
+  private boolean mayDrop(String dropped) {
+    return executor.withListing(
+        settingsInScope(),
+        new StatementCancellation(),
+        listing -> UserDropCheck.passes(listing, user.name(), dropped));
+  }
+
+  private void runAfterCommit(StatementRequest change) {
+    try {
+      var _ = job.apply(change.with(settingsInScope()));
+    } catch (StowageException e) {
+      throw partlyPublished(e);
+    }
+  }
+
+  /** A definite error would say that nothing was published. */
+  private static StowageException partlyPublished(StowageException error) {
+    return new StowageException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "the statements before DROP USER have been published, and a later step failed with %s: %s"
+            .formatted(error.state().code(), error.getMessage()),
+        error);
   }
 
   /** Whether the transaction has been committed before, under its key. */
@@ -245,8 +279,11 @@ final class TransactionBlock {
    * Publishes the private writes, if there are any, and ends the transaction whatever comes of it.
    */
   void commit() {
+    List<StatementRequest> postponed = userChanges.requests();
     boolean committed = false;
     try {
+      // A later statement may have given such a user a schema.
+      userChanges.droppedUsers().forEach(this::mayDrop);
       if (writes.hasWrites()) {
         takeKeyIfNone();
         writes.commit(settingsInScope(), keysCoverContext());
@@ -254,9 +291,12 @@ final class TransactionBlock {
         writes.requireNoError();
       }
       committed = true;
+    } catch (StowageException e) {
+      throw isPartlyPublished ? partlyPublished(e) : e;
     } finally {
       end(committed);
     }
+    postponed.forEach(this::runAfterCommit);
   }
 
   /** Rolls back in place of a COMMIT, which must not hide that another sending may be committed. */
@@ -326,7 +366,9 @@ final class TransactionBlock {
   }
 
   private StowageException settle(StowageException error, boolean recoverable) {
-    return writes.keyToSettle().map(key -> outcomes.settle(key, names.scope(workspace()), recoverable, error))
+    return writes
+        .keyToSettle()
+        .map(key -> outcomes.settle(key, names.scope(workspace()), recoverable, error))
         .orElse(error);
   }
 
@@ -343,6 +385,8 @@ final class TransactionBlock {
     settings.endTransaction(committed);
     state = State.NONE;
     failure = Optional.empty();
+    userChanges = new PostponedUserChanges();
+    isPartlyPublished = false;
     writes = new TransactionWrites(outcomes, workspace, job);
     if (!committed) {
       onRollback.accept(positionAtStart);

@@ -111,10 +111,11 @@ final class TransactionWrites {
       return;
     }
     if (key.isPresent() && (hasWrites() || forgiven.isPresent())) {
-      var refusal = new StowageException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
-              .formatted(givenKey));
+      var refusal =
+          new StowageException(
+              SqlState.ACTIVE_SQL_TRANSACTION,
+              "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
+                  .formatted(givenKey));
       // A repeat has its outcome already, so this can only be that of the other key's job.
       isAbandoned = isRepeat();
       throw isAbandoned ? outcomes.unlessTaken(other, refusal) : refusal;
@@ -153,7 +154,8 @@ final class TransactionWrites {
   boolean forgives(StowageException error, StowageException told) {
     // After an unknown outcome the catalog may be out of reach, and is not asked.
     boolean forgives =
-        !isAbandoned && told.state().leavesOutcomeUnknown()
+        !isAbandoned
+            && told.state().leavesOutcomeUnknown()
             && (error.state().leavesOutcomeUnknown() ? first.isPresent() : isRepeat());
     if (forgives) {
       forgiven = Optional.of(told);

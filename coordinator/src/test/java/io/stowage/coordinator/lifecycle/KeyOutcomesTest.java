@@ -455,6 +455,7 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.error("SET job_key = 'unused'")).startsWith("25P02");
     assertThat(other.error(KEY)).startsWith("40003").contains("has been committed");
     assertThat(other.error("COMMIT")).startsWith("40003");
-    assertThat(other.run("SET job_key = 'unused'; INSERT INTO t VALUES (1)")).isEqualTo("INSERT 0 1");
+    assertThat(other.run("SET job_key = 'unused'; INSERT INTO t VALUES (1)"))
+        .isEqualTo("INSERT 0 1");
   }
 }

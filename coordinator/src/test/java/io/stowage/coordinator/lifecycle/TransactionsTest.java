@@ -248,6 +248,40 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(other.run(COUNT)).isEqualTo("1000");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1 / 0, 22012",
+    "CREATE USER eve; SELECT 1 / 0, 22012",
+    "GRANT SELECT ON t TO eve, 42704",
+    "CREATE SCHEMA s AUTHORIZATION eve, 2BP01"
+  })
+  void aMessageThatFailsAfterADropUserPublishesNothing(String rest, String state) {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.message("CREATE USER eve; CREATE TABLE u (k INTEGER); ALTER TABLE u OWNER TO eve");
+    assertThat(
+            SessionTestClient.errorOf(
+                admin.startMessage("DELETE FROM t; DROP TABLE u; DROP USER eve; " + rest)))
+        .startsWith(state);
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+    assertThat(admin.error("DROP USER eve")).startsWith("2BP01");
+  }
+
+  @Test
+  void aMessageCanReplaceAUser() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    String replace = "DELETE FROM t; DROP USER eve; DROP USER IF EXISTS eve; CREATE USER eve; ";
+    String grants = "SELECT count(*) FROM system.grants WHERE grantee = 'eve'";
+    admin.run("CREATE USER eve");
+    admin.message(replace + "GRANT SELECT ON t TO eve");
+    assertThat(admin.run(grants)).isEqualTo("1");
+    admin.message(replace);
+    assertThat(admin.run(grants)).isEqualTo("0");
+    assertThat(
+            SessionTestClient.errorOf(
+                admin.startMessage(replace + "GRANT SELECT ON t TO eve; SELECT 1 / 0")))
+        .startsWith("40003");
+  }
+
   @Test
   void aMessageCanDropAUserAfterWhatThatUserOwns() {
     SessionTestClient admin = cluster.first().connect("bob");

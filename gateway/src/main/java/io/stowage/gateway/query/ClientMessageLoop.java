@@ -1,6 +1,5 @@
 package io.stowage.gateway.query;
 
-import org.jspecify.annotations.Nullable;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.session.MessageResponder;
 import io.stowage.gateway.wire.BackendMessageWriter;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Handles an authenticated client's messages, one after another, until it disconnects. */
 public final class ClientMessageLoop {
@@ -157,7 +157,8 @@ public final class ClientMessageLoop {
       ignored = extended.newPreview();
     } else if (unsent != null) {
       StowageException error = unsent;
-      unsent = ignored.follow(message).map(next -> client.session().skip(next, error)).orElse(error);
+      unsent =
+          ignored.follow(message).map(next -> client.session().skip(next, error)).orElse(error);
     }
   }
 

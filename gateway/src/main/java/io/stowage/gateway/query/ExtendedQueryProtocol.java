@@ -1,6 +1,5 @@
 package io.stowage.gateway.query;
 
-import java.util.ArrayList;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.PlanningCharge;
@@ -13,6 +12,7 @@ import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -84,7 +84,8 @@ final class ExtendedQueryProtocol {
           .session()
           .beginStep(
               prepared.statement(),
-              () -> syncFollows(FrontendMessage.DESCRIBE, FrontendMessage.EXECUTE), this::upcoming);
+              () -> syncFollows(FrontendMessage.DESCRIBE, FrontendMessage.EXECUTE),
+              this::upcoming);
       var _ = portal.fields();
     }
   }

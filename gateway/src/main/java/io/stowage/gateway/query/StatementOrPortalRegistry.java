@@ -1,12 +1,12 @@
 package io.stowage.gateway.query;
 
-import java.util.Optional;
 import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 

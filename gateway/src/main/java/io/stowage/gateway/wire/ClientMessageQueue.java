@@ -83,7 +83,9 @@ public final class ClientMessageQueue implements AutoCloseable {
     try {
       while (messages.size() <= others
           && !ended
-          && messages.size() < MAX_MESSAGES && bytes < MAX_BYTES && deadline - System.nanoTime() > 0) {
+          && messages.size() < MAX_MESSAGES
+          && bytes < MAX_BYTES
+          && deadline - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
       }
     } catch (InterruptedException _) {

@@ -76,9 +76,9 @@ public final class AnalyzedQuery {
     return query.fields();
   }
 
-  /** The tables that the query names, also through views. */
-  public List<Table> tablesRead() {
-    return List.copyOf(context.tablesRead);
+  /** Estimates how large the numbers in its fields get. */
+  public MagnitudeEstimator magnitudes() {
+    return new MagnitudeEstimator(context.shared.query(plan.build()), context.tablesRead);
   }
 
   /** The top-level ORDER BY. */

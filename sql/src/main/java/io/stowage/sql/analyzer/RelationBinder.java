@@ -50,7 +50,7 @@ record RelationBinder(StatementBindingContext context) {
   }
 
   private BoundQuery scan(Table table) {
-    context.tablesRead.add(table);
+    context.tablesRead.put(table.name(), table);
     return BoundQuery.scan(table, context.ids);
   }
 

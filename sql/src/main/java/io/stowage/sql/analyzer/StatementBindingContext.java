@@ -1,5 +1,7 @@
 package io.stowage.sql.analyzer;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Table;
@@ -26,7 +28,7 @@ final class StatementBindingContext {
   /** The views whose queries are being bound just now, the innermost first. */
   final Deque<View> expanding = new ArrayDeque<>();
 
-  final List<Table> tablesRead = new ArrayList<>();
+  final Map<String, Table> tablesRead = new HashMap<>();
 
   /**
    * The names of the NULLs that stand for columns which views' tables have lost. Each is the error

@@ -1,5 +1,8 @@
 package io.stowage.sql.bind;
 
+import io.stowage.sql.analyzer.MagnitudeEstimator;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -68,10 +71,11 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
 
   LogicalQuery create(SqlStatement.CreateTableAs create, AnalyzedQuery query) {
     List<String> names = names(create.columns(), query.names());
+    Supplier<MagnitudeEstimator> magnitudes = Suppliers.memoize(query::magnitudes);
     List<Field> fields =
         create.declared().isEmpty()
             ? IntStream.range(0, names.size())
-                .mapToObj(i -> tableField(names.get(i), query.fields().get(i), query.tablesRead()))
+                .mapToObj(i -> tableField(names.get(i), query.fields().get(i), magnitudes))
                 .toList()
             : create.declared();
     // A wider type keeps the order, so the table can be sorted by its own column.
@@ -105,7 +109,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
    * As in PostgreSQL, a DECIMAL that the query computes becomes a NUMERIC without a scale, which
    * later writes must not round.
    */
-  private Field tableField(String name, BoundExpression value, List<Table> read) {
+  private Field tableField(String name, BoundExpression value, Supplier<MagnitudeEstimator> magnitudes) {
     DataType type = value.value().type();
     if (storesTypeDetails && value.detail() instanceof TypeDetail.Padded(OptionalInt length)) {
       return new Field(
@@ -114,7 +118,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
     return storesTypeDetails
             && type.kind() == DataType.Kind.DECIMAL
             && value.detail() != TypeDetail.Simple.DECLARED_SCALE
-        ? new Field(name, OpenScaleDecimals.columnFor(value, read), ofOpenScale(value))
+        ? new Field(name, OpenScaleDecimals.columnFor(value, magnitudes.get().of(value.value())), ofOpenScale(value))
         : new Field(name, type);
   }
 

@@ -26,32 +26,24 @@ public final class OpenScaleDecimals {
   /** Enough for ten places of each factor. */
   private static final int PRODUCT_PLACES = 20;
 
-  /** A hundred such values add up to more than a column with 16 places holds. */
-  private static final BigDecimal HUGE = BigDecimal.TEN.pow(20);
-
   private OpenScaleDecimals() {}
 
   /**
    * The type of a table's column that is made of a computed DECIMAL. A type of 38 digits no longer
    * says how many whole ones its values need. It gives up none of them if it already has places to
-   * spare, or if the query reads huge numbers.
+   * spare, and otherwise only those that ten times its estimated magnitude leaves.
    */
-  public static DataType columnFor(BoundExpression computed, List<Table> read) {
+  public static DataType columnFor(BoundExpression computed, double magnitude) {
     DataType type = computed.value().type();
+    DataType widest = DecimalTypeRules.widest(type);
+    if (type.precision() < DataType.MAX_PRECISION) {
+      return widest;
+    }
     boolean hasSparePlaces = TypeDetail.fewestPlaces(computed) < type.scale();
-    return type.precision() == DataType.MAX_PRECISION
-            && (hasSparePlaces || read.stream().anyMatch(OpenScaleDecimals::hasHugeNumbers))
+    long room = (long) (DataType.MAX_PRECISION - Math.log10(10 * magnitude));
+    return hasSparePlaces
         ? type
-        : DecimalTypeRules.widest(type);
-  }
-
-  private static boolean hasHugeNumbers(Table table) {
-    return table.statistics().fields().stream()
-        .flatMap(field -> Stream.of(field.min(), field.max()))
-        .anyMatch(
-            bound ->
-                bound instanceof Value.Exact(BigDecimal number)
-                    && number.abs().compareTo(HUGE) >= 0);
+        : DataType.decimal(DataType.MAX_PRECISION, Math.clamp(room, type.scale(), widest.scale()));
   }
 
   /** {@code term::numeric}. */

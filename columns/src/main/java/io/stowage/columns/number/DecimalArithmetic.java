@@ -31,9 +31,6 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
   /** Rounding to more places than this, either way, is like rounding to this many. */
   private static final int MAX_PLACES = 2 * DataType.MAX_PRECISION;
 
-  /** A quotient usually has so many places. */
-  private static final int QUOTIENT_PLACES = 16;
-
   public Vector add(DecimalArithmetic other, DataType type) {
     return finish(
         aligned(other, type, UnscaledDecimalArithmetic::add), type, i -> at(i).add(other.at(i)));
@@ -52,7 +49,11 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
             .flatMap(
                 product ->
                     new DecimalArithmetic(product, scale + other.scale).atScale(type.scale()));
-    return finish(products, type, i -> at(i).multiply(other.at(i)));
+    Vector result = finish(products, type, i -> at(i).multiply(other.at(i)));
+    if (type.scale() < scale + other.scale) {
+      requireNoUnderflow("product", other, new DecimalArithmetic(result, type.scale()));
+    }
+    return result;
   }
 
   /** An integer quotient is truncated. */
@@ -66,24 +67,28 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
             .flatMap(a -> divisors.flatMap(b -> UnscaledDecimalArithmetic.divide(a, b, rounding)));
     Vector result =
         finish(quotients, type, i -> at(i).divide(other.at(i), type.scale(), rounding.mode));
-    if (type.scale() > 0 && UnscaledDecimalArithmetic.hasZero(result)) {
-      requireNoUnderflow(other, new DecimalArithmetic(result, type.scale()));
-    }
+    requireNoUnderflow("quotient", other, new DecimalArithmetic(result, type.scale()));
     return result;
   }
 
   /**
-   * PostgreSQL gives a tiny quotient as many places as it needs. One that would vanish here is an
-   * error.
+   * PostgreSQL gives a tiny product or quotient as many places as it needs. One that would vanish
+   * here is an error, unless it has so few places that the query must have asked for them.
    */
-  private void requireNoUnderflow(DecimalArithmetic divisors, DecimalArithmetic quotients) {
+  private void requireNoUnderflow(String what, DecimalArithmetic other, DecimalArithmetic results) {
+    if (results.scale < DataType.FEWEST_ROUNDED_PLACES
+        || !UnscaledDecimalArithmetic.hasZero(results.unscaled)) {
+      return;
+    }
+    long[] left = UnscaledDecimalArithmetic.signs(unscaled).values();
+    long[] right = UnscaledDecimalArithmetic.signs(other.unscaled).values();
+    long[] result = UnscaledDecimalArithmetic.signs(results.unscaled).values();
     for (int i = 0; i < unscaled.size(); i++) {
-      if (quotients.at(i).signum() == 0
-          && at(i).signum() != 0
-          && at(i).abs().movePointRight(QUOTIENT_PLACES).compareTo(divisors.at(i).abs()) < 0) {
+      if (result[i] != left[i] * right[i]) {
         throw new StowageException(
             SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-            "a quotient is too small for a DECIMAL; cast its dividend to DOUBLE");
+            "a %s is too small for a DECIMAL with %d places; round it to fewer than %d, or cast an operand to DOUBLE"
+                .formatted(what, results.scale, DataType.FEWEST_ROUNDED_PLACES));
       }
     }
   }

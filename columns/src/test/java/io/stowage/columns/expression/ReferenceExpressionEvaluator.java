@@ -77,17 +77,21 @@ record ReferenceExpressionEvaluator(List<Value> row) {
     };
   }
 
-  /** A quotient with places must not vanish for being less than 1e-16. */
   private static BigDecimal quotient(BigDecimal a, BigDecimal b, DataType type) {
-    BigDecimal quotient =
-        a.divide(b, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
-    if (type.scale() > 0
-        && quotient.signum() == 0
-        && a.signum() != 0
-        && a.divide(b, 16, RoundingMode.DOWN).signum() == 0) {
+    return unlessVanished(
+        a.divide(b, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP),
+        a.signum() != 0,
+        type);
+  }
+
+  /** A result with ten places or more must not become 0 by being rounded. */
+  private static BigDecimal unlessVanished(BigDecimal result, boolean isNotZero, DataType type) {
+    if (isNotZero
+        && type.scale() >= 10
+        && result.setScale(type.scale(), RoundingMode.HALF_UP).signum() == 0) {
       throw new StowageException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "underflow");
     }
-    return quotient;
+    return result;
   }
 
   private static BigDecimal arithmetic(FunctionCall call, BigDecimal a, BigDecimal b) {
@@ -95,7 +99,7 @@ record ReferenceExpressionEvaluator(List<Value> row) {
       case CAST -> a;
       case ADD -> a.add(b);
       case SUBTRACT -> a.subtract(b);
-      case MULTIPLY -> a.multiply(b);
+      case MULTIPLY -> unlessVanished(a.multiply(b), a.signum() * b.signum() != 0, call.type());
       case DIVIDE -> quotient(a, nonZero(b), call.type());
       case MODULO -> a.remainder(nonZero(b));
       case NEGATE -> a.negate();

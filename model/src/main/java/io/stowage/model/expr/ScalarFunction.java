@@ -42,7 +42,8 @@ public enum ScalarFunction {
 
   /**
    * The five arithmetic functions take two integers, two DOUBLEs, or two DECIMALs of any scales. A
-   * DECIMAL result is rounded, half away from zero, to the call's scale.
+   * DECIMAL result is rounded, half away from zero, to the call's scale. If that has ten places or
+   * more, a result that only the rounding makes 0 is an error.
    */
   ADD,
   SUBTRACT,

@@ -4,6 +4,9 @@ package io.stowage.model.type;
 public record DataType(Kind kind, int precision, int scale) {
   public static final int MAX_PRECISION = 38;
 
+  /** A product or quotient is rounded to fewer places than this only if the query asks for it. */
+  public static final int FEWEST_ROUNDED_PLACES = 10;
+
   public static final DataType BOOLEAN = of(Kind.BOOLEAN);
   public static final DataType SMALLINT = of(Kind.SMALLINT);
   public static final DataType INTEGER = of(Kind.INTEGER);

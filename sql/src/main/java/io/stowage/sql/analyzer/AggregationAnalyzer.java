@@ -1,5 +1,7 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.sql.typing.TypeCoercion;
+import io.stowage.sql.typing.RoundedDecimals;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -192,8 +194,17 @@ final class AggregationAnalyzer {
     return switch (expr) {
       case Literal literal -> literal;
       case Column column -> key(column).orElseGet(() -> otherColumn(column));
-      case FunctionCall call -> key(call).orElseGet(() -> withRegroupedArguments(call));
+      case FunctionCall call -> key(call).or(() -> roundedKey(call)).orElseGet(() -> withRegroupedArguments(call));
     };
+  }
+
+  /** The {@code a / b} of {@code round(a / b, 2)} has two places, and still stands for that key. */
+  private Optional<Expr> roundedKey(FunctionCall call) {
+    return keys.keySet().stream()
+        .filter(key -> RoundedDecimals.standsFor(call, key))
+        .findFirst()
+        .flatMap(this::key)
+        .map(key -> TypeCoercion.to(key, call.type()));
   }
 
   /** {@code a || b || c} is one call, of which {@code a || b} may be a key. */

@@ -90,7 +90,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
 
   private BoundExpression constant(SqlToken token) {
     return switch (token.kind()) {
-      case NUMBER -> BoundExpression.of(LiteralTyping.number(token.value()));
+      case NUMBER -> LiteralTyping.term(token.value());
       case STRING ->
           new BoundExpression.Untyped(
               Optional.of(token.value()), Optional.empty(), context.zoneOfView());

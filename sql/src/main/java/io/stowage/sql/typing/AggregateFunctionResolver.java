@@ -117,13 +117,16 @@ public final class AggregateFunctionResolver {
     if (name.equals("min") || name.equals("max")) {
       JsonFunctionSignatures.refuseOrderOf(arguments);
     }
+    if (Set.of("sum", "avg").contains(name) && a.areExact()) {
+      return ofExact(name, a, into);
+    }
     Expr result =
         switch (name) {
           case "count" -> into.count(Optional.of(IntervalArithmetic.groupable(a.get(0))));
           case "sum" -> into.sum(a.number(0));
-          case "avg" -> average(a.get(0).is(Kind.REAL) ? a.real(0) : a.number(0), into);
-          case "min", "any_value" -> into.min(a.get(0).value());
-          case "max" -> into.max(a.get(0).value());
+          case "avg" -> average(a.real(0), into);
+          case "min", "any_value" -> RoundedDecimals.aggregate(a.get(0).value(), into::min);
+          case "max" -> RoundedDecimals.aggregate(a.get(0).value(), into::max);
           case "bool_and", "every" -> into.min(TypeCoercion.condition(a.get(0)));
           case "bool_or" -> into.max(TypeCoercion.condition(a.get(0)));
           case "bit_and" -> bitwise(AggregateFunction.BIT_AND, a.integer(0), into);
@@ -138,6 +141,28 @@ public final class AggregateFunctionResolver {
     return a.get(0).detail() instanceof TypeDetail.Padded padded
         ? BoundExpression.of(result).with(padded)
         : a.decimalResult(result, Math::max);
+  }
+
+  /** The sum or the average of integers or DECIMALs. */
+  private static BoundExpression ofExact(String name, FunctionArguments a, Accumulator into) {
+    Expr sum = RoundedDecimals.aggregate(a.number(0), into::sum);
+    if (name.equals("sum")) {
+      BoundExpression total = a.decimalResult(sum, Math::max);
+      return total.is(Kind.DECIMAL)
+              && total.detail() == TypeDetail.Simple.NONE
+              && TypeDetail.isNarrowOrTotal(a.get(0))
+          ? total.with(TypeDetail.Simple.TOTAL)
+          : total;
+    }
+    // Where the count is 0 the sum is NULL, so this never divides by zero.
+    Expr count = into.count(Optional.of(RoundedDecimals.unchecked(a.number(0))));
+    return new BoundExpression.Typed(
+        FunctionCall.of(
+            ScalarFunction.DIVIDE,
+            DecimalTypeRules.quotient(a.get(0), count),
+            TypeCoercion.to(sum, DecimalTypeRules.typeOf(sum)),
+            TypeCoercion.to(count, DecimalTypeRules.typeOf(count))),
+        TypeDetail.Simple.QUOTIENT);
   }
 
   private static BoundExpression ofIntervals(
@@ -219,19 +244,9 @@ public final class AggregateFunctionResolver {
         Objects.requireNonNull(OF_PAIRS.get(a.function())), Optional.of(pair), DataType.DOUBLE);
   }
 
-  /** Where the count is 0 the sum is NULL, so this never divides by zero. */
-  private static Expr average(Expr number, Accumulator into) {
-    Expr sum = into.sum(number);
-    Expr count = into.count(Optional.of(number));
-    if (number.type().kind() == Kind.DOUBLE) {
-      return ArithmeticOperatorResolver.numbers(ScalarFunction.DIVIDE, sum, count);
-    }
-    DataType counted = DecimalTypeRules.typeOf(count);
-    return FunctionCall.of(
-        ScalarFunction.DIVIDE,
-        DecimalTypeRules.quotient(DecimalTypeRules.typeOf(number), counted),
-        TypeCoercion.to(sum, DecimalTypeRules.typeOf(sum)),
-        TypeCoercion.to(count, counted));
+  private static Expr average(Expr real, Accumulator into) {
+    return ArithmeticOperatorResolver.numbers(
+        ScalarFunction.DIVIDE, into.sum(real), into.count(Optional.of(real)));
   }
 
   private static Expr bitwise(AggregateFunction function, Expr integer, Accumulator into) {

@@ -1,5 +1,7 @@
 package io.stowage.sql.typing;
 
+import io.stowage.model.error.StowageException;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
@@ -57,14 +59,42 @@ final class ArithmeticOperatorResolver {
     if (!pair.stream().map(Expr::type).allMatch(TypeCoercion::isNumber)) {
       throw arguments.mismatch();
     }
+    if (function != ScalarFunction.DIVIDE
+        && arguments.areNumeric()
+        && arguments.terms().stream().anyMatch(t -> t.detail() == TypeDetail.Simple.WIDE_LITERAL)) {
+      throw new StowageException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "this needs more than the %d digits of a DECIMAL; cast an operand to DOUBLE"
+              .formatted(DataType.MAX_PRECISION));
+    }
     Expr result = numbers(function, pair.getFirst(), pair.getLast());
+    if (result.type().kind() != Kind.DECIMAL) {
+      return arguments.approximateResult(result);
+    }
     return switch (function) {
-      case DIVIDE -> arguments.approximateResult(result);
-      case MULTIPLY ->
-          OpenScaleDecimals.product(
-              arguments.decimalResult(result, Integer::sum), arguments.terms());
+      case DIVIDE ->
+          quotient(
+              BoundExpression.of(pair.getFirst()).with(arguments.get(0).detail()),
+              pair.getLast(),
+              ((FunctionCall) result).arguments());
+      case MULTIPLY -> product(arguments, result);
       default -> arguments.decimalResult(result, Math::max);
     };
+  }
+
+  private static BoundExpression quotient(BoundExpression dividend, Expr divisor, List<Expr> decimals) {
+    return new BoundExpression.Typed(
+        new FunctionCall(ScalarFunction.DIVIDE, decimals, DecimalTypeRules.quotient(dividend, divisor)),
+        TypeDetail.Simple.QUOTIENT);
+  }
+
+  /** A total remains one in percent, but its product with a larger number may need all 38 digits. */
+  private static BoundExpression product(FunctionArguments factors, Expr result) {
+    BoundExpression product = factors.decimalResult(result, Integer::sum);
+    return product.detail() == TypeDetail.Simple.TOTAL
+            && factors.terms().stream().noneMatch(factor -> DecimalTypeRules.isWithin(factor, 3))
+        ? BoundExpression.of(result)
+        : OpenScaleDecimals.product(product, factors.terms());
   }
 
   private static BoundExpression add(FunctionArguments a) {
@@ -133,7 +163,7 @@ final class ArithmeticOperatorResolver {
   private static BoundExpression negate(FunctionArguments a) {
     return a.get(0) instanceof BoundExpression.Interval interval
         ? interval.map(ArithmeticOperatorResolver::negate)
-        : a.decimalResult(negate(a.number(0)), Math::max);
+        : a.get(0).detail() == TypeDetail.Simple.WIDE_LITERAL ? a.get(0).map(ArithmeticOperatorResolver::negate) : a.decimalResult(negate(a.number(0)), Math::max);
   }
 
   static Expr negate(Expr number) {

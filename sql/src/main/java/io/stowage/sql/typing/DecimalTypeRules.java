@@ -1,5 +1,6 @@
 package io.stowage.sql.typing;
 
+import java.util.Optional;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.type.DataType;
 import java.math.BigDecimal;
@@ -9,7 +10,7 @@ final class DecimalTypeRules {
   private static final int MAX = DataType.MAX_PRECISION;
 
   /** A quotient keeps at least this many places, and overflows rather than drop them. */
-  private static final int FEWEST_PLACES = 10;
+  private static final int FEWEST_PLACES = DataType.FEWEST_ROUNDED_PLACES;
 
   /** As many as PostgreSQL usually keeps; a quotient gets them if its whole part leaves room. */
   private static final int USUAL_PLACES = 16;
@@ -46,17 +47,43 @@ final class DecimalTypeRules {
   }
 
   static DataType quotient(DataType a, DataType b) {
-    int whole = whole(a) + b.scale();
-    return of(whole, Math.max(a.scale(), Math.clamp(MAX - whole, FEWEST_PLACES, USUAL_PLACES)));
+    return quotient(a, whole(a) + b.scale());
   }
 
-  /** All 38 digits, with places for a quotient unless the whole digits may need them. */
-  static DataType widest(DataType type) {
-    // At the full precision, a type no longer says how many whole digits its values have.
-    int room =
-        type.precision() < MAX
-            ? MAX - whole(type)
-            : type.scale() == 0 ? FEWEST_PLACES : USUAL_PLACES;
+  private static DataType quotient(DataType dividend, int whole) {
+    return of( Math.max(whole, 1), Math.max(dividend.scale(), Math.clamp(MAX - whole, FEWEST_PLACES, USUAL_PLACES)));
+  }
+
+  /**
+   * As {@link #quotient(DataType, DataType)}, with the places that a tiny share needs where the
+   * dividend's type has whole digits that the quotient does not.
+   */
+  static DataType quotient(BoundExpression dividend, Expr divisor) {
+    DataType a = typeOf(dividend.value());
+    DataType b = typeOf(divisor);
+    int whole = whole(a) + b.scale();
+    Optional<BigDecimal> constant = LiteralTyping.exact(divisor);
+    if (constant.isPresent()) {
+      int zeros = constant.get().precision() - constant.get().scale() - 1;
+      return quotient(a, zeros < USUAL_PLACES - FEWEST_PLACES ? whole : whole(a) - zeros);
+    }
+    boolean isShare =
+        dividend.detail() == TypeDetail.Simple.TOTAL
+            || (dividend.detail() instanceof TypeDetail.OpenScale
+                && a.scale() >= FEWEST_PLACES
+                && b.precision() == MAX);
+    return quotient(a, isShare ? Math.min(whole, MAX - USUAL_PLACES) : whole);
+  }
+
+  /** Whether a number's type has at most so many whole digits. */
+  static boolean isWithin(BoundExpression number, int digits) {
+    return !(number instanceof BoundExpression.Typed(Expr expr, _)) || whole(typeOf(expr)) <= digits;
+  }
+
+  /** All 38 digits, with places for a quotient unless the whole digits need them. */
+  static DataType widest(DataType type, int neededDigits) {
+    int wanted = type.precision() == MAX && type.scale() > 0 ? USUAL_PLACES : FEWEST_PLACES;
+    int room = Math.max(MAX - whole(type), Math.min(wanted, MAX - neededDigits));
     return DataType.decimal(MAX, Math.max(type.scale(), Math.min(room, USUAL_PLACES)));
   }
 
@@ -65,7 +92,7 @@ final class DecimalTypeRules {
     return of(whole(type) + 1, Math.clamp(places, 0, Math.max(type.scale(), MAX - whole(type))));
   }
 
-  private static int whole(DataType type) {
+  static int whole(DataType type) {
     return type.precision() - type.scale();
   }
 

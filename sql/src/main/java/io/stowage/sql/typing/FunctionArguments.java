@@ -121,7 +121,7 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
    */
   BoundExpression decimalResult(Expr number, IntBinaryOperator places) {
     return number.type().kind() == Kind.DECIMAL
-        ? BoundExpression.of(number).with(TypeDetail.openScale(terms, places))
+        ? BoundExpression.of(number).with(TypeDetail.ofDecimal(terms, places))
         : approximateResult(number);
   }
 
@@ -143,7 +143,7 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
    */
   boolean areNumeric() {
     Predicate<BoundExpression> isNumeric =
-        term -> term.is(Kind.DECIMAL) || term.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC;
+        term -> term.is(Kind.DECIMAL) || term.detail().standsForNumeric();
     return terms.stream().anyMatch(isNumeric)
         && terms.stream()
             .filter(isNumeric.negate())

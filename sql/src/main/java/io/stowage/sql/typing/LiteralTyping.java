@@ -44,6 +44,13 @@ public final class LiteralTyping {
     return new Literal(value, type);
   }
 
+  /** A {@link #number} as an operand. */
+  public static BoundExpression term(String text) {
+    Literal number = number(text);
+    return BoundExpression.of(number)
+        .with(number.type().isFloatingPoint() ? TypeDetail.Simple.WIDE_LITERAL : TypeDetail.Simple.NONE);
+  }
+
   /** The narrowest DECIMAL that holds a number exactly, if one does. */
   static Optional<DataType> decimalType(String text) {
     if (!text.strip().matches("[+-]?(\\d{1,99}\\.?\\d{0,99}|\\.\\d{1,99})([eE][+-]?\\d{1,3})?")) {

@@ -118,8 +118,11 @@ final class MathFunctionSignatures {
     Expr places = a.size() == 1 ? LiteralTyping.integer(0) : a.integer(1);
     Expr number =
         function == ScalarFunction.ROUND && places instanceof Literal(Value.Whole(long count), _)
-            ? OpenScaleDecimals.beforeRounding(a.number(0), count)
+            ? RoundedDecimals.beforeRounding(a.number(0), count)
             : a.number(0);
+    if (number.type().scale() < a.number(0).type().scale()) {
+      return number;
+    }
     if (a.size() == 1 && a.get(0).detail() != TypeDetail.Simple.APPROXIMATE_NUMERIC) {
       return whole(
           function, new FunctionArguments(a.function(), List.of(BoundExpression.of(number))));

@@ -29,21 +29,15 @@ public final class OpenScaleDecimals {
   private OpenScaleDecimals() {}
 
   /**
-   * The type of a table's column that is made of a computed DECIMAL. A type of 38 digits no longer
-   * says how many whole ones its values need. It gives up none of them if it already has places to
-   * spare, and otherwise only those that ten times its estimated magnitude leaves.
+   * The type of a table's column that is made of a computed DECIMAL. It gets the places that its
+   * type's whole digits leave. A wide type says little about those, so it also gets the places of a
+   * quotient, as far as ten times its estimated magnitude leaves them and it has none to spare yet.
    */
   public static DataType columnFor(BoundExpression computed, double magnitude) {
     DataType type = computed.value().type();
-    DataType widest = DecimalTypeRules.widest(type);
-    if (type.precision() < DataType.MAX_PRECISION) {
-      return widest;
-    }
     boolean hasSparePlaces = TypeDetail.fewestPlaces(computed) < type.scale();
-    long room = (long) (DataType.MAX_PRECISION - Math.log10(10 * magnitude));
-    return hasSparePlaces
-        ? type
-        : DataType.decimal(DataType.MAX_PRECISION, Math.clamp(room, type.scale(), widest.scale()));
+    double needed = hasSparePlaces ? DataType.MAX_PRECISION : Math.ceil(Math.log10(10 * magnitude));
+    return DecimalTypeRules.widest(type, Math.clamp((long) needed, 0, DataType.MAX_PRECISION));
   }
 
   /** {@code term::numeric}. */
@@ -51,7 +45,7 @@ public final class OpenScaleDecimals {
     Expr expr = TypeCoercion.typedLike(term, ParsedTypeName.BARE_DECIMAL);
     if (expr.type().isInteger() || expr.type().kind() == DataType.Kind.DECIMAL) {
       return BoundExpression.of(TypeCoercion.to(expr, DecimalTypeRules.typeOf(expr)))
-          .with(TypeDetail.openScale(List.of(term), Math::max));
+          .with(TypeDetail.ofDecimal(List.of(term), Math::max));
     }
     DataType usual = expr.type().isFloatingPoint() ? OF_DOUBLE : ParsedTypeName.BARE_DECIMAL;
     DataType type =
@@ -60,6 +54,23 @@ public final class OpenScaleDecimals {
             : usual;
     return new BoundExpression.Typed(
         exactly(BoundExpression.of(expr), type), new TypeDetail.OpenScale(0));
+  }
+
+  /**
+   * Converts to a column's type. A quotient is rounded in any case, so it may be rounded to the
+   * column's places, if those are enough for a quotient. Dividing by 1 keeps it from vanishing.
+   */
+  static Expr assign(BoundExpression term, DataType type) {
+    return term instanceof BoundExpression.Typed(Expr quotient, TypeDetail detail)
+            && detail == TypeDetail.Simple.QUOTIENT
+            && DataType.FEWEST_ROUNDED_PLACES <= type.scale()
+            && type.scale() < quotient.type().scale()
+        ? FunctionCall.of(
+            ScalarFunction.DIVIDE,
+            type,
+            quotient,
+            new Literal(new Value.Exact(BigDecimal.ONE), DataType.decimal(1, 0)))
+        : exactly(term, type);
   }
 
   /** Converts to a DECIMAL type, and fails for a value that would have to be rounded. */
@@ -74,22 +85,6 @@ public final class OpenScaleDecimals {
     }
     Expr cast = FunctionCall.of(ScalarFunction.EXACT_CAST, type, expr);
     return expr instanceof Literal ? ExpressionSimplifier.value(cast) : cast;
-  }
-
-  /**
-   * What is left of {@code x::numeric} if it is about to be rounded to so many places anyway: just
-   * {@code x}.
-   */
-  static Expr beforeRounding(Expr number, long places) {
-    return number instanceof FunctionCall cast
-            && cast.function() == ScalarFunction.EXACT_CAST
-            && 0 <= places
-            && places < cast.type().scale()
-        ? FunctionCall.of(
-            ScalarFunction.CAST,
-            DataType.decimal(DataType.MAX_PRECISION, (int) places),
-            cast.argument(0))
-        : number;
   }
 
   /** Its text, without the trailing zeros that only its type has. */

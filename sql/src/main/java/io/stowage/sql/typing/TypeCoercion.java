@@ -58,7 +58,7 @@ public final class TypeCoercion {
       return PaddedText.trimmed(term);
     }
     return field.rules().fewestPlaces().isPresent()
-        ? OpenScaleDecimals.exactly(term, field.type())
+        ? OpenScaleDecimals.assign(term, field.type())
         : to(term, field.type());
   }
 
@@ -102,7 +102,7 @@ public final class TypeCoercion {
 
   public static Expr to(Expr value, DataType type) {
     Expr expr =
-        type.kind() == Kind.DECIMAL ? OpenScaleDecimals.beforeRounding(value, type.scale()) : value;
+        (type.kind() == Kind.DECIMAL || type.isInteger()) && type.scale() < value.type().scale() ? RoundedDecimals.beforeRounding(value, type.scale()) : value;
     if (expr.type().equals(type)) {
       return expr;
     }

@@ -29,6 +29,12 @@ public sealed interface TypeDetail {
      * half away from zero.
      */
     APPROXIMATE_NUMERIC,
+    /** A number in the text that no DECIMAL holds, such as {@code 1e40}, and so is a DOUBLE. */
+    WIDE_LITERAL,
+    /** A sum of narrow numbers, which has 38 digits only because its rows are not counted yet. */
+    TOTAL,
+    /** A quotient, or what is computed from one. Its last places are rounded ones. */
+    QUOTIENT,
     /** Its trailing spaces count, except against a CHAR(n). */
     VARCHAR,
     JSONB
@@ -46,6 +52,11 @@ public sealed interface TypeDetail {
   /** That of a function's result, for which nobody has declared a scale. */
   default TypeDetail computed() {
     return this == Simple.DECLARED_SCALE ? Simple.NONE : this;
+  }
+
+  /** Whether it is that of a DOUBLE which is a NUMERIC in PostgreSQL. */
+  default boolean standsForNumeric() {
+    return this == Simple.APPROXIMATE_NUMERIC || this == Simple.WIDE_LITERAL;
   }
 
   static TypeDetail of(Field field) {
@@ -85,14 +96,26 @@ public sealed interface TypeDetail {
                     term instanceof BoundExpression.Untyped || term.detail() instanceof Padded)) {
       return new Padded(OptionalInt.empty());
     }
-    return type.kind() == DataType.Kind.DECIMAL ? openScale(present, Math::max) : Simple.NONE;
+    return type.kind() == DataType.Kind.DECIMAL ? ofDecimal(present, Math::max) : Simple.NONE;
   }
 
-  /** An open scale if any of the numbers has one, with their places combined. */
-  static TypeDetail openScale(List<BoundExpression> numbers, IntBinaryOperator combined) {
-    return numbers.stream().anyMatch(number -> number.detail() instanceof OpenScale)
-        ? new OpenScale(numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined))
+  /** That of a DECIMAL which is made of these numbers. An open scale has their places combined. */
+  static TypeDetail ofDecimal(List<BoundExpression> numbers, IntBinaryOperator combined) {
+    List<TypeDetail> details = numbers.stream().map(BoundExpression::detail).toList();
+    if (details.stream().anyMatch(OpenScale.class::isInstance)) {
+      return new OpenScale(numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined));
+    }
+    if (details.contains(Simple.QUOTIENT)) {
+      return Simple.QUOTIENT;
+    }
+    return details.contains(Simple.TOTAL) && numbers.stream().allMatch(TypeDetail::isNarrowOrTotal)
+        ? Simple.TOTAL
         : Simple.NONE;
+  }
+
+  /** Whether a number is no wider than a BIGINT, or is a sum of such numbers. */
+  static boolean isNarrowOrTotal(BoundExpression number) {
+    return number.detail() == Simple.TOTAL || DecimalTypeRules.isWithin(number, 19);
   }
 
   /** How many places a number shows at least. */

@@ -24,6 +24,14 @@ public record FieldConstraints(
   public static final FieldConstraints NONE =
       new FieldConstraints(false, OptionalInt.empty(), Value.NULL);
 
+  /** The length of a plain VARCHAR, which unlike a TEXT is compared with a CHAR(n) as one. */
+  public static final OptionalInt ANY_LENGTH = OptionalInt.of(Integer.MAX_VALUE);
+
+  /** Whether a text can be too long for this length. */
+  public static boolean limits(OptionalInt length) {
+    return length.isPresent() && !length.equals(ANY_LENGTH);
+  }
+
   public FieldConstraints(boolean required, OptionalInt length, Value fallback) {
     this(required, length, fallback, false, OptionalInt.empty());
   }
@@ -38,6 +46,6 @@ public record FieldConstraints(
 
   /** As a cluster before version 5 can store them. */
   public FieldConstraints withoutTypeDetails() {
-    return new FieldConstraints(required, length, fallback);
+    return new FieldConstraints(required, limits(length) ? length : OptionalInt.empty(), fallback);
   }
 }

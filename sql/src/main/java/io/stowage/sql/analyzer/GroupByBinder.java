@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -59,7 +60,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
         outputOfConstant(key, clause.keys().get(i).value())
             .ifPresent(output -> list.replace(output, grouped));
       } else if (key.value() instanceof BoundExpression.Interval
-          || key.value().detail() == TypeDetail.Simple.JSONB) {
+          || key.value().detail() == TypeDetail.Simple.JSONB || PaddedText.holdsSpaces(key.value())) {
         aggregation.keepPartsOf(key.value(), values.get(i));
       }
     }

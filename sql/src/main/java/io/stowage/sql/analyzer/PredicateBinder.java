@@ -52,10 +52,8 @@ record PredicateBinder(ExpressionBinder expressions) {
       return anyOfList(
           new ExpressionSyntax.AnyOfList(any.token(), any.operator(), any.left(), list.elements()));
     }
-    return anyOf(
-        any.operator(),
-        expressions.bind(any.left()),
-        ArrayTyping.elements(expressions.bind(any.array())));
+    BoundExpression left = expressions.bind(any.left());
+    return anyOf(any.operator(), left, ArrayTyping.elementsFor(left, expressions.bind(any.array())));
   }
 
   private static BoundExpression anyOf(

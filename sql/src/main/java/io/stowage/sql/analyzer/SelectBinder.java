@@ -181,14 +181,19 @@ final class SelectBinder {
     GroupByPlanner distinct =
         new GroupByPlanner(
             plan, keys.isEmpty() ? List.of(plan.column(Literal.TRUE)) : List.copyOf(keys));
-    // Equal INTERVALs may differ in their days, and those of any row will do.
+    // Equal INTERVALs may differ in their days and CHARs in their spaces. Those of any row will do.
+    Map<Expr, Column> ofAnyRow = new HashMap<>();
+    keys.forEach(key -> ofAnyRow.put(key, key));
     List<BoundExpression> kept =
         columns.stream()
             .map(
                 field ->
                     field.map(
-                        part -> keys.contains(part) ? part : distinct.accumulator().min(part)))
+                        part ->
+                            ofAnyRow.computeIfAbsent(
+                                part, _ -> (Column) distinct.accumulator().min(part))))
             .toList();
+    computed.replaceAll((_, column) -> ofAnyRow.getOrDefault(column, column));
     distinct.finish();
     return kept;
   }

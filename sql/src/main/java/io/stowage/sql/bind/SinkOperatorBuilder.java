@@ -115,8 +115,10 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
       return new Field(
           name, type, new FieldConstraints(false, length, Value.NULL, true, OptionalInt.empty()));
     }
-    return storesTypeDetails
-            && type.kind() == DataType.Kind.DECIMAL
+    if (storesTypeDetails && value.detail() == TypeDetail.Simple.VARCHAR) {
+      return new Field(name, type, new FieldConstraints(false, FieldConstraints.ANY_LENGTH, Value.NULL));
+    }
+    return storesTypeDetails && type.kind() == DataType.Kind.DECIMAL
             && value.detail() != TypeDetail.Simple.DECLARED_SCALE
         ? new Field(name, OpenScaleDecimals.columnFor(value, magnitudes.get().of(value.value())), ofOpenScale(value))
         : new Field(name, type);

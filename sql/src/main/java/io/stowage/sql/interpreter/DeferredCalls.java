@@ -98,8 +98,7 @@ final class DeferredCalls {
       rows.forEach(
           () ->
               addRow(
-                  groups.computeIfAbsent(
-                      InterpretedExpression.values(keys),
+                  groups.computeIfAbsent(RowOrder.key(keys),
                       key -> {
                         memory.hold(key);
                         return new Group(RowVariable.capture(variables), new HashMap<>());
@@ -170,7 +169,7 @@ final class DeferredCalls {
           () ->
               partitions
                   .computeIfAbsent(
-                      InterpretedExpression.values(ranking.partitionBy()),
+                      RowOrder.key(ranking.partitionBy()),
                       key -> {
                         memory.hold(key);
                         return new ArrayList<>();

@@ -35,7 +35,7 @@ record JoinCondition(
       Tracked<InterpretedExpression> right,
       ExpressionInterpreter clause) {
     List<InterpretedExpression> sides =
-        clause.types().unify(List.of(left.compiled(), right.compiled()));
+        clause.types().comparable(List.of(left.compiled(), right.compiled()));
     return new JoinCondition(
         new Tracked<>(
             clause.predicates().compare("=", sides.getFirst(), sides.getLast()),

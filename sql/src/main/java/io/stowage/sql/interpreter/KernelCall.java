@@ -1,5 +1,8 @@
 package io.stowage.sql.interpreter;
 
+import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.typing.TypeDetail;
+import io.stowage.sql.typing.PaddedText;
 import com.google.common.base.Suppliers;
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
@@ -25,7 +28,16 @@ final class KernelCall {
   private KernelCall() {}
 
   static InterpretedExpression of(String function, List<InterpretedExpression> arguments) {
-    return of(arguments, bound -> ScalarFunctionResolver.apply(function, bound).value());
+    return of(arguments, bound -> PaddedText.shown(ScalarFunctionResolver.apply(function, bound)).value());
+  }
+
+  /** Here every CHAR is held with its spaces. */
+  private static BoundExpression standIn(Expr value, PgType type) {
+    return BoundExpression.of(value)
+        .with(
+            type.is(PgBaseType.BPCHAR)
+                ? TypeDetail.Padded.ANY_LENGTH
+                : type.is(PgBaseType.VARCHAR) ? TypeDetail.Simple.VARCHAR : TypeDetail.Simple.NONE);
   }
 
   /** {@code binder} builds an expression from stand-ins for the arguments. */
@@ -41,11 +53,11 @@ final class KernelCall {
             new BoundExpression.Untyped(
                 PgValues.text(argument.type(), argument.value()), Optional.of(argument.onTyped())));
       } else if (argument.isConstant()) {
-        bound.add(BoundExpression.of(new Literal(argument.value(), type)));
+        bound.add(standIn(new Literal(argument.value(), type), argument.type()));
       } else {
         varying.add(argument);
         inputs.add(new Column(inputs.size(), "argument", type));
-        bound.add(BoundExpression.of(inputs.getLast()));
+        bound.add(standIn(inputs.getLast(), argument.type()));
       }
     }
     Expr call = binder.apply(bound);

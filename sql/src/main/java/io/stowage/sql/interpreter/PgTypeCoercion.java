@@ -1,5 +1,6 @@
 package io.stowage.sql.interpreter;
 
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
@@ -41,10 +42,9 @@ record PgTypeCoercion(VirtualDatabase database) {
           : value.map(to, oid -> nameOf(from.base(), PgValues.whole(oid)));
     }
     InterpretedExpression cast =
-        from.dataType().equals(to.dataType()) && to.characterLength().isEmpty()
-            ? value
+        from.dataType().equals(to.dataType()) && to.characterLength().isEmpty() && (!from.is(PgBaseType.BPCHAR) || to.is(PgBaseType.BPCHAR)) ? value
             : KernelCall.of(
-                List.of(value), bound -> TypeCoercion.explicit(bound.getFirst(), to.castTarget()));
+                List.of(value), bound -> PaddedText.shown(TypeCoercion.cast(bound.getFirst(), to.castTarget())).value());
     return new InterpretedExpression(
         to.is(PgBaseType.NUMERIC) ? cast.type() : to, cast.evaluator(), cast.isConstant(), _ -> {});
   }
@@ -68,6 +68,19 @@ record PgTypeCoercion(VirtualDatabase database) {
     return values.stream().map(value -> cast(value, common)).toList();
   }
 
+  /** As {@link #unify}, with CHARs as the texts that they are compared as. */
+  List<InterpretedExpression> comparable(List<InterpretedExpression> values) {
+    // Beside a CHAR, a VARCHAR is one too.
+    boolean hasChar = values.stream().anyMatch(value -> value.type().is(PgBaseType.BPCHAR));
+    return unify(
+            values.stream()
+                .map(value -> hasChar && value.type().is(PgBaseType.VARCHAR) ? cast(value, PgBaseType.BPCHAR.type()) : value)
+                .toList())
+        .stream()
+        .map(value -> value.type().is(PgBaseType.BPCHAR) ? cast(value, TEXT) : value)
+        .toList();
+  }
+
   /** Text in place of a type such as regclass, whose values are shown by their names. */
   static PgType named(PgType type) {
     return type.base().isOidAlias()
@@ -78,6 +91,8 @@ record PgTypeCoercion(VirtualDatabase database) {
   static PgType common(List<PgType> types) {
     return types.stream()
         .filter(type -> !type.is(PgBaseType.UNKNOWN))
+        // A constant is not cut or padded to the length of its neighbour.
+        .map(type -> type.characterLength().isPresent() && types.stream().anyMatch(other -> other.is(PgBaseType.UNKNOWN)) ? type.withModifier(PgType.NO_MODIFIER) : type)
         .reduce(PgTypeCoercion::common)
         .orElse(TEXT);
   }
@@ -95,6 +110,9 @@ record PgTypeCoercion(VirtualDatabase database) {
     }
     if ((isOid(a) && b.dataType().isInteger()) || (isOid(b) && a.dataType().isInteger())) {
       return PgBaseType.OID.type();
+    }
+    if (a.is(PgBaseType.BPCHAR) && (b.is(PgBaseType.BPCHAR) || b.is(PgBaseType.VARCHAR))) {
+      return PgBaseType.BPCHAR.type();
     }
     List<BoundExpression> nulls =
         Stream.of(a, b).map(type -> BoundExpression.of(Literal.nullOf(type.dataType()))).toList();

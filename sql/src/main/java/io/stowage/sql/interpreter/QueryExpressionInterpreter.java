@@ -1,5 +1,6 @@
 package io.stowage.sql.interpreter;
 
+import io.stowage.sql.pgtype.PgType;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -120,6 +121,7 @@ record QueryExpressionInterpreter(InterpreterContext context) {
       QueryBody.SetOperation.Kind kind, boolean keepsRepeats, List<VirtualTable> written) {
     List<ResultColumn> columns = commonColumns(written);
     List<VirtualTable> inputs = written.stream().map(input -> cast(input, columns)).toList();
+    List<PgType> types = columns.stream().map(ResultColumn::type).toList();
     return new VirtualTable(
         columns,
         () -> {
@@ -127,15 +129,16 @@ record QueryExpressionInterpreter(InterpreterContext context) {
           if (kind == QueryBody.SetOperation.Kind.UNION) {
             inputs.forEach(input -> rows.addAll(input.rows().get()));
           } else {
-            Multiset<List<Value>> right = HashMultiset.create(inputs.getLast().rows().get());
+            Multiset<List<Value>> right = HashMultiset.create();
+            inputs.getLast().rows().get().forEach(row -> right.add(RowOrder.key(row, types)));
             for (List<Value> row : inputs.getFirst().rows().get()) {
-              boolean matched = keepsRepeats ? right.remove(row) : right.contains(row);
+              List<Value> key = RowOrder.key(row, types); boolean matched = keepsRepeats ? right.remove(key) : right.contains(key);
               if (matched == (kind == QueryBody.SetOperation.Kind.INTERSECT)) {
                 rows.add(row);
               }
             }
           }
-          return keepsRepeats ? rows : rows.stream().distinct().toList();
+          return keepsRepeats ? rows : RowOrder.firstOfEach(rows, types, 0, types.size()).toList();
         });
   }
 

@@ -1,5 +1,11 @@
 package io.stowage.sql.interpreter;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import io.stowage.sql.pgtype.PgBaseType;
+import com.google.common.base.CharMatcher;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgType;
@@ -30,6 +36,29 @@ final class RowOrder {
         a instanceof Value.Null || b instanceof Value.Null
             ? direction.compare(a, b)
             : known.compare(a, b);
+  }
+
+  /** What counts of a value when it is compared: all but the trailing spaces of a CHAR. */
+  static Value key(Value value, PgType type) {
+    return type.is(PgBaseType.BPCHAR) && value instanceof Value.Text(String text)
+        ? new Value.Text(CharMatcher.is(' ').trimTrailingFrom(text))
+        : value;
+  }
+
+  static List<Value> key(List<Value> row, List<PgType> types) {
+    return IntStream.range(0, row.size()).mapToObj(i -> key(row.get(i), types.get(i))).toList();
+  }
+
+  /** The key of the current values of these expressions. */
+  static List<Value> key(List<InterpretedExpression> expressions) {
+    return key(InterpretedExpression.values(expressions), typesOf(expressions));
+  }
+
+  /** The first row for each key in a range of columns. */
+  static Stream<List<Value>> firstOfEach(List<List<Value>> rows, List<PgType> types, int from, int to) {
+    Map<List<Value>, List<Value>> firsts = new LinkedHashMap<>();
+    rows.forEach(row -> firsts.putIfAbsent(key(row.subList(from, to), types.subList(from, to)), row));
+    return firsts.values().stream();
   }
 
   static List<PgType> typesOf(List<InterpretedExpression> keys) {

@@ -73,21 +73,14 @@ final class SelectInterpreter {
           loop.forEach(() -> rows.add(memory.hold(InterpretedExpression.values(all))));
           rows.sort(order);
           if (select.distinct()) {
-            return firstOfEach(rows, 0, width).map(row -> row.subList(0, width)).toList();
+            return RowOrder.firstOfEach(rows, RowOrder.typesOf(all), 0, width).map(row -> row.subList(0, width)).toList();
           }
           return (distinctOn.isEmpty()
                   ? rows.stream()
-                  : firstOfEach(rows, width + sortKeys.size(), all.size()))
+                  : RowOrder.firstOfEach(rows, RowOrder.typesOf(all), width + sortKeys.size(), all.size()))
               .map(row -> row.subList(0, width))
               .toList();
         });
-  }
-
-  /** The first row for each combination of values in a range of columns. */
-  private static Stream<List<Value>> firstOfEach(List<List<Value>> rows, int from, int to) {
-    Map<List<Value>, List<Value>> firsts = new LinkedHashMap<>();
-    rows.forEach(row -> firsts.putIfAbsent(row.subList(from, to), row));
-    return firsts.values().stream();
   }
 
   private void addOutput(SelectItem item) {

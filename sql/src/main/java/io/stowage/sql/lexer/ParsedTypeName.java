@@ -1,5 +1,6 @@
 package io.stowage.sql.lexer;
 
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.type.DataType;
 import java.util.OptionalInt;
@@ -37,11 +38,12 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length, bo
       case "bigint", "int8" -> of(DataType.BIGINT);
       case "double", "float", "float8" -> real(tokens);
       case "decimal", "numeric", "dec" -> decimal(tokens);
-      case "text", "varchar" -> text(tokens, OptionalInt.empty(), false);
+      case "text" -> text(tokens, OptionalInt.empty(), false);
+      case "varchar" -> text(tokens, FieldConstraints.ANY_LENGTH, false);
       case "bpchar" -> text(tokens, OptionalInt.empty(), true);
       case "char", "character" ->
           tokens.accept("varying")
-              ? text(tokens, OptionalInt.empty(), false)
+              ? text(tokens, FieldConstraints.ANY_LENGTH, false)
               : text(tokens, OptionalInt.of(1), true);
       case "date" -> of(DataType.DATE);
       case "timestamp" -> timestamp(tokens, DataType.TIMESTAMP);

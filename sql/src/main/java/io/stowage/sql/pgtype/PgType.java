@@ -1,5 +1,6 @@
 package io.stowage.sql.pgtype;
 
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.ParsedTypeName;
@@ -39,11 +40,14 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   }
 
   public static PgType of(ParsedTypeName name) {
-    if (name.length().isPresent()) {
+    if (FieldConstraints.limits(name.length())) {
       return new PgType(
           name.padded() ? PgBaseType.BPCHAR : PgBaseType.VARCHAR,
           false,
           name.length().getAsInt() + MODIFIER_OFFSET);
+    }
+    if (name.padded()) {
+      return PgBaseType.BPCHAR.type();
     }
     return name.bare() ? PgBaseType.NUMERIC.type() : of(name.type());
   }
@@ -126,8 +130,7 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     return new ParsedTypeName(
         dataType(),
         base == PgBaseType.NUMERIC && !hasModifier(),
-        characterLength(),
-        base == PgBaseType.BPCHAR);
+        base == PgBaseType.VARCHAR && !hasModifier() ? FieldConstraints.ANY_LENGTH : characterLength(), base == PgBaseType.BPCHAR);
   }
 
   /** The n of a VARCHAR(n). */

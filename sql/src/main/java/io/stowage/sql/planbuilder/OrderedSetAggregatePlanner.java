@@ -1,5 +1,6 @@
 package io.stowage.sql.planbuilder;
 
+import io.stowage.sql.typing.PaddedText;
 import static io.stowage.sql.typing.BoundExpression.whole;
 import static io.stowage.sql.typing.ScalarFunctionResolver.call;
 
@@ -46,6 +47,11 @@ public final class OrderedSetAggregatePlanner {
 
   /** The last arguments of {@link #apply}, for WITHIN GROUP (ORDER BY value). */
   public static List<BoundExpression> sortedBy(BoundExpression value, SortDirection direction) {
+    if (PaddedText.holdsSpaces(value)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "WITHIN GROUP cannot order CHARs of mixed lengths; cast them to CHAR(n) or TEXT");
+    }
     return direction.descending() ? List.of(value, DESCENDING) : List.of(value);
   }
 

@@ -1,5 +1,7 @@
 package io.stowage.sql.planbuilder;
 
+import io.stowage.sql.typing.AggregateFunctionResolver.Accumulator;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -32,11 +34,17 @@ import java.util.stream.Stream;
  */
 public record SetOperationPlanner(ColumnIdAllocator ids) {
   public RelationPlan union(List<RelationPlan> inputs, boolean all) {
-    LogicalPlan plan =
+    LogicalPlan united =
         unionAll(all ? inputs : inputs.stream().map(SetOperationPlanner::comparable).toList());
-    return new RelationPlan(
-        all ? plan : LogicalPlan.of(Aggregate.of(plan.columns(), List.of()), plan),
-        fields(plan.columns(), inputs.stream().map(RelationPlan::fields).toList()));
+    List<BoundExpression> fields =
+        fields(united.columns(), inputs.stream().map(RelationPlan::fields).toList());
+    if (all) {
+      return new RelationPlan(united, fields);
+    }
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, united);
+    GroupByPlanner grouping = new GroupByPlanner(plan, List.copyOf(keys(plan, fields)));
+    List<BoundExpression> kept = ofAnyRow(fields, grouping.accumulator());
+    return new RelationPlan(grouping.finish().build(), kept);
   }
 
   /** Plans INTERSECT if {@code wanted} is true, and otherwise EXCEPT. */
@@ -46,12 +54,36 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
         unionAll(
             List.of(
                 tagged(comparable(left), Literal.FALSE), tagged(comparable(right), Literal.TRUE)));
-    List<Column> keys = tagged.columns().subList(0, left.fields().size());
+    List<BoundExpression> fields =
+        fields(
+            tagged.columns().subList(0, left.fields().size()),
+            List.of(left.fields(), right.fields()));
     Column isRight = tagged.columns().getLast();
     LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, tagged);
-    List<Expr> conditions =
-        all ? matchDuplicates(plan, keys, isRight, wanted) : group(plan, keys, isRight, wanted);
-    return plan.filter(conditions).select(fields(keys, List.of(left.fields(), right.fields())));
+    List<Column> keys = keys(plan, fields);
+    if (all) {
+      return plan.filter(matchDuplicates(plan, keys, isRight, wanted)).select(fields);
+    }
+    GroupByPlanner grouping = new GroupByPlanner(plan, List.copyOf(keys));
+    List<BoundExpression> kept =
+        ofAnyRow(
+            fields,
+            grouping.accumulator(false, Optional.of(ConditionalFunctionResolver.not(isRight))));
+    return plan.filter(group(grouping, isRight, wanted)).select(kept);
+  }
+
+  private static List<Column> keys(LogicalPlanBuilder plan, List<BoundExpression> fields) {
+    return fields.stream()
+        .map(field -> PaddedText.holdsSpaces(field) ? IntervalArithmetic.groupable(field) : field.value())
+        .map(plan::column)
+        .toList();
+  }
+
+  /** Equal CHARs may differ in their spaces, and those of any row will do. */
+  private static List<BoundExpression> ofAnyRow(List<BoundExpression> fields, Accumulator rows) {
+    return fields.stream()
+        .map(field -> PaddedText.holdsSpaces(field) ? field.map(rows::min) : field)
+        .toList();
   }
 
   /** The columns in which these lists of terms come together. */
@@ -67,9 +99,7 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
         .toList();
   }
 
-  private static List<Expr> group(
-      LogicalPlanBuilder plan, List<Column> keys, Column isRight, boolean wanted) {
-    GroupByPlanner grouping = new GroupByPlanner(plan, List.copyOf(keys));
+  private static List<Expr> group(GroupByPlanner grouping, Column isRight, boolean wanted) {
     Expr onRight = grouping.accumulator().max(isRight);
     List<Expr> conditions =
         wanted

@@ -125,8 +125,8 @@ public final class AggregateFunctionResolver {
           case "count" -> into.count(Optional.of(IntervalArithmetic.groupable(a.get(0))));
           case "sum" -> into.sum(a.number(0));
           case "avg" -> average(a.real(0), into);
-          case "min", "any_value" -> RoundedDecimals.aggregate(a.get(0).value(), into::min);
-          case "max" -> RoundedDecimals.aggregate(a.get(0).value(), into::max);
+          case "min", "any_value" -> extreme(a.get(0), into::min);
+          case "max" -> extreme(a.get(0), into::max);
           case "bool_and", "every" -> into.min(TypeCoercion.condition(a.get(0)));
           case "bool_or" -> into.max(TypeCoercion.condition(a.get(0)));
           case "bit_and" -> bitwise(AggregateFunction.BIT_AND, a.integer(0), into);
@@ -141,6 +141,12 @@ public final class AggregateFunctionResolver {
     return a.get(0).detail() instanceof TypeDetail.Padded padded
         ? BoundExpression.of(result).with(padded)
         : a.decimalResult(result, Math::max);
+  }
+
+  private static Expr extreme(BoundExpression term, UnaryOperator<Expr> aggregate) {
+    return PaddedText.holdsSpaces(term)
+        ? PaddedText.extreme(List.of(term.value()), values -> aggregate.apply(values.getFirst()))
+        : RoundedDecimals.aggregate(term.value(), aggregate);
   }
 
   /** The sum or the average of integers or DECIMALs. */

@@ -42,6 +42,21 @@ public final class ArrayTyping {
     };
   }
 
+  /** As {@link #elements}. Those of {@code ARRAY['a ']} are TEXTs, also if a CHAR(n) is sought. */
+  public static List<BoundExpression> elementsFor(BoundExpression sought, BoundExpression array) {
+    List<BoundExpression> elements = elements(array);
+    if (elements.isEmpty()
+        || !(array instanceof BoundExpression.ArrayElements)
+        || !sought.is(DataType.Kind.TEXT)
+        || JsonFunctionSignatures.isJsonb(sought)) {
+      return elements;
+    }
+    TypeDetail detail = TypeDetail.common(elements, DataType.TEXT);
+    return TypeCoercion.unify(elements).stream()
+        .map(element -> BoundExpression.of(element).with(detail))
+        .toList();
+  }
+
   /** Casts each element to that of an array type. */
   public static BoundExpression cast(BoundExpression array, PgType type) {
     ParsedTypeName target = type.element().castTarget();

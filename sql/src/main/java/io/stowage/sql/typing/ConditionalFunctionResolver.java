@@ -75,19 +75,23 @@ public final class ConditionalFunctionResolver {
     if (function != ScalarFunction.COALESCE) {
       JsonFunctionSignatures.refuseOrderOf(arguments.terms());
     }
-    return IntervalArithmetic.unified(
-        arguments.terms(),
+    Function<List<Expr>, Expr> pick =
         values ->
             values.size() == 1
                 ? values.getFirst()
-                : new FunctionCall(function, values, values.getFirst().type()));
+                : new FunctionCall(function, values, values.getFirst().type());
+    boolean comparesPadded =
+        function != ScalarFunction.COALESCE
+            && TypeDetail.common(arguments.terms(), DataType.TEXT).equals(TypeDetail.Padded.ANY_LENGTH);
+    return IntervalArithmetic.unified(
+        arguments.terms(), comparesPadded ? values -> PaddedText.extreme(values, pick) : pick);
   }
 
   private static BoundExpression choose(FunctionArguments arguments) {
     int last = arguments.size() - 1;
+    // As in PostgreSQL, ELSE has the first say in the type.
     List<BoundExpression> results =
-        IntStream.rangeClosed(0, last)
-            .filter(i -> i % 2 == 1 || i == last)
+        IntStream.concat(IntStream.of(last), IntStream.range(0, last).filter(i -> i % 2 == 1))
             .mapToObj(arguments::get)
             .toList();
     Function<List<Expr>, Expr> pick =
@@ -95,7 +99,7 @@ public final class ConditionalFunctionResolver {
           IntFunction<Expr> argument =
               i ->
                   i % 2 == 1 || i == last
-                      ? values.get(i / 2)
+                      ? values.get(i == last ? 0 : i / 2 + 1)
                       : TypeCoercion.condition(arguments.get(i));
           List<Expr> all = IntStream.rangeClosed(0, last).mapToObj(argument).toList();
           return new FunctionCall(ScalarFunction.CASE, all, values.getFirst().type());

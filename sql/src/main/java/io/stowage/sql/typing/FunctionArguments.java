@@ -30,8 +30,7 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
   }
 
   Expr text(int index) {
-    return TypeCoercion.to(
-        fitting(index, DataType.TEXT, type -> type.kind() == Kind.TEXT), DataType.TEXT);
+    return PaddedText.holdsSpaces(get(index)) ? PaddedText.trimmed(get(index)) : fitting(index, DataType.TEXT, type -> type.kind() == Kind.TEXT);
   }
 
   /** A text in which the trailing spaces of a CHAR(n) count. */

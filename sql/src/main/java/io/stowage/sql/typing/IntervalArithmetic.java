@@ -109,6 +109,9 @@ public final class IntervalArithmetic {
     if (JsonFunctionSignatures.isJsonb(term)) {
       return JsonFunctionSignatures.key(term);
     }
+    if (PaddedText.holdsSpaces(term)) {
+      return PaddedText.trimmed(term);
+    }
     return term instanceof Interval interval ? micros(interval) : term.value();
   }
 

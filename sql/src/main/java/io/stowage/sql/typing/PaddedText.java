@@ -1,5 +1,7 @@
 package io.stowage.sql.typing;
 
+import java.util.function.Function;
+import java.util.List;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -8,9 +10,16 @@ import io.stowage.model.type.DataType;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.OptionalInt;
 
-/** The rules for CHAR(n), whose values are held without their trailing spaces. */
+/**
+ * The rules for CHAR(n), whose trailing spaces are shown but do not count. With a length, a value is
+ * held without them. Without one, as for {@code coalesce(code, 'none')}, each value is held with its
+ * own, and is trimmed wherever it is compared or becomes a TEXT.
+ */
 public final class PaddedText {
   private static final Literal SPACE = Literal.text(" ");
+
+  /** It sorts before every character. */
+  private static final Literal END = Literal.text("\0");
 
   private PaddedText() {}
 
@@ -20,14 +29,7 @@ public final class PaddedText {
    */
   public static BoundExpression shown(BoundExpression term) {
     return term instanceof BoundExpression.Typed(Expr text, TypeDetail.Padded(OptionalInt length))
-            && length.isPresent()
-        ? BoundExpression.of(
-            FunctionCall.of(
-                ScalarFunction.RPAD,
-                DataType.TEXT,
-                text,
-                LiteralTyping.integer(length.getAsInt()),
-                SPACE))
+            ? BoundExpression.of(length.isEmpty() ? text : FunctionCall.of( ScalarFunction.RPAD, DataType.TEXT, text, LiteralTyping.integer(length.getAsInt()), SPACE))
         : term;
   }
 
@@ -36,19 +38,61 @@ public final class PaddedText {
    * spaces.
    */
   static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
-    return other.detail() instanceof TypeDetail.Padded
-            && (term instanceof BoundExpression.Untyped
-                || term.detail() == TypeDetail.Simple.VARCHAR)
+    return holdsSpaces(term) || (other.detail() instanceof TypeDetail.Padded && adapts(term))
         ? BoundExpression.of(trimmed(term))
         : term;
   }
 
-  /** Any value as a CHAR(n) holds it. */
-  static Expr trimmed(BoundExpression term) {
+  /** Whether it is a CHAR without a length. */
+  public static boolean holdsSpaces(BoundExpression term) {
+    return term.detail().equals(TypeDetail.Padded.ANY_LENGTH);
+  }
+
+  /** Whether it becomes a CHAR beside one. */
+  static boolean adapts(BoundExpression term) {
+    return term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
+  }
+
+  /** Any value as a CHAR of this length holds it. */
+  static Expr held(BoundExpression term, OptionalInt length) {
+    if (length.isPresent()) {
+      return trimmed(term);
+    }
     return term.detail() instanceof TypeDetail.Padded
-        ? term.value()
-        : ExpressionSimplifier.value(
-            FunctionCall.of(
-                ScalarFunction.RTRIM, DataType.TEXT, TypeCoercion.to(term, DataType.TEXT), SPACE));
+        ? ScalarFunctionResolver.foldIfConstant(shown(term).value())
+        : TypeCoercion.to(term, DataType.TEXT);
+  }
+
+  /**
+   * The least or greatest of CHARs without a length, which {@code pick} chooses by comparing bytes.
+   * A space sorts after a tab, so they are compared with a mark before their trailing spaces.
+   */
+  static Expr extreme(List<Expr> values, Function<List<Expr>, Expr> pick) {
+    Expr marked = pick.apply(values.stream().map(PaddedText::marked).toList());
+    return FunctionCall.of(ScalarFunction.REPLACE, DataType.TEXT, marked, END, Literal.text(""));
+  }
+
+  private static Expr marked(Expr text) {
+    Expr trimmed = trimmed(BoundExpression.of(text));
+    Expr spaces =
+        FunctionCall.of(
+            ScalarFunction.SUBSTRING,
+            DataType.TEXT,
+            text,
+            ArithmeticOperatorResolver.numbers(
+                ScalarFunction.ADD,
+                FunctionCall.of(ScalarFunction.LENGTH, DataType.INTEGER, trimmed),
+                LiteralTyping.integer(1)));
+    return FunctionCall.of(ScalarFunction.CONCAT, DataType.TEXT, trimmed, END, spaces);
+  }
+
+  /** Any value as a text without trailing spaces. */
+  static Expr trimmed(BoundExpression term) {
+    if (term.detail() instanceof TypeDetail.Padded && !holdsSpaces(term)) {
+      return term.value();
+    }
+    Expr text = holdsSpaces(term) ? term.value() : TypeCoercion.to(term, DataType.TEXT);
+    return ScalarFunctionResolver.foldIfConstant(
+        FunctionCall.of(ScalarFunction.RTRIM, DataType.TEXT, text, SPACE));
   }
 }

@@ -78,7 +78,7 @@ public final class ScalarFunctionResolver {
     return apply(comparison, List.of(left, right)).value().equals(Literal.TRUE);
   }
 
-  private static Expr foldIfConstant(Expr expr) {
+  static Expr foldIfConstant(Expr expr) {
     boolean constant = true;
     Deque<Expr> pending = new ArrayDeque<>(List.of(expr));
     for (int size = 0; !pending.isEmpty(); size++) {

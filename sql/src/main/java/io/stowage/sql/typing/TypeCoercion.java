@@ -1,5 +1,7 @@
 package io.stowage.sql.typing;
 
+import io.stowage.model.table.FieldConstraints;
+import java.util.OptionalInt;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
@@ -36,8 +38,11 @@ public final class TypeCoercion {
     if (name.bare()) {
       return OpenScaleDecimals.cast(term);
     }
+    if (name.padded() && name.length().isEmpty()) {
+      return new BoundExpression.Typed(PaddedText.held(term, name.length()), TypeDetail.of(name));
+    }
     Expr cast = to(term, type);
-    if (name.length().isPresent()) {
+    if (FieldConstraints.limits(name.length())) {
       cast =
           FunctionCall.of(
               ScalarFunction.LEFT, type, cast, LiteralTyping.integer(name.length().getAsInt()));
@@ -55,8 +60,7 @@ public final class TypeCoercion {
               .formatted(field.name(), field.type(), expr.type()));
     }
     if (field.rules().padded()) {
-      return PaddedText.trimmed(term);
-    }
+      return PaddedText.held(term, field.rules().length()); }
     return field.rules().fewestPlaces().isPresent()
         ? OpenScaleDecimals.assign(term, field.type())
         : to(term, field.type());
@@ -76,8 +80,7 @@ public final class TypeCoercion {
     return terms.stream()
         .map(
             term ->
-                detail instanceof TypeDetail.Padded
-                    ? PaddedText.trimmed(term)
+                detail instanceof TypeDetail.Padded(OptionalInt length) ? PaddedText.held(term, length)
                     : term instanceof BoundExpression.Untyped && detail == TypeDetail.Simple.JSONB
                         ? ScalarFunctionResolver.call("::jsonb", term).value()
                         : to(term, type))
@@ -95,8 +98,8 @@ public final class TypeCoercion {
           to(MathFunctionSignatures.roundedAwayFromZero(number), type);
       case BoundExpression.Typed(_, TypeDetail.OpenScale _) when type.equals(DataType.TEXT) ->
           OpenScaleDecimals.text(term);
-      case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ ->
-          to(term.value(), type);
+      case BoundExpression.Typed _ when PaddedText.holdsSpaces(term) -> to(PaddedText.trimmed(term), type);
+      case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ -> to(term.value(), type);
     };
   }
 

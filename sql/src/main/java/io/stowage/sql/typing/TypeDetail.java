@@ -46,8 +46,10 @@ public sealed interface TypeDetail {
    */
   record OpenScale(int fewestPlaces) implements TypeDetail {}
 
-  /** A CHAR(n), held without trailing spaces. */
-  record Padded(OptionalInt length) implements TypeDetail {}
+  /** A CHAR(n); see {@link PaddedText}. */
+  record Padded(OptionalInt length) implements TypeDetail {
+    public static final Padded ANY_LENGTH = new Padded(OptionalInt.empty());
+  }
 
   /** That of a function's result, for which nobody has declared a scale. */
   default TypeDetail computed() {
@@ -89,12 +91,13 @@ public sealed interface TypeDetail {
     if (details.contains(Simple.JSONB)) {
       return Simple.JSONB;
     }
-    if (details.stream().anyMatch(Padded.class::isInstance)
-        && present.stream()
-            .allMatch(
-                term ->
-                    term instanceof BoundExpression.Untyped || term.detail() instanceof Padded)) {
-      return new Padded(OptionalInt.empty());
+    // Of CHAR and VARCHAR the first wins, and TEXT wins over both.
+    if (present.stream().allMatch(term -> PaddedText.adapts(term) || term.detail() instanceof Padded)) {
+      return details.stream()
+          .filter(detail -> detail != Simple.NONE)
+          .findFirst()
+          .map(first -> first instanceof Padded ? Padded.ANY_LENGTH : first)
+          .orElse(Simple.NONE);
     }
     return type.kind() == DataType.Kind.DECIMAL ? ofDecimal(present, Math::max) : Simple.NONE;
   }

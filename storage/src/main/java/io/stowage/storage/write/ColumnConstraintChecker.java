@@ -1,5 +1,6 @@
 package io.stowage.storage.write;
 
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -18,7 +19,7 @@ public final class ColumnConstraintChecker {
       if (field.rules().required()) {
         refuseNulls(rows.column(position), field);
       }
-      if (field.rules().length().isPresent()) {
+      if (FieldConstraints.limits(field.rules().length())) {
         refuseLonger((TextVector) rows.column(position), field.rules().length().getAsInt(), field);
       }
     }

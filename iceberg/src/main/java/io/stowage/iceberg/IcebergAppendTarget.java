@@ -59,10 +59,7 @@ public final class IcebergAppendTarget {
                 new Field(
                     column.name(),
                     IcebergTypes.toSql(column.type()).orElseThrow(),
-                    new FieldConstraints(
-                        column.isRequired(),
-                        OptionalInt.empty(),
-                        IcebergTypes.toSql(column.type(), column.writeDefault()))))
+                    ColumnTypeComment.read(column).withRequired(column.isRequired()).withFallback(IcebergTypes.toSql(column.type(), column.writeDefault()))))
         .toList();
   }
 

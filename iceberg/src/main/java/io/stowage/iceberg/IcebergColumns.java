@@ -1,5 +1,6 @@
 package io.stowage.iceberg;
 
+import io.stowage.model.table.Field;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.type.DataType;
@@ -47,6 +48,13 @@ final class IcebergColumns {
 
   List<ExternalColumn> external() {
     return columns.stream().map(column -> external(column, column.initialDefault())).toList();
+  }
+
+  /** As queries see them. */
+  List<Field> fields() {
+    return columns.stream()
+        .map(column -> external(column, null).field().withRules(ColumnTypeComment.read(column)))
+        .toList();
   }
 
   /** A column of a type that we lack is described as TEXT, and must not be read. */

@@ -1,5 +1,6 @@
 package io.stowage.iceberg;
 
+import io.stowage.model.table.Field;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
@@ -94,6 +95,10 @@ public final class IcebergSnapshot {
     return columns.external();
   }
 
+  public List<Field> fields() {
+    return columns.fields();
+  }
+
   /** Reads the manifests that may list rows of a scan, and adds its files to the selection. */
   public void select(Scan scan) {
     scan.fields().stream().map(columns.all()::get).forEach(this::requireReadable);
@@ -109,7 +114,7 @@ public final class IcebergSnapshot {
   /** The buckets that all selected files claim. */
   public Optional<TablePartitioning.Partitioned> partitioning() {
     return CommonFileLayout.partitioning(
-        selected.values(), columns().stream().map(ExternalColumn::field).toList());
+        selected.values(), fields());
   }
 
   /** The order that all selected files claim. */

@@ -118,7 +118,7 @@ final class IcebergExternalTable implements ExternalTable {
     Layout unclaimed = ExternalTable.unclaimedLayout(bytes);
     Optional<TablePartitioning> buckets =
         snapshot.partitioning().map(TablePartitioning.class::cast);
-    List<Field> fields = source.columns().stream().map(ExternalColumn::field).toList();
+    List<Field> fields = snapshot.fields();
     return Table.external(
         name,
         fields,

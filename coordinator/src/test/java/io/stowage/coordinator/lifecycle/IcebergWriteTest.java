@@ -61,6 +61,18 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void laterWritesAreNotRoundedToAScaleThatNobodyWroteAndCharsStayChars() {
+    client.run(
+        "CREATE TABLE lake.db.t AS SELECT 0.0 AS d, 0.0::numeric(3,1) AS e, 'A'::char(3) AS c");
+    client.run("INSERT INTO lake.db.t VALUES (0.25, 0.25, 'A ')");
+    assertThat(
+            client.run(
+                "SELECT min(d)::text, max(d)::text, max(e), max(octet_length(c)), count(*) FROM lake.db.t WHERE c = 'A'"))
+        .isEqualTo("0.0|0.25|0.3|3|2");
+    assertThat(client.error("INSERT INTO lake.db.t VALUES (1e-20)")).startsWith("22003");
+  }
+
+  @Test
   void concurrentAppendsAllArrive() throws IOException {
     client.run(CREATE);
     Stream.generate(() -> cluster.connect().start(APPEND))

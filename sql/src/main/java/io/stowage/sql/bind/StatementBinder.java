@@ -166,7 +166,7 @@ public record StatementBinder(
       case SqlStatement.CopyOut copy ->
           analyze(copy.query(), environment, List.of(), roots::result);
       case SqlStatement.WriteToIceberg iceberg ->
-          new StatementBinder(tables, cluster, now, user, false).plan(iceberg.write(), parameters);
+          plan(iceberg.write(), parameters);
       case SqlStatement.CopyToLocation copy ->
           analyze(copy.query(), environment, List.of(), query -> roots.export(copy, query));
       case SqlStatement.CreateTableAs create ->

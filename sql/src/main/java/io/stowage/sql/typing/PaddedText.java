@@ -29,7 +29,7 @@ public final class PaddedText {
    */
   public static BoundExpression shown(BoundExpression term) {
     return term instanceof BoundExpression.Typed(Expr text, TypeDetail.Padded(OptionalInt length))
-            ? BoundExpression.of(length.isEmpty() ? text : FunctionCall.of( ScalarFunction.RPAD, DataType.TEXT, text, LiteralTyping.integer(length.getAsInt()), SPACE))
+            ? BoundExpression.of(length.isEmpty() ? text : FunctionCall.of( ScalarFunction.RPAD, DataType.TEXT, text, atLeast(length.getAsInt(), text), SPACE))
         : term;
   }
 
@@ -41,6 +41,15 @@ public final class PaddedText {
     return holdsSpaces(term) || (other.detail() instanceof TypeDetail.Padded && adapts(term))
         ? BoundExpression.of(trimmed(term))
         : term;
+  }
+
+  /** Another program may have put a longer value into an Iceberg table, and that is not cut. */
+  private static Expr atLeast(int length, Expr text) {
+    return FunctionCall.of(
+        ScalarFunction.GREATEST,
+        DataType.INTEGER,
+        LiteralTyping.integer(length),
+        FunctionCall.of(ScalarFunction.LENGTH, DataType.INTEGER, text));
   }
 
   /** Whether it is a CHAR without a length. */

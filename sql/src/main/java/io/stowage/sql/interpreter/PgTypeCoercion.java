@@ -70,15 +70,15 @@ record PgTypeCoercion(VirtualDatabase database) {
 
   /** As {@link #unify}, with CHARs as the texts that they are compared as. */
   List<InterpretedExpression> comparable(List<InterpretedExpression> values) {
-    // Beside a CHAR, a VARCHAR is one too.
-    boolean hasChar = values.stream().anyMatch(value -> value.type().is(PgBaseType.BPCHAR));
+    if (values.stream().noneMatch(value -> value.type().is(PgBaseType.BPCHAR))) {
+      return unify(values);
+    }
+    // Beside a CHAR, only a TEXT keeps its trailing spaces.
     return unify(
-            values.stream()
-                .map(value -> hasChar && value.type().is(PgBaseType.VARCHAR) ? cast(value, PgBaseType.BPCHAR.type()) : value)
-                .toList())
-        .stream()
-        .map(value -> value.type().is(PgBaseType.BPCHAR) ? cast(value, TEXT) : value)
-        .toList();
+        values.stream()
+            .map(value -> value.isUntyped() || value.type().is(PgBaseType.VARCHAR) ? cast(value, PgBaseType.BPCHAR.type()) : value)
+            .map(value -> value.type().is(PgBaseType.BPCHAR) ? cast(value, TEXT) : value)
+            .toList());
   }
 
   /** Text in place of a type such as regclass, whose values are shown by their names. */
@@ -111,7 +111,7 @@ record PgTypeCoercion(VirtualDatabase database) {
     if ((isOid(a) && b.dataType().isInteger()) || (isOid(b) && a.dataType().isInteger())) {
       return PgBaseType.OID.type();
     }
-    if (a.is(PgBaseType.BPCHAR) && (b.is(PgBaseType.BPCHAR) || b.is(PgBaseType.VARCHAR))) {
+    if (a.is(PgBaseType.BPCHAR) && isText(b)) {
       return PgBaseType.BPCHAR.type();
     }
     List<BoundExpression> nulls =

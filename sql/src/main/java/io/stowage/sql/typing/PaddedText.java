@@ -38,7 +38,8 @@ public final class PaddedText {
    * spaces.
    */
   static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
-    return holdsSpaces(term) || (other.detail() instanceof TypeDetail.Padded && adapts(term))
+    boolean adapts = term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
+    return holdsSpaces(term) || (adapts && other.detail() instanceof TypeDetail.Padded)
         ? BoundExpression.of(trimmed(term))
         : term;
   }
@@ -55,11 +56,6 @@ public final class PaddedText {
   /** Whether it is a CHAR without a length. */
   public static boolean holdsSpaces(BoundExpression term) {
     return term.detail().equals(TypeDetail.Padded.ANY_LENGTH);
-  }
-
-  /** Whether it becomes a CHAR beside one. */
-  static boolean adapts(BoundExpression term) {
-    return term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
   }
 
   /** Any value as a CHAR of this length holds it. */

@@ -91,12 +91,12 @@ public sealed interface TypeDetail {
     if (details.contains(Simple.JSONB)) {
       return Simple.JSONB;
     }
-    // Of CHAR and VARCHAR the first wins, and TEXT wins over both.
-    if (present.stream().allMatch(term -> PaddedText.adapts(term) || term.detail() instanceof Padded)) {
-      return details.stream()
-          .filter(detail -> detail != Simple.NONE)
+    if (type.equals(DataType.TEXT)) {
+      // Of CHAR, VARCHAR and TEXT, the first wins.
+      return present.stream()
+          .filter(BoundExpression.Typed.class::isInstance)
           .findFirst()
-          .map(first -> first instanceof Padded ? Padded.ANY_LENGTH : first)
+          .map(first -> first.detail() instanceof Padded ? Padded.ANY_LENGTH : first.detail())
           .orElse(Simple.NONE);
     }
     return type.kind() == DataType.Kind.DECIMAL ? ofDecimal(present, Math::max) : Simple.NONE;

@@ -60,7 +60,7 @@ public final class ScalarKernelRegistry {
               : NumericKernels.reals(CheckedDoubleMath::power);
       case SQRT ->
           takesDecimals(call)
-              ? NumericKernels.ofDecimals(call, (x, _) -> DecimalPowers.sqrt(x))
+              ? in -> new DecimalArithmetic(in.vector(0), call.argument(0).type().scale()).sqrt(in.rows() == 0 ? 0 : (int) in.longs(1)[0], call.type())
               : real(CheckedDoubleMath::sqrt);
       case LOG -> NumericKernels.ofDecimals(call, DecimalPowers::log);
       case CBRT -> real(StrictMath::cbrt);

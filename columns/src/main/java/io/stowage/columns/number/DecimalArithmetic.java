@@ -31,6 +31,14 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
   /** Rounding to more places than this, either way, is like rounding to this many. */
   private static final int MAX_PLACES = 2 * DataType.MAX_PRECISION;
 
+  /** A product that is rounded to so many places or more must keep its leading digits. */
+  private static final int FINE_PLACES = 20;
+
+  private static final int LEADING_DIGITS = 10;
+
+  /** The places of the root of a number from 1 to 9,999. */
+  public static final int ROOT_PLACES = 15;
+
   public Vector add(DecimalArithmetic other, DataType type) {
     return finish(
         aligned(other, type, UnscaledDecimalArithmetic::add), type, i -> at(i).add(other.at(i)));
@@ -51,9 +59,21 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
                     new DecimalArithmetic(product, scale + other.scale).atScale(type.scale()));
     Vector result = finish(products, type, i -> at(i).multiply(other.at(i)));
     if (type.scale() < scale + other.scale) {
-      requireNoUnderflow("product", other, new DecimalArithmetic(result, type.scale()));
+      DecimalArithmetic rounded = new DecimalArithmetic(result, type.scale());
+      requireNoUnderflow("product", other, rounded);
+      requireLeadingDigits(other, rounded);
     }
     return result;
+  }
+
+  /** With fewer places than these, the product of two small shares would fail. */
+  private void requireLeadingDigits(DecimalArithmetic other, DecimalArithmetic products) {
+    for (int i = 0; products.scale >= FINE_PLACES && i < unscaled.size(); i++) {
+      BigDecimal product = products.at(i);
+      if (product.precision() < LEADING_DIGITS && product.compareTo(at(i).multiply(other.at(i))) != 0) {
+        throw tooSmall("product", products.scale);
+      }
+    }
   }
 
   /** An integer quotient is truncated. */
@@ -85,12 +105,32 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
     long[] result = UnscaledDecimalArithmetic.signs(results.unscaled).values();
     for (int i = 0; i < unscaled.size(); i++) {
       if (result[i] != left[i] * right[i]) {
-        throw new StowageException(
-            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-            "a %s is too small for a DECIMAL with %d places; round it to fewer than %d, or cast an operand to DOUBLE"
-                .formatted(what, results.scale, DataType.FEWEST_ROUNDED_PLACES));
+        throw tooSmall(what, results.scale);
       }
     }
+  }
+
+  private static StowageException tooSmall(String what, int places) {
+    return new StowageException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "a %s is too small for a DECIMAL with %d places; round it to fewer than %d, or cast an operand to DOUBLE"
+            .formatted(what, places, DataType.FEWEST_ROUNDED_PLACES));
+  }
+
+  /**
+   * PostgreSQL gives a root about 16 significant digits, counting its argument's in groups of four,
+   * and at least the places that the argument shows.
+   */
+  public Vector sqrt(int shownPlaces, DataType type) {
+    return generate(
+        unscaled.size(),
+        type,
+        i -> {
+          BigDecimal number = at(i).stripTrailingZeros();
+          int groups = Math.floorDiv(number.precision() - number.scale() - 1, 4);
+          int places = Math.max(ROOT_PLACES - 2 * groups, Math.max(shownPlaces, number.scale()));
+          return DecimalPowers.sqrt(number, Math.max(places, 0));
+        });
   }
 
   public Vector modulo(DecimalArithmetic other, DataType type) {

@@ -1,11 +1,13 @@
 package io.stowage.columns.number;
 
+import java.math.RoundingMode;
+import java.math.BigInteger;
 import java.math.BigDecimal;
 import java.math.MathContext;
 
 /**
- * Powers, roots and logarithms of DECIMALs. The results are DOUBLEs, but the arguments are not
- * rounded to DOUBLEs first where that would show: log(10, 1000) is 3, and sqrt(1.21) is 1.1.
+ * Powers, roots and logarithms of DECIMALs. Only a root is a DECIMAL too. The others are DOUBLEs,
+ * but their arguments are not rounded first where that would show: log(10, 1000) is 3.
  */
 public final class DecimalPowers {
   private static final MathContext AMPLE = new MathContext(80);
@@ -22,14 +24,14 @@ public final class DecimalPowers {
     return isWhole ? base.pow(exponent.intValue(), AMPLE).doubleValue() : roughly;
   }
 
-  public static double sqrt(BigDecimal number) {
-    double roughly = CheckedDoubleMath.sqrt(number.doubleValue());
-    if (roughly == 0) {
-      return 0;
+  /** Rounded to so many places, which are at least the number's own. */
+  static BigDecimal sqrt(BigDecimal number, int places) {
+    // This also raises the error.
+    if (CheckedDoubleMath.sqrt(number.doubleValue()) == 0) {
+      return BigDecimal.ZERO;
     }
-    // One step of Newton's method doubles the digits that are right.
-    BigDecimal guess = BigDecimal.valueOf(roughly);
-    return guess.add(number.divide(guess, MathContext.DECIMAL128)).doubleValue() / 2;
+    BigInteger root = number.movePointRight(2 * (places + 1)).toBigInteger().sqrt();
+    return new BigDecimal(root, places + 1).setScale(places, RoundingMode.HALF_UP);
   }
 
   public static double log(BigDecimal base, BigDecimal number) {

@@ -1,5 +1,6 @@
 package io.stowage.sql.typing;
 
+import io.stowage.columns.number.DecimalArithmetic;
 import java.util.Optional;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.type.DataType;
@@ -13,7 +14,7 @@ final class DecimalTypeRules {
   private static final int FEWEST_PLACES = DataType.FEWEST_ROUNDED_PLACES;
 
   /** As many as PostgreSQL usually keeps; a quotient gets them if its whole part leaves room. */
-  private static final int USUAL_PLACES = 16;
+  static final int USUAL_PLACES = 16;
 
   /** Products are exact up to this scale, even where that could leave too few whole digits. */
   static final int EXACT_PLACES = 24;
@@ -85,6 +86,12 @@ final class DecimalTypeRules {
     int wanted = type.precision() == MAX && type.scale() > 0 ? USUAL_PLACES : FEWEST_PLACES;
     int room = Math.max(MAX - whole(type), Math.min(wanted, MAX - neededDigits));
     return DataType.decimal(MAX, Math.max(type.scale(), Math.min(room, USUAL_PLACES)));
+  }
+
+  /** With the places of the root of its smallest value, as {@link DecimalArithmetic#sqrt} has it. */
+  static DataType root(DataType type) {
+    int places = DecimalArithmetic.ROOT_PLACES + 2 * Math.ceilDiv(type.scale(), 4);
+    return of(whole(type) / 2 + 1, Math.max(places, type.scale()));
   }
 
   /** With one more whole digit, for 9.9 rounds to 10. */

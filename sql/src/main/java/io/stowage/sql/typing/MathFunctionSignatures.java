@@ -1,5 +1,8 @@
 package io.stowage.sql.typing;
 
+import io.stowage.columns.number.DecimalArithmetic;
+import java.util.function.Predicate;
+import java.util.Optional;
 import static io.stowage.model.type.DataType.DOUBLE;
 
 import io.stowage.model.expr.Expr;
@@ -30,16 +33,7 @@ final class MathFunctionSignatures {
           1,
           a -> a.approximateResult(FunctionCall.of(function, DOUBLE, a.real(0))));
     }
-    table.term(
-        "sqrt",
-        1,
-        1,
-        a ->
-            a.approximateResult(
-                FunctionCall.of(
-                    ScalarFunction.SQRT,
-                    DOUBLE,
-                    a.get(0).is(Kind.DECIMAL) ? a.number(0) : a.real(0))));
+    table.term("sqrt", 1, 1, MathFunctionSignatures::sqrt);
     table.term("power", 2, 2, MathFunctionSignatures::power);
     table.plain(ScalarFunction.ATAN2, "DD", DOUBLE);
     table.alias("pow", "power");
@@ -64,7 +58,21 @@ final class MathFunctionSignatures {
     table.expr("trunc", 1, 2, a -> round(ScalarFunction.TRUNC, a));
   }
 
-  /** A small whole power of a DECIMAL is exact. */
+  private static BoundExpression sqrt(FunctionArguments a) {
+    if (!a.get(0).is(Kind.DECIMAL)) {
+      return a.approximateResult(FunctionCall.of(ScalarFunction.SQRT, DOUBLE, a.real(0)));
+    }
+    int shown = TypeDetail.fewestPlaces(a.get(0));
+    return new BoundExpression.Typed(
+        FunctionCall.of(
+            ScalarFunction.SQRT,
+            DecimalTypeRules.root(a.number(0).type()),
+            a.number(0),
+            LiteralTyping.integer(shown)),
+        new TypeDetail.OpenScale(Math.max(shown, DecimalArithmetic.ROOT_PLACES), true));
+  }
+
+  /** A small whole power of a DECIMAL is exact, and so is a whole number that is a constant one. */
   private static BoundExpression power(FunctionArguments a) {
     if (!a.areExact() || !a.areNumeric()) {
       return a.approximateResult(
@@ -79,8 +87,21 @@ final class MathFunctionSignatures {
               .reduce((x, y) -> ArithmeticOperatorResolver.numbers(ScalarFunction.MULTIPLY, x, y))
               .orElseThrow());
     }
-    return a.approximateResult(
-        FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.decimal(0), a.decimal(1)));
+    return wholePower(a.number(0), a.number(1))
+        .map(BoundExpression::of)
+        .orElseGet(() -> a.approximateResult(FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.decimal(0), a.decimal(1))));
+  }
+
+  /** Such as {@code 2.0 ^ 64}, if a DECIMAL holds it. */
+  private static Optional<Expr> wholePower(Expr base, Expr exponent) {
+    Predicate<BigDecimal> isWhole = number -> number.stripTrailingZeros().scale() <= 0;
+    return LiteralTyping.exact(exponent)
+        .filter(isWhole.and(n -> n.signum() >= 0 && n.doubleValue() < 2 * Long.SIZE))
+        .flatMap(n -> LiteralTyping.exact(base).filter(isWhole).map(b -> b.toBigInteger().pow(n.intValue())))
+        .flatMap(
+            power ->
+                LiteralTyping.decimalType(power.toString())
+                    .map(type -> new Literal(new Value.Exact(new BigDecimal(power)), type)));
   }
 
   private static BoundExpression log(FunctionArguments a) {
@@ -128,7 +149,14 @@ final class MathFunctionSignatures {
           function, new FunctionArguments(a.function(), List.of(BoundExpression.of(number))));
     }
     if (number.type().isFloatingPoint()) {
-      return FunctionCall.of(function, DOUBLE, a.real(0), places);
+      Expr rounded = FunctionCall.of(function, DOUBLE, a.real(0), places);
+      // As in PostgreSQL, round(stddev(price), 2) is exact from here on, and shows both places.
+      return a.get(0).detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC
+              && places instanceof Literal(Value.Whole(long count), _)
+              && 0 <= count && count <= DataType.FEWEST_ROUNDED_PLACES
+          // A direct cast would keep only 15 digits.
+ ? TypeCoercion.to(TypeCoercion.to(rounded, DataType.TEXT), DataType.decimal(DataType.MAX_PRECISION, (int) count))
+          : rounded;
     }
     DataType from = DecimalTypeRules.typeOf(number);
     long scale = LiteralTyping.exact(places).map(BigDecimal::longValue).orElse((long) from.scale());

@@ -53,7 +53,7 @@ public final class OpenScaleDecimals {
             ? LiteralTyping.decimalType(ValueTextFormat.format(from, value)).orElse(usual)
             : usual;
     return new BoundExpression.Typed(
-        exactly(BoundExpression.of(expr), type), new TypeDetail.OpenScale(0));
+        exactly(BoundExpression.of(expr), type), TypeDetail.OpenScale.PLAIN);
   }
 
   /**
@@ -62,7 +62,7 @@ public final class OpenScaleDecimals {
    */
   static Expr assign(BoundExpression term, DataType type) {
     return term instanceof BoundExpression.Typed(Expr quotient, TypeDetail detail)
-            && detail == TypeDetail.Simple.QUOTIENT
+            && detail.isRounded()
             && DataType.FEWEST_ROUNDED_PLACES <= type.scale()
             && type.scale() < quotient.type().scale()
         ? FunctionCall.of(

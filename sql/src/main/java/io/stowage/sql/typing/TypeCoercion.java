@@ -1,5 +1,7 @@
 package io.stowage.sql.typing;
 
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import io.stowage.model.table.FieldConstraints;
 import java.util.OptionalInt;
 import io.stowage.model.error.SqlState;
@@ -98,6 +100,9 @@ public final class TypeCoercion {
           to(MathFunctionSignatures.roundedAwayFromZero(number), type);
       case BoundExpression.Typed(_, TypeDetail.OpenScale _) when type.equals(DataType.TEXT) ->
           OpenScaleDecimals.text(term);
+      case BoundExpression.Typed(Literal(Value.Real(double real), _), TypeDetail detail)
+          when detail == TypeDetail.Simple.WIDE_LITERAL && type.equals(DataType.TEXT) ->
+          Literal.text(BigDecimal.valueOf(real).stripTrailingZeros().toPlainString());
       case BoundExpression.Typed _ when PaddedText.holdsSpaces(term) -> to(PaddedText.trimmed(term), type);
       case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ -> to(term.value(), type);
     };

@@ -43,8 +43,12 @@ public sealed interface TypeDetail {
   /**
    * A DECIMAL whose scale only leaves room for digits. Trailing zeros are shown up to so many
    * places.
+   *
+   * @param isRounded whether it is computed from a quotient or a root
    */
-  record OpenScale(int fewestPlaces) implements TypeDetail {}
+  record OpenScale(int fewestPlaces, boolean isRounded) implements TypeDetail {
+    static final OpenScale PLAIN = new OpenScale(0, false);
+  }
 
   /** A CHAR(n); see {@link PaddedText}. */
   record Padded(OptionalInt length) implements TypeDetail {
@@ -56,6 +60,11 @@ public sealed interface TypeDetail {
     return this == Simple.DECLARED_SCALE ? Simple.NONE : this;
   }
 
+  /** Whether its last places are rounded ones. */
+  default boolean isRounded() {
+    return this == Simple.QUOTIENT;
+  }
+
   /** Whether it is that of a DOUBLE which is a NUMERIC in PostgreSQL. */
   default boolean standsForNumeric() {
     return this == Simple.APPROXIMATE_NUMERIC || this == Simple.WIDE_LITERAL;
@@ -64,13 +73,14 @@ public sealed interface TypeDetail {
   static TypeDetail of(Field field) {
     FieldConstraints rules = field.rules();
     return rules.fewestPlaces().isPresent()
-        ? new OpenScale(rules.fewestPlaces().getAsInt())
+        // Nearly every column that shows just the places of a quotient was made of one.
+        ? new OpenScale(rules.fewestPlaces().getAsInt(), rules.fewestPlaces().getAsInt() == DecimalTypeRules.USUAL_PLACES)
         : of(new ParsedTypeName(field.type(), false, rules.length(), rules.padded()));
   }
 
   static TypeDetail of(ParsedTypeName name) {
     if (name.type().kind() == DataType.Kind.DECIMAL) {
-      return name.bare() ? new OpenScale(0) : Simple.DECLARED_SCALE;
+      return name.bare() ? OpenScale.PLAIN : Simple.DECLARED_SCALE;
     }
     if (name.padded()) {
       return new Padded(name.length());
@@ -105,10 +115,8 @@ public sealed interface TypeDetail {
   /** That of a DECIMAL which is made of these numbers. An open scale has their places combined. */
   static TypeDetail ofDecimal(List<BoundExpression> numbers, IntBinaryOperator combined) {
     List<TypeDetail> details = numbers.stream().map(BoundExpression::detail).toList();
-    if (details.stream().anyMatch(OpenScale.class::isInstance)) {
-      return new OpenScale(numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined));
-    }
-    if (details.contains(Simple.QUOTIENT)) {
+    boolean isRounded = details.stream().anyMatch(TypeDetail::isRounded);
+if (details.stream().anyMatch(OpenScale.class::isInstance)) { return new OpenScale(numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined), isRounded); } if (isRounded) {
       return Simple.QUOTIENT;
     }
     return details.contains(Simple.TOTAL) && numbers.stream().allMatch(TypeDetail::isNarrowOrTotal)
@@ -124,7 +132,7 @@ public sealed interface TypeDetail {
   /** How many places a number shows at least. */
   static int fewestPlaces(BoundExpression number) {
     return switch (number) {
-      case BoundExpression.Typed(Expr expr, OpenScale(int places)) ->
+      case BoundExpression.Typed(Expr expr, OpenScale(int places, _)) ->
           Math.min(places, expr.type().scale());
       case BoundExpression.Typed(Expr expr, _) -> expr.type().scale();
       case BoundExpression.Untyped untyped ->

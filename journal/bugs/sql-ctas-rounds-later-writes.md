@@ -17,4 +17,4 @@ scale; it now asks for the places that a column shows, so that sums are still ch
 **Cost.** Such columns take 16 bytes in memory and in exchanges. A table that is grouped by a computed DECIMAL no longer records that partitioning,
 since the key is rescaled. Whole digits end at 22 or 28. Format: `Field.padded` and `Field.fewest_places` (version 5), `fewest_places` in requests for
 result pages, and the functions `EXACT_CAST`, `JSON_KEY`, `LOG` and `REFUSE` in plans. Columns made before version 5 cannot be told from declared ones, and
-still round. So do the columns of Iceberg tables, whose scale is part of their schema.
+still round. [Those of new Iceberg tables no longer do](sql-old-and-iceberg-columns-round.md).

@@ -1,11 +1,14 @@
-# A sum that CREATE TABLE AS stored refuses later values with more places (22003) if any other column of its input held a DECIMAL of 1e20 or more
+# A huge number in any column of a query's tables took the spare places of all its sums
 
 **Scripts.** `sql-huge-column-takes-spare-places`
 
-**How it showed.** See the script, and [the review that found it](second-review.md).
+**How it showed.** Beside a barcode of 22 digits, a stored `sum(price)` refused `total * 1.19` with 22003.
 
-**Cause.** sql/.../typing/OpenScaleDecimals.java, hasHugeNumbers, looks at every column of a table that is read, even at one that the query does not use.
+**Cause.** [An earlier fix](sql-spare-places-overflow.md) looked at every column of every table that was read.
 
-**Fix.** None yet; the bug is open.
+**Fix.** `MagnitudeEstimator` follows each new column through the plan, from constants and statistics. A column gives up only the places that ten times its own estimate needs.
+A wide type of fewer than 38 digits, such as a BIGINT times a price, now also gets the ten places of a quotient if its estimate leaves them.
 
-**Test.** The script, which is expected to fail.
+**Test.** `parcel_totals` and `costs` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`.
+
+**Cost.** The estimate is no bound. Where it is too low and a value has more than 22 or 28 whole digits, the statement fails with 22003.

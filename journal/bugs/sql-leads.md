@@ -9,11 +9,9 @@ The one place that was found to overflow although no value of the query does is 
 the zone of a DEFAULT, `date_trunc` of a DATE and the type of USING; each has its own file here. What is still listed either ends in an error, or is
 left open by SQL:
 
-- Trailing zeros, and the padding of a CHAR(n) that was mixed with other text. PostgreSQL keeps both with each value.
-  [The attempt](sql-documented-differences.md) keeps them for each expression.
-- The places of a quotient or a very fine product, and the digits after the 15th of a root, logarithm or variance.
-  [A fixed scale for the latter](sql-decimal-math-in-doubles.md) would lose more.
-- A literal beyond 38 digits with few significant ones, such as `1e308`, stays a DOUBLE, since that is how DOUBLEs are written.
+- Trailing zeros, which PostgreSQL keeps with each value. [The attempt](sql-documented-differences.md) keeps them for each expression.
+- The places of a quotient or a very fine product, the digits after the 15th of a logarithm, power or variance, and what CASE mixes with a literal such as `1e308`.
+  [What was tried](sql-last-digits-differ.md).
 - Which of two equal zeros a group shows, and which expressions are skipped.
 
 **The fuzzer's run.** With the new types, `scripts/fuzz-sql 1000 15000` and `scripts/fuzz-sql 1150 20000` both passed: 34,779 queries were judged, and none was

@@ -8,13 +8,8 @@ repeats of regular expressions on up to 200,000 characters; an ordered view for 
 **Found and fixed.** The fixes had caused two bugs, [overflows](sql-spare-places-overflow.md) and [a DROP SUBPARTITION that did nothing](sql-month-of-dates-depends-on-zone.md),
 and had missed [files that are read into a plain NUMERIC](sql-files-round-plain-numeric.md). `character_octet_length` of a CHAR(n) had become NULL; `char.sql` now checks it.
 
-**Open.** These were only listed as differences, and now have scripts. Beyond the attempts that the links describe, no new code was tried for them.
-
-- `sql-last-digits-differ`. One scale serves a whole column, and [a fixed one for roots](sql-decimal-math-in-doubles.md) loses more than a DOUBLE. An error for every quotient
-  or product that vanishes would stop a job for one tiny share among billions of rows, and one for `1e40` would refuse the usual way to write a DOUBLE.
-- `sql-char-loses-padding`. [The length is kept for an expression](sql-char-is-not-padded.md); a mixed one would need it for each value.
-- `sql-old-and-iceberg-columns-round`. [Nothing stored says](sql-ctas-rounds-later-writes.md) whether such a scale was written. Refusing to round would break the declared ones.
-- `sql-spare-places-refuse`, [which is a clear error](sql-spare-places-overflow.md).
+**Found, and worked on later.** These had only been listed as differences: [the last digits](sql-last-digits-differ.md), [the padding of mixed CHARs](sql-char-loses-padding.md),
+[old and Iceberg columns](sql-old-and-iceberg-columns-round.md), and [two refusals](sql-spare-places-refuse.md).
 
 A table that is grouped by a computed DECIMAL, such as `extract(year ...)`, does lose its partitioning. That costs a shuffle later, and no answer.
 

@@ -1,6 +1,6 @@
 # The spare places of CREATE TABLE AS made later jobs overflow
 
-**Scripts.** `sql-spare-places-refuse`, which is still open. [The fix for rounded writes](sql-ctas-rounds-later-writes.md) caused this.
+**Scripts.** `sql-spare-places-refuse`. [The fix for rounded writes](sql-ctas-rounds-later-writes.md) caused this.
 
 **How it showed.** With `g` a stored sum of 3,148,548,769.50, `g * g` failed with 22003. So did the square of a stored sum of BIGINTs, and
 `CREATE TABLE ... AS SELECT sum(a)` of a DECIMAL(38,0) that held 1e30. The fourth power of a stored rate with six places was rounded to 20. All four had been exact.
@@ -15,6 +15,4 @@ if its value has some already, or if the statistics of a table that the query re
 
 **Cost.** If later writes gave a factor more places than its query did, the product may be rounded after 16 places (10 for two sums of BIGINTs), not 20.
 
-**Still open.** A computed value of more than 22 whole digits (28 without places) that comes from smaller numbers or from files still fails, as does
-`sum(x::numeric)` of a DOUBLE that needs more than 20 places. Both are clear errors, and a cast to a written scale avoids them. Fewer spare places would refuse the later write of a
-quotient, and rounding was the older and worse bug.
+**Since then.** [An estimate for each column](sql-huge-column-takes-spare-places.md) has replaced the look at all statistics, and [the remaining refusals](sql-spare-places-refuse.md) have their own entry.

@@ -1,21 +1,22 @@
 # Open: rank 2.
-"""Wrong answer: a quotient below 5e-11 can be 0, a product is rounded after 10 to 24 places, and roots, logarithms, variances and literals such as 1e40 have a DOUBLE's digits.
+"""Wrong answer: a product is rounded after 10 to 24 places, and logarithms, powers, variances and what CASE mixes with a literal such as 1e40 have a DOUBLE's 15 to 17 digits.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: a DECIMAL has 38 digits and one scale for a whole column, where PostgreSQL chooses one for each value.
-Until it is fixed: cast to DOUBLE where tiny values matter. See journal/bugs/sql-review.md.
+Until it is fixed: round such a result to the places that you need. See journal/bugs/sql-last-digits-differ.md.
 """
-from _sql import session
+from _sql import Number, session
 from harness import main
 
 
 def reproduce():
     with session() as s:
-        s.run('CREATE TABLE t (k bigint, n numeric)', 'INSERT INTO t VALUES (7650, 0.000000000012)')
-        s.gives_or_refuses('SELECT sum(k) / 1e15 > 0 FROM t', 't')
-        s.gives_or_refuses('SELECT n * n > 0 FROM t', 't')
-        s.gives_or_refuses('SELECT 1e40 + k > 1e40 FROM t', 't')
-        s.gives_or_refuses('SELECT sqrt(2.0)::text FROM t', '1.414213562373095')
+        s.run('CREATE TABLE t (k bigint, n numeric)', 'INSERT INTO t VALUES (9007199254740993, 0.123456789012), (0, 0), (1, 0)')
+        s.gives_or_refuses('SELECT max(n * n) FROM t', Number('0.015241578753153483936144'))
+        s.gives_or_refuses('SELECT max(k + ln(1.0)) FROM t', 9007199254740993)
+        s.gives_or_refuses('SELECT max(n + 1) ^ 30.0 FROM t', Number('32.8617880612610159'))
+        s.gives_or_refuses('SELECT variance(k) FROM t WHERE k > 0', Number('40564819207303340847894502572032'))
+        s.gives_or_refuses('SELECT max(coalesce(k, 1e40)) FROM t', 9007199254740993)
 
 
 main(reproduce)

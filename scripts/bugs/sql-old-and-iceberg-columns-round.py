@@ -1,13 +1,12 @@
 # Open: rank 2.
-"""Wrong answer: columns that were made before cluster version 5, or in an Iceberg table, still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
+"""Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: their stored types cannot be told from declared ones.
-Until it is fixed: write the scale that you need, or make the table again with plain NUMERIC and CHAR(n) columns. See journal/bugs/sql-review.md.
+Until it is fixed: write the scale that you need, or make the table again with plain NUMERIC and CHAR(n) columns. See journal/bugs/sql-old-and-iceberg-columns-round.md.
 """
 import os
 
-from _files import create_lake
 from _sql import Checker
 from harness import cluster, main
 
@@ -23,11 +22,8 @@ def reproduce():
         s = Checker(c.url())
         s.run("INSERT INTO codes VALUES ('AB  ')")
         s.gives("SELECT count(*) FROM codes WHERE c = 'AB'", 1)
-        create_lake(s, f'{c.scratch}/lake')
-        s.run('CREATE TABLE lake.n.t AS SELECT 0.0 AS d')
-        for table in 'old', 'lake.n.t':
-            if s.accepts(f'INSERT INTO {table} VALUES (0.25)'):
-                s.gives(f'SELECT max(d) FROM {table}', 0.25)
+        if s.accepts('INSERT INTO old VALUES (0.25)'):
+            s.gives('SELECT max(d) FROM old', 0.25)
 
 
 main(reproduce)

@@ -9,11 +9,12 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /**
- * Iceberg has neither CHAR(n) nor a NUMERIC without a scale, so such a column says what it is in its
- * comment. That is part of the schema, and so follows the column through renames and snapshots.
+ * Iceberg has neither CHAR(n) nor a NUMERIC without a scale, so such a column says what it is in
+ * its comment. That is part of the schema, and so follows the column through renames and snapshots.
  */
 final class ColumnTypeComment {
-  private static final Pattern NUMERIC = Pattern.compile("Stowage: NUMERIC, shown with (\\d\\d?) or more places");
+  private static final Pattern NUMERIC =
+      Pattern.compile("Stowage: NUMERIC, shown with (\\d\\d?) or more places");
   private static final Pattern CHAR = Pattern.compile("Stowage: CHAR\\(([1-9]\\d{0,8})\\)");
   private static final String ANY_CHAR = "Stowage: BPCHAR";
 
@@ -22,7 +23,9 @@ final class ColumnTypeComment {
   static Optional<String> of(FieldConstraints rules) {
     if (rules.padded()) {
       return Optional.of(
-          rules.length().isPresent() ? "Stowage: CHAR(" + rules.length().getAsInt() + ")" : ANY_CHAR);
+          rules.length().isPresent()
+              ? "Stowage: CHAR(" + rules.length().getAsInt() + ")"
+              : ANY_CHAR);
     }
     return rules.fewestPlaces().stream()
         .mapToObj(places -> "Stowage: NUMERIC, shown with " + places + " or more places")
@@ -40,12 +43,16 @@ final class ColumnTypeComment {
         Value.NULL,
         length.isPresent() || (isString && comment.equals(ANY_CHAR)),
         column.type() instanceof Types.DecimalType decimal
-            ? number(NUMERIC, comment).stream().filter(places -> places <= decimal.scale()).findAny()
+            ? number(NUMERIC, comment).stream()
+                .filter(places -> places <= decimal.scale())
+                .findAny()
             : OptionalInt.empty());
   }
 
   private static OptionalInt number(Pattern pattern, String comment) {
     var matcher = pattern.matcher(comment);
-    return matcher.matches() ? OptionalInt.of(Integer.parseInt(matcher.group(1))) : OptionalInt.empty();
+    return matcher.matches()
+        ? OptionalInt.of(Integer.parseInt(matcher.group(1)))
+        : OptionalInt.empty();
   }
 }

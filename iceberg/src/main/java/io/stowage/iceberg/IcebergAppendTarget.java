@@ -3,9 +3,7 @@ package io.stowage.iceberg;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
 import java.util.List;
-import java.util.OptionalInt;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
@@ -59,7 +57,9 @@ public final class IcebergAppendTarget {
                 new Field(
                     column.name(),
                     IcebergTypes.toSql(column.type()).orElseThrow(),
-                    ColumnTypeComment.read(column).withRequired(column.isRequired()).withFallback(IcebergTypes.toSql(column.type(), column.writeDefault()))))
+                    ColumnTypeComment.read(column)
+                        .withRequired(column.isRequired())
+                        .withFallback(IcebergTypes.toSql(column.type(), column.writeDefault()))))
         .toList();
   }
 

@@ -1,8 +1,8 @@
 package io.stowage.iceberg;
 
-import io.stowage.model.table.Field;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.SortField;
+import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;

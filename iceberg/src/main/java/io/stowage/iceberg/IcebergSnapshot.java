@@ -1,6 +1,5 @@
 package io.stowage.iceberg;
 
-import io.stowage.model.table.Field;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
@@ -8,6 +7,7 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.SqlIdentifiers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -113,8 +113,7 @@ public final class IcebergSnapshot {
 
   /** The buckets that all selected files claim. */
   public Optional<TablePartitioning.Partitioned> partitioning() {
-    return CommonFileLayout.partitioning(
-        selected.values(), fields());
+    return CommonFileLayout.partitioning(selected.values(), fields());
   }
 
   /** The order that all selected files claim. */

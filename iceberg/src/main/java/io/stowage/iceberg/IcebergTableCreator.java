@@ -60,7 +60,14 @@ record IcebergTableCreator(
             "would have the column \"%s\" of type %s, which cannot be written; cast it to TEXT"
                 .formatted(field.name(), type));
       }
-      columns.add(Types.NestedField.optional(columns.size() + 1, field.name(), type, ColumnTypeComment.of(field.rules()).orElse(null))); } return new Schema(columns);
+      columns.add(
+          Types.NestedField.optional(
+              columns.size() + 1,
+              field.name(),
+              type,
+              ColumnTypeComment.of(field.rules()).orElse(null)));
+    }
+    return new Schema(columns);
   }
 
   private static PartitionSpec specOf(LogicalWrite write, Schema schema) {

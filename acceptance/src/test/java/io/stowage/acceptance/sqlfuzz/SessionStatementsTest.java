@@ -103,6 +103,20 @@ class SessionStatementsTest {
   }
 
   @Test
+  void aNumberThatIsNotZeroKeepsItsLeadingDigitsOrFails() {
+    run("CREATE TABLE t (whole numeric(38,0), k bigint, a numeric, b numeric)");
+    run("INSERT INTO t VALUES (1, 1000000000000, 0.000000000012, 0.000000123456)");
+    run("CREATE TABLE total AS SELECT sum(k) AS n FROM t");
+    for (String value : List.of("whole / k", "a * a", "b * b", "1e40 + k", "k * -1e-50")) {
+      assertThat(outcome("SELECT %s FROM t".formatted(value))).as(value).isEqualTo("22003");
+    }
+    assertThat(outcome("INSERT INTO total SELECT 1.0 / k FROM t")).isEqualTo("22003");
+    assertThat(outcome("SELECT sum((a::float8 / 7)::numeric) FROM t")).isEqualTo("22003");
+    assertThat(outcome("SELECT round(whole / k, 2), round(a * a, 2) FROM t"))
+        .isEqualTo("0.00|0.00");
+  }
+
+  @Test
   void theSearchPathReachesIndexesSubpartitionsAndJobs() {
     run("CREATE SCHEMA staging");
     run("SET search_path = staging");

@@ -61,3 +61,4 @@ SELECT count(*) FROM (SELECT 'ab'::char(4) AS k FROM pg_am LIMIT 1) l JOIN (SELE
 SELECT coalesce(t, c), greatest(c, t), CASE WHEN id = 1 THEN t ELSE c END AS a, CASE WHEN id = 1 THEN c ELSE t END AS b, coalesce(v, t) = c FROM mixed ORDER BY id;
 SELECT count(*) FROM (SELECT c FROM mixed UNION SELECT t || ' ' FROM mixed) q;
 SELECT count(*) FROM (SELECT t || ' ' FROM mixed UNION SELECT c FROM mixed) q;
+SELECT c IN ('x', 'ab '::text), c IN ('ab '::text) FROM mixed ORDER BY id;

@@ -60,7 +60,9 @@ public final class ScalarKernelRegistry {
               : NumericKernels.reals(CheckedDoubleMath::power);
       case SQRT ->
           takesDecimals(call)
-              ? in -> new DecimalArithmetic(in.vector(0), call.argument(0).type().scale()).sqrt(in.rows() == 0 ? 0 : (int) in.longs(1)[0], call.type())
+              ? in ->
+                  new DecimalArithmetic(in.vector(0), call.argument(0).type().scale())
+                      .sqrt(in.rows() == 0 ? 0 : (int) in.longs(1)[0], call.type())
               : real(CheckedDoubleMath::sqrt);
       case LOG -> NumericKernels.ofDecimals(call, DecimalPowers::log);
       case CBRT -> real(StrictMath::cbrt);

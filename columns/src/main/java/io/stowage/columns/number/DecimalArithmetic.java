@@ -70,7 +70,8 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
   private void requireLeadingDigits(DecimalArithmetic other, DecimalArithmetic products) {
     for (int i = 0; products.scale >= FINE_PLACES && i < unscaled.size(); i++) {
       BigDecimal product = products.at(i);
-      if (product.precision() < LEADING_DIGITS && product.compareTo(at(i).multiply(other.at(i))) != 0) {
+      if (product.precision() < LEADING_DIGITS
+          && product.compareTo(at(i).multiply(other.at(i))) != 0) {
         throw tooSmall("product", products.scale);
       }
     }

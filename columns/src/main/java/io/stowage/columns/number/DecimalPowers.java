@@ -1,9 +1,9 @@
 package io.stowage.columns.number;
 
-import java.math.RoundingMode;
-import java.math.BigInteger;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
+import java.math.RoundingMode;
 
 /**
  * Powers, roots and logarithms of DECIMALs. Only a root is a DECIMAL too. The others are DOUBLEs,

@@ -5,7 +5,6 @@ import io.stowage.iceberg.IcebergTableName;
 import io.stowage.iceberg.SnapshotChoice;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;

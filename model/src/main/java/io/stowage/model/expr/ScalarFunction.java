@@ -63,8 +63,9 @@ public enum ScalarFunction {
   /** A base and a number, both DECIMALs: a DOUBLE, which is exact for a whole power of the base. */
   LOG,
   /**
-   * From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. POWER also takes DECIMALs, and then
-   * rounds only its result. SQRT also takes a DECIMAL and the places that it shows, a constant, and then returns a DECIMAL.
+   * From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. POWER also takes DECIMALs, and then rounds
+   * only its result. SQRT also takes a DECIMAL and the places that it shows, a constant, and then
+   * returns a DECIMAL.
    */
   POWER,
   SQRT,

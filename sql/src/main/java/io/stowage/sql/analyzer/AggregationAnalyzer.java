@@ -1,7 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.sql.typing.TypeCoercion;
-import io.stowage.sql.typing.RoundedDecimals;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -21,6 +19,8 @@ import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.RoundedDecimals;
+import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -194,7 +194,8 @@ final class AggregationAnalyzer {
     return switch (expr) {
       case Literal literal -> literal;
       case Column column -> key(column).orElseGet(() -> otherColumn(column));
-      case FunctionCall call -> key(call).or(() -> roundedKey(call)).orElseGet(() -> withRegroupedArguments(call));
+      case FunctionCall call ->
+          key(call).or(() -> roundedKey(call)).orElseGet(() -> withRegroupedArguments(call));
     };
   }
 

@@ -1,6 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.sql.typing.PaddedText;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -13,6 +12,7 @@ import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +60,8 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
         outputOfConstant(key, clause.keys().get(i).value())
             .ifPresent(output -> list.replace(output, grouped));
       } else if (key.value() instanceof BoundExpression.Interval
-          || key.value().detail() == TypeDetail.Simple.JSONB || PaddedText.holdsSpaces(key.value())) {
+          || key.value().detail() == TypeDetail.Simple.JSONB
+          || PaddedText.holdsSpaces(key.value())) {
         aggregation.keepPartsOf(key.value(), values.get(i));
       }
     }

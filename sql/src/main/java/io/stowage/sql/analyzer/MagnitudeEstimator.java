@@ -74,7 +74,7 @@ public final class MagnitudeEstimator {
               ? arguments[0] / arguments[1]
               : arguments[0];
       case SQRT -> Math.sqrt(arguments[0]);
- case MODULO -> Math.min(arguments[0], arguments[1]);
+      case MODULO -> Math.min(arguments[0], arguments[1]);
       case CAST, EXACT_CAST, NEGATE, ABS, CEIL, FLOOR, ROUND, TRUNC, ONLY_ROW -> arguments[0];
       case CASE, COALESCE, GREATEST, LEAST -> Doubles.max(arguments);
       default -> 1;

@@ -53,7 +53,8 @@ record PredicateBinder(ExpressionBinder expressions) {
           new ExpressionSyntax.AnyOfList(any.token(), any.operator(), any.left(), list.elements()));
     }
     BoundExpression left = expressions.bind(any.left());
-    return anyOf(any.operator(), left, ArrayTyping.elementsFor(left, expressions.bind(any.array())));
+    return anyOf(
+        any.operator(), left, ArrayTyping.elementsFor(left, expressions.bind(any.array())));
   }
 
   private static BoundExpression anyOf(

@@ -1,7 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Table;
@@ -14,10 +12,10 @@ import io.stowage.sql.subquery.SubqueryDecorrelator;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 

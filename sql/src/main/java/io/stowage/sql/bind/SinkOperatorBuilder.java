@@ -1,7 +1,5 @@
 package io.stowage.sql.bind;
 
-import io.stowage.sql.analyzer.MagnitudeEstimator;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -23,6 +21,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
+import io.stowage.sql.analyzer.MagnitudeEstimator;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.LayoutClauses;
@@ -41,6 +40,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -109,18 +109,24 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
    * As in PostgreSQL, a DECIMAL that the query computes becomes a NUMERIC without a scale, which
    * later writes must not round.
    */
-  private Field tableField(String name, BoundExpression value, Supplier<MagnitudeEstimator> magnitudes) {
+  private Field tableField(
+      String name, BoundExpression value, Supplier<MagnitudeEstimator> magnitudes) {
     DataType type = value.value().type();
     if (storesTypeDetails && value.detail() instanceof TypeDetail.Padded(OptionalInt length)) {
       return new Field(
           name, type, new FieldConstraints(false, length, Value.NULL, true, OptionalInt.empty()));
     }
     if (storesTypeDetails && value.detail() == TypeDetail.Simple.VARCHAR) {
-      return new Field(name, type, new FieldConstraints(false, FieldConstraints.ANY_LENGTH, Value.NULL));
+      return new Field(
+          name, type, new FieldConstraints(false, FieldConstraints.ANY_LENGTH, Value.NULL));
     }
-    return storesTypeDetails && type.kind() == DataType.Kind.DECIMAL
+    return storesTypeDetails
+            && type.kind() == DataType.Kind.DECIMAL
             && value.detail() != TypeDetail.Simple.DECLARED_SCALE
-        ? new Field(name, OpenScaleDecimals.columnFor(value, magnitudes.get().of(value.value())), ofOpenScale(value))
+        ? new Field(
+            name,
+            OpenScaleDecimals.columnFor(value, magnitudes.get().of(value.value())),
+            ofOpenScale(value))
         : new Field(name, type);
   }
 

@@ -165,8 +165,7 @@ public record StatementBinder(
           analyze(select.query(), environment, List.of(), roots::result);
       case SqlStatement.CopyOut copy ->
           analyze(copy.query(), environment, List.of(), roots::result);
-      case SqlStatement.WriteToIceberg iceberg ->
-          plan(iceberg.write(), parameters);
+      case SqlStatement.WriteToIceberg iceberg -> plan(iceberg.write(), parameters);
       case SqlStatement.CopyToLocation copy ->
           analyze(copy.query(), environment, List.of(), query -> roots.export(copy, query));
       case SqlStatement.CreateTableAs create ->

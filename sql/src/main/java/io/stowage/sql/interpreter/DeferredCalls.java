@@ -98,7 +98,8 @@ final class DeferredCalls {
       rows.forEach(
           () ->
               addRow(
-                  groups.computeIfAbsent(RowOrder.key(keys),
+                  groups.computeIfAbsent(
+                      RowOrder.key(keys),
                       key -> {
                         memory.hold(key);
                         return new Group(RowVariable.capture(variables), new HashMap<>());

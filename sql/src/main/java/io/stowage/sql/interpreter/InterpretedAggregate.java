@@ -52,7 +52,9 @@ record InterpretedAggregate(
         call.filter().map(rows::condition),
         group ->
             plain.function.apply(
-                (call.distinct() ? distinct(group, RowOrder.typesOf(plain.inputs)) : group.stream()).sorted(order).toList()));
+                (call.distinct() ? distinct(group, RowOrder.typesOf(plain.inputs)) : group.stream())
+                    .sorted(order)
+                    .toList()));
   }
 
   private static InterpretedAggregate of(
@@ -128,7 +130,8 @@ record InterpretedAggregate(
 
   /** As in PostgreSQL, dropping repeats leaves the values sorted. */
   private static Stream<List<Value>> distinct(List<List<Value>> group, List<PgType> types) {
-    return RowOrder.firstOfEach(group, types, 0, types.size()).sorted(Comparator.comparing(List::getFirst, Value::compare));
+    return RowOrder.firstOfEach(group, types, 0, types.size())
+        .sorted(Comparator.comparing(List::getFirst, Value::compare));
   }
 
   private static List<Value> firsts(List<List<Value>> group) {

@@ -1,8 +1,5 @@
 package io.stowage.sql.interpreter;
 
-import io.stowage.sql.pgtype.PgBaseType;
-import io.stowage.sql.typing.TypeDetail;
-import io.stowage.sql.typing.PaddedText;
 import com.google.common.base.Suppliers;
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
@@ -10,10 +7,13 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.PgValues;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +28,9 @@ final class KernelCall {
   private KernelCall() {}
 
   static InterpretedExpression of(String function, List<InterpretedExpression> arguments) {
-    return of(arguments, bound -> PaddedText.shown(ScalarFunctionResolver.apply(function, bound)).value());
+    return of(
+        arguments,
+        bound -> PaddedText.shown(ScalarFunctionResolver.apply(function, bound)).value());
   }
 
   /** Here every CHAR is held with its spaces. */

@@ -1,6 +1,5 @@
 package io.stowage.sql.interpreter;
 
-import io.stowage.sql.typing.PaddedText;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
@@ -10,6 +9,7 @@ import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.PgValues;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,9 +42,14 @@ record PgTypeCoercion(VirtualDatabase database) {
           : value.map(to, oid -> nameOf(from.base(), PgValues.whole(oid)));
     }
     InterpretedExpression cast =
-        from.dataType().equals(to.dataType()) && to.characterLength().isEmpty() && (!from.is(PgBaseType.BPCHAR) || to.is(PgBaseType.BPCHAR)) ? value
+        from.dataType().equals(to.dataType())
+                && to.characterLength().isEmpty()
+                && (!from.is(PgBaseType.BPCHAR) || to.is(PgBaseType.BPCHAR))
+            ? value
             : KernelCall.of(
-                List.of(value), bound -> PaddedText.shown(TypeCoercion.cast(bound.getFirst(), to.castTarget())).value());
+                List.of(value),
+                bound ->
+                    PaddedText.shown(TypeCoercion.cast(bound.getFirst(), to.castTarget())).value());
     return new InterpretedExpression(
         to.is(PgBaseType.NUMERIC) ? cast.type() : to, cast.evaluator(), cast.isConstant(), _ -> {});
   }
@@ -76,7 +81,11 @@ record PgTypeCoercion(VirtualDatabase database) {
     // Beside a CHAR, only a TEXT keeps its trailing spaces.
     return unify(
         values.stream()
-            .map(value -> value.isUntyped() || value.type().is(PgBaseType.VARCHAR) ? cast(value, PgBaseType.BPCHAR.type()) : value)
+            .map(
+                value ->
+                    value.isUntyped() || value.type().is(PgBaseType.VARCHAR)
+                        ? cast(value, PgBaseType.BPCHAR.type())
+                        : value)
             .map(value -> value.type().is(PgBaseType.BPCHAR) ? cast(value, TEXT) : value)
             .toList());
   }
@@ -92,7 +101,12 @@ record PgTypeCoercion(VirtualDatabase database) {
     return types.stream()
         .filter(type -> !type.is(PgBaseType.UNKNOWN))
         // A constant is not cut or padded to the length of its neighbour.
-        .map(type -> type.characterLength().isPresent() && types.stream().anyMatch(other -> other.is(PgBaseType.UNKNOWN)) ? type.withModifier(PgType.NO_MODIFIER) : type)
+        .map(
+            type ->
+                type.characterLength().isPresent()
+                        && types.stream().anyMatch(other -> other.is(PgBaseType.UNKNOWN))
+                    ? type.withModifier(PgType.NO_MODIFIER)
+                    : type)
         .reduce(PgTypeCoercion::common)
         .orElse(TEXT);
   }

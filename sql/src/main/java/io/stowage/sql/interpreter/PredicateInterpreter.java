@@ -27,7 +27,9 @@ record PredicateInterpreter(InterpreterContext context) {
             && !right.isUntyped()
             && left.type().is(PgBaseType.FLOAT4) != right.type().is(PgBaseType.FLOAT4);
     List<InterpretedExpression> pair =
-        types().comparable(Stream.of(left, right)
+        types()
+            .comparable(
+                Stream.of(left, right)
                     .map(
                         side ->
                             widens && side.type().is(PgBaseType.FLOAT4)
@@ -92,7 +94,9 @@ record PredicateInterpreter(InterpreterContext context) {
 
   /** The order of two values of a type, neither of which is NULL. */
   static Comparator<Value> order(PgType type) {
-    if (!type.isArray()) { return Comparator.comparing(value -> RowOrder.key(value, type), Value::compare); }
+    if (!type.isArray()) {
+      return Comparator.comparing(value -> RowOrder.key(value, type), Value::compare);
+    }
     return Comparator.comparing(
         array -> PgValues.elements(type, array),
         Comparators.<Value, Value>lexicographical(Value::compare));

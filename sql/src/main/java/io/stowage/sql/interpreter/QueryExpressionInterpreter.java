@@ -1,6 +1,5 @@
 package io.stowage.sql.interpreter;
 
-import io.stowage.sql.pgtype.PgType;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -10,6 +9,7 @@ import io.stowage.model.type.Value;
 import io.stowage.sql.interpreter.InterpreterContext.Tracked;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgBaseType;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
@@ -132,7 +132,8 @@ record QueryExpressionInterpreter(InterpreterContext context) {
             Multiset<List<Value>> right = HashMultiset.create();
             inputs.getLast().rows().get().forEach(row -> right.add(RowOrder.key(row, types)));
             for (List<Value> row : inputs.getFirst().rows().get()) {
-              List<Value> key = RowOrder.key(row, types); boolean matched = keepsRepeats ? right.remove(key) : right.contains(key);
+              List<Value> key = RowOrder.key(row, types);
+              boolean matched = keepsRepeats ? right.remove(key) : right.contains(key);
               if (matched == (kind == QueryBody.SetOperation.Kind.INTERSECT)) {
                 rows.add(row);
               }

@@ -1,17 +1,17 @@
 package io.stowage.sql.interpreter;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.stowage.sql.pgtype.PgBaseType;
 import com.google.common.base.CharMatcher;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.syntax.OrderByItem;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The order of rows by some of their columns. */
 final class RowOrder {
@@ -55,9 +55,11 @@ final class RowOrder {
   }
 
   /** The first row for each key in a range of columns. */
-  static Stream<List<Value>> firstOfEach(List<List<Value>> rows, List<PgType> types, int from, int to) {
+  static Stream<List<Value>> firstOfEach(
+      List<List<Value>> rows, List<PgType> types, int from, int to) {
     Map<List<Value>, List<Value>> firsts = new LinkedHashMap<>();
-    rows.forEach(row -> firsts.putIfAbsent(key(row.subList(from, to), types.subList(from, to)), row));
+    rows.forEach(
+        row -> firsts.putIfAbsent(key(row.subList(from, to), types.subList(from, to)), row));
     return firsts.values().stream();
   }
 

@@ -13,9 +13,7 @@ import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.SelectItem;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,11 +71,14 @@ final class SelectInterpreter {
           loop.forEach(() -> rows.add(memory.hold(InterpretedExpression.values(all))));
           rows.sort(order);
           if (select.distinct()) {
-            return RowOrder.firstOfEach(rows, RowOrder.typesOf(all), 0, width).map(row -> row.subList(0, width)).toList();
+            return RowOrder.firstOfEach(rows, RowOrder.typesOf(all), 0, width)
+                .map(row -> row.subList(0, width))
+                .toList();
           }
           return (distinctOn.isEmpty()
                   ? rows.stream()
-                  : RowOrder.firstOfEach(rows, RowOrder.typesOf(all), width + sortKeys.size(), all.size()))
+                  : RowOrder.firstOfEach(
+                      rows, RowOrder.typesOf(all), width + sortKeys.size(), all.size()))
               .map(row -> row.subList(0, width))
               .toList();
         });

@@ -1,7 +1,7 @@
 package io.stowage.sql.lexer;
 
-import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
 import java.util.OptionalInt;
 import java.util.Set;

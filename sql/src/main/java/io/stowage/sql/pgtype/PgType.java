@@ -1,7 +1,7 @@
 package io.stowage.sql.pgtype;
 
-import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
@@ -130,7 +130,10 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     return new ParsedTypeName(
         dataType(),
         base == PgBaseType.NUMERIC && !hasModifier(),
-        base == PgBaseType.VARCHAR && !hasModifier() ? FieldConstraints.ANY_LENGTH : characterLength(), base == PgBaseType.BPCHAR);
+        base == PgBaseType.VARCHAR && !hasModifier()
+            ? FieldConstraints.ANY_LENGTH
+            : characterLength(),
+        base == PgBaseType.BPCHAR);
   }
 
   /** The n of a VARCHAR(n). */

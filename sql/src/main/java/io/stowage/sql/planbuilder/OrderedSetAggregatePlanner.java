@@ -1,6 +1,5 @@
 package io.stowage.sql.planbuilder;
 
-import io.stowage.sql.typing.PaddedText;
 import static io.stowage.sql.typing.BoundExpression.whole;
 import static io.stowage.sql.typing.ScalarFunctionResolver.call;
 
@@ -17,6 +16,7 @@ import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;

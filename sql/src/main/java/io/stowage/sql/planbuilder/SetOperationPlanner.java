@@ -1,7 +1,5 @@
 package io.stowage.sql.planbuilder;
 
-import io.stowage.sql.typing.AggregateFunctionResolver.Accumulator;
-import io.stowage.sql.typing.PaddedText;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -12,14 +10,15 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowFrame;
-import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.typing.AggregateFunctionResolver.Accumulator;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
 import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
@@ -74,7 +73,9 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
 
   private static List<Column> keys(LogicalPlanBuilder plan, List<BoundExpression> fields) {
     return fields.stream()
-        .map(field -> PaddedText.holdsSpaces(field) ? IntervalArithmetic.groupable(field) : field.value())
+        .map(
+            field ->
+                PaddedText.holdsSpaces(field) ? IntervalArithmetic.groupable(field) : field.value())
         .map(plan::column)
         .toList();
   }

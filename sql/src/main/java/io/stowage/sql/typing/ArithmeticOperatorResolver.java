@@ -1,7 +1,7 @@
 package io.stowage.sql.typing;
 
-import io.stowage.model.error.StowageException;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
@@ -82,13 +82,17 @@ final class ArithmeticOperatorResolver {
     };
   }
 
-  private static BoundExpression quotient(BoundExpression dividend, Expr divisor, List<Expr> decimals) {
+  private static BoundExpression quotient(
+      BoundExpression dividend, Expr divisor, List<Expr> decimals) {
     return new BoundExpression.Typed(
-        new FunctionCall(ScalarFunction.DIVIDE, decimals, DecimalTypeRules.quotient(dividend, divisor)),
+        new FunctionCall(
+            ScalarFunction.DIVIDE, decimals, DecimalTypeRules.quotient(dividend, divisor)),
         TypeDetail.Simple.QUOTIENT);
   }
 
-  /** A total remains one in percent, but its product with a larger number may need all 38 digits. */
+  /**
+   * A total remains one in percent, but its product with a larger number may need all 38 digits.
+   */
   private static BoundExpression product(FunctionArguments factors, Expr result) {
     BoundExpression product = factors.decimalResult(result, Integer::sum);
     return product.detail() == TypeDetail.Simple.TOTAL
@@ -163,7 +167,9 @@ final class ArithmeticOperatorResolver {
   private static BoundExpression negate(FunctionArguments a) {
     return a.get(0) instanceof BoundExpression.Interval interval
         ? interval.map(ArithmeticOperatorResolver::negate)
-        : a.get(0).detail() == TypeDetail.Simple.WIDE_LITERAL ? a.get(0).map(ArithmeticOperatorResolver::negate) : a.decimalResult(negate(a.number(0)), Math::max);
+        : a.get(0).detail() == TypeDetail.Simple.WIDE_LITERAL
+            ? a.get(0).map(ArithmeticOperatorResolver::negate)
+            : a.decimalResult(negate(a.number(0)), Math::max);
   }
 
   static Expr negate(Expr number) {

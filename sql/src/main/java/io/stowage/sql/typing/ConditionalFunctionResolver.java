@@ -82,7 +82,10 @@ public final class ConditionalFunctionResolver {
                 : new FunctionCall(function, values, values.getFirst().type());
     boolean comparesPadded =
         function != ScalarFunction.COALESCE
-            && arguments.terms().stream().allMatch(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.TEXT)) && TypeDetail.common(arguments.terms(), DataType.TEXT).equals(TypeDetail.Padded.ANY_LENGTH);
+            && arguments.terms().stream()
+                .allMatch(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.TEXT))
+            && TypeDetail.common(arguments.terms(), DataType.TEXT)
+                .equals(TypeDetail.Padded.ANY_LENGTH);
     return IntervalArithmetic.unified(
         arguments.terms(), comparesPadded ? values -> PaddedText.extreme(values, pick) : pick);
   }

@@ -1,10 +1,10 @@
 package io.stowage.sql.typing;
 
 import io.stowage.columns.number.DecimalArithmetic;
-import java.util.Optional;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.type.DataType;
 import java.math.BigDecimal;
+import java.util.Optional;
 
 /** The precision and scale of DECIMAL results. */
 final class DecimalTypeRules {
@@ -52,7 +52,9 @@ final class DecimalTypeRules {
   }
 
   private static DataType quotient(DataType dividend, int whole) {
-    return of( Math.max(whole, 1), Math.max(dividend.scale(), Math.clamp(MAX - whole, FEWEST_PLACES, USUAL_PLACES)));
+    return of(
+        Math.max(whole, 1),
+        Math.max(dividend.scale(), Math.clamp(MAX - whole, FEWEST_PLACES, USUAL_PLACES)));
   }
 
   /**
@@ -78,7 +80,8 @@ final class DecimalTypeRules {
 
   /** Whether a number's type has at most so many whole digits. */
   static boolean isWithin(BoundExpression number, int digits) {
-    return !(number instanceof BoundExpression.Typed(Expr expr, _)) || whole(typeOf(expr)) <= digits;
+    return !(number instanceof BoundExpression.Typed(Expr expr, _))
+        || whole(typeOf(expr)) <= digits;
   }
 
   /** All 38 digits, with places for a quotient unless the whole digits need them. */
@@ -88,7 +91,9 @@ final class DecimalTypeRules {
     return DataType.decimal(MAX, Math.max(type.scale(), Math.min(room, USUAL_PLACES)));
   }
 
-  /** With the places of the root of its smallest value, as {@link DecimalArithmetic#sqrt} has it. */
+  /**
+   * With the places of the root of its smallest value, as {@link DecimalArithmetic#sqrt} has it.
+   */
   static DataType root(DataType type) {
     int places = DecimalArithmetic.ROOT_PLACES + 2 * Math.ceilDiv(type.scale(), 4);
     return of(whole(type) / 2 + 1, Math.max(places, type.scale()));

@@ -30,7 +30,9 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
   }
 
   Expr text(int index) {
-    return PaddedText.holdsSpaces(get(index)) ? PaddedText.trimmed(get(index)) : fitting(index, DataType.TEXT, type -> type.kind() == Kind.TEXT);
+    return PaddedText.holdsSpaces(get(index))
+        ? PaddedText.trimmed(get(index))
+        : fitting(index, DataType.TEXT, type -> type.kind() == Kind.TEXT);
   }
 
   /** A text in which the trailing spaces of a CHAR(n) count. */

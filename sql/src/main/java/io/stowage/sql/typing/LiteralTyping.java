@@ -48,7 +48,10 @@ public final class LiteralTyping {
   public static BoundExpression term(String text) {
     Literal number = number(text);
     return BoundExpression.of(number)
-        .with(number.type().isFloatingPoint() ? TypeDetail.Simple.WIDE_LITERAL : TypeDetail.Simple.NONE);
+        .with(
+            number.type().isFloatingPoint()
+                ? TypeDetail.Simple.WIDE_LITERAL
+                : TypeDetail.Simple.NONE);
   }
 
   /** The narrowest DECIMAL that holds a number exactly, if one does. */

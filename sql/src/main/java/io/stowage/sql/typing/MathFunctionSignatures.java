@@ -1,10 +1,8 @@
 package io.stowage.sql.typing;
 
-import io.stowage.columns.number.DecimalArithmetic;
-import java.util.function.Predicate;
-import java.util.Optional;
 import static io.stowage.model.type.DataType.DOUBLE;
 
+import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -17,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Declares the SQL functions for rounding, powers, logarithms and trigonometry. */
 final class MathFunctionSignatures {
@@ -89,7 +89,10 @@ final class MathFunctionSignatures {
     }
     return wholePower(a.number(0), a.number(1))
         .map(BoundExpression::of)
-        .orElseGet(() -> a.approximateResult(FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.decimal(0), a.decimal(1))));
+        .orElseGet(
+            () ->
+                a.approximateResult(
+                    FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.decimal(0), a.decimal(1))));
   }
 
   /** Such as {@code 2.0 ^ 64}, if a DECIMAL holds it. */
@@ -97,7 +100,11 @@ final class MathFunctionSignatures {
     Predicate<BigDecimal> isWhole = number -> number.stripTrailingZeros().scale() <= 0;
     return LiteralTyping.exact(exponent)
         .filter(isWhole.and(n -> n.signum() >= 0 && n.doubleValue() < 2 * Long.SIZE))
-        .flatMap(n -> LiteralTyping.exact(base).filter(isWhole).map(b -> b.toBigInteger().pow(n.intValue())))
+        .flatMap(
+            n ->
+                LiteralTyping.exact(base)
+                    .filter(isWhole)
+                    .map(b -> b.toBigInteger().pow(n.intValue())))
         .flatMap(
             power ->
                 LiteralTyping.decimalType(power.toString())
@@ -153,9 +160,12 @@ final class MathFunctionSignatures {
       // As in PostgreSQL, round(stddev(price), 2) is exact from here on, and shows both places.
       return a.get(0).detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC
               && places instanceof Literal(Value.Whole(long count), _)
-              && 0 <= count && count <= DataType.FEWEST_ROUNDED_PLACES
+              && 0 <= count
+              && count <= DataType.FEWEST_ROUNDED_PLACES
           // A direct cast would keep only 15 digits.
- ? TypeCoercion.to(TypeCoercion.to(rounded, DataType.TEXT), DataType.decimal(DataType.MAX_PRECISION, (int) count))
+          ? TypeCoercion.to(
+              TypeCoercion.to(rounded, DataType.TEXT),
+              DataType.decimal(DataType.MAX_PRECISION, (int) count))
           : rounded;
     }
     DataType from = DecimalTypeRules.typeOf(number);

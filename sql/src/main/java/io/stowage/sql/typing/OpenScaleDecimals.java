@@ -4,7 +4,6 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
@@ -12,7 +11,6 @@ import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The rules for a NUMERIC whose scale the user did not write. PostgreSQL keeps all its digits. Here

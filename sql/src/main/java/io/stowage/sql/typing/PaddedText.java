@@ -1,19 +1,18 @@
 package io.stowage.sql.typing;
 
-import java.util.function.Function;
-import java.util.List;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Function;
 
 /**
- * The rules for CHAR(n), whose trailing spaces are shown but do not count. With a length, a value is
- * held without them. Without one, as for {@code coalesce(code, 'none')}, each value is held with its
- * own, and is trimmed wherever it is compared or becomes a TEXT.
+ * The rules for CHAR(n), whose trailing spaces are shown but do not count. With a length, a value
+ * is held without them. Without one, as for {@code coalesce(code, 'none')}, each value is held with
+ * its own, and is trimmed wherever it is compared or becomes a TEXT.
  */
 public final class PaddedText {
   private static final Literal SPACE = Literal.text(" ");
@@ -29,7 +28,15 @@ public final class PaddedText {
    */
   public static BoundExpression shown(BoundExpression term) {
     return term instanceof BoundExpression.Typed(Expr text, TypeDetail.Padded(OptionalInt length))
-            ? BoundExpression.of(length.isEmpty() ? text : FunctionCall.of( ScalarFunction.RPAD, DataType.TEXT, text, atLeast(length.getAsInt(), text), SPACE))
+        ? BoundExpression.of(
+            length.isEmpty()
+                ? text
+                : FunctionCall.of(
+                    ScalarFunction.RPAD,
+                    DataType.TEXT,
+                    text,
+                    atLeast(length.getAsInt(), text),
+                    SPACE))
         : term;
   }
 
@@ -38,7 +45,8 @@ public final class PaddedText {
    * spaces.
    */
   static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
-    boolean adapts = term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
+    boolean adapts =
+        term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
     return holdsSpaces(term) || (adapts && other.detail() instanceof TypeDetail.Padded)
         ? BoundExpression.of(trimmed(term))
         : term;

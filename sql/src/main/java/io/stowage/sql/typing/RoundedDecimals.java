@@ -24,12 +24,18 @@ public final class RoundedDecimals {
       return number;
     }
     if (places >= 0 && call.function() == ScalarFunction.EXACT_CAST) {
-      return FunctionCall.of(ScalarFunction.CAST, DataType.decimal(DataType.MAX_PRECISION, (int) places), call.argument(0));
+      return FunctionCall.of(
+          ScalarFunction.CAST,
+          DataType.decimal(DataType.MAX_PRECISION, (int) places),
+          call.argument(0));
     }
     Expr unchecked = unchecked(call, places);
     // Rounding only once is also more exact.
     return 0 <= places && places < DataType.FEWEST_ROUNDED_PLACES && isRounded(call)
-        ? new FunctionCall(call.function(), ((FunctionCall) unchecked).arguments(), DecimalTypeRules.rounded(call.type(), places))
+        ? new FunctionCall(
+            call.function(),
+            ((FunctionCall) unchecked).arguments(),
+            DecimalTypeRules.rounded(call.type(), places))
         : unchecked;
   }
 
@@ -73,10 +79,13 @@ public final class RoundedDecimals {
           first.type().isFloatingPoint()
               ? FunctionCall.of(ScalarFunction.CAST, call.type(), first)
               : call;
-      case ADD, SUBTRACT, NEGATE, ABS, CASE, COALESCE, GREATEST, LEAST -> isPlannedBothWays(first) ? last : new FunctionCall(
-              call.function(),
-              call.arguments().stream().map(argument -> unchecked(argument, places)).toList(),
-              call.type());
+      case ADD, SUBTRACT, NEGATE, ABS, CASE, COALESCE, GREATEST, LEAST ->
+          isPlannedBothWays(first)
+              ? last
+              : new FunctionCall(
+                  call.function(),
+                  call.arguments().stream().map(argument -> unchecked(argument, places)).toList(),
+                  call.type());
       case MULTIPLY ->
           FunctionCall.of(
               call.function(),
@@ -103,6 +112,4 @@ public final class RoundedDecimals {
             && call.type().scale()
                 < call.argument(0).type().scale() + call.argument(1).type().scale());
   }
-
-  
 }

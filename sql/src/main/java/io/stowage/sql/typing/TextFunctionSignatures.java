@@ -46,7 +46,11 @@ final class TextFunctionSignatures {
         a ->
             ScalarFunctionResolver.call(
                 "*",
-                ScalarFunctionResolver.call("octet_length", a.get(0).detail() instanceof TypeDetail.Padded ? BoundExpression.of(a.text(0)) : a.get(0)),
+                ScalarFunctionResolver.call(
+                    "octet_length",
+                    a.get(0).detail() instanceof TypeDetail.Padded
+                        ? BoundExpression.of(a.text(0))
+                        : a.get(0)),
                 BoundExpression.of(LiteralTyping.integer(8))));
     for (ScalarFunction trim : EnumSet.range(ScalarFunction.LTRIM, ScalarFunction.BTRIM)) {
       table.expr(

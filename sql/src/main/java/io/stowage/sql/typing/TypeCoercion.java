@@ -1,9 +1,5 @@
 package io.stowage.sql.typing;
 
-import io.stowage.model.type.Value;
-import java.math.BigDecimal;
-import io.stowage.model.table.FieldConstraints;
-import java.util.OptionalInt;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
@@ -11,13 +7,17 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * PostgreSQL's rules for type conversions: explicit casts, assignment casts, and the implicit casts
@@ -62,7 +62,8 @@ public final class TypeCoercion {
               .formatted(field.name(), field.type(), expr.type()));
     }
     if (field.rules().padded()) {
-      return PaddedText.held(term, field.rules().length()); }
+      return PaddedText.held(term, field.rules().length());
+    }
     return field.rules().fewestPlaces().isPresent()
         ? OpenScaleDecimals.assign(term, field.type())
         : to(term, field.type());
@@ -82,7 +83,8 @@ public final class TypeCoercion {
     return terms.stream()
         .map(
             term ->
-                detail instanceof TypeDetail.Padded(OptionalInt length) ? PaddedText.held(term, length)
+                detail instanceof TypeDetail.Padded(OptionalInt length)
+                    ? PaddedText.held(term, length)
                     : term instanceof BoundExpression.Untyped && detail == TypeDetail.Simple.JSONB
                         ? ScalarFunctionResolver.call("::jsonb", term).value()
                         : to(term, type))
@@ -103,14 +105,18 @@ public final class TypeCoercion {
       case BoundExpression.Typed(Literal(Value.Real(double real), _), TypeDetail detail)
           when detail == TypeDetail.Simple.WIDE_LITERAL && type.equals(DataType.TEXT) ->
           Literal.text(BigDecimal.valueOf(real).stripTrailingZeros().toPlainString());
-      case BoundExpression.Typed _ when PaddedText.holdsSpaces(term) -> to(PaddedText.trimmed(term), type);
-      case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ -> to(term.value(), type);
+      case BoundExpression.Typed _ when PaddedText.holdsSpaces(term) ->
+          to(PaddedText.trimmed(term), type);
+      case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ ->
+          to(term.value(), type);
     };
   }
 
   public static Expr to(Expr value, DataType type) {
     Expr expr =
-        (type.kind() == Kind.DECIMAL || type.isInteger()) && type.scale() < value.type().scale() ? RoundedDecimals.beforeRounding(value, type.scale()) : value;
+        (type.kind() == Kind.DECIMAL || type.isInteger()) && type.scale() < value.type().scale()
+            ? RoundedDecimals.beforeRounding(value, type.scale())
+            : value;
     if (expr.type().equals(type)) {
       return expr;
     }
@@ -224,6 +230,12 @@ public final class TypeCoercion {
                           && type.equals(DataType.REAL)
                           && isNumber(expr.type()) ->
                       BoundExpression.of(to(expr, type));
+                  case BoundExpression.Typed(_, TypeDetail detail)
+                      when term.isConstant()
+                          && detail == TypeDetail.Simple.NONE
+                          && term.is(Kind.TEXT)
+                          && sought.detail() instanceof TypeDetail.Padded ->
+                      term.with(TypeDetail.Simple.VARCHAR);
                   default -> term;
                 })
         .toList();

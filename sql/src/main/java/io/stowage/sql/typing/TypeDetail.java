@@ -74,7 +74,9 @@ public sealed interface TypeDetail {
     FieldConstraints rules = field.rules();
     return rules.fewestPlaces().isPresent()
         // Nearly every column that shows just the places of a quotient was made of one.
-        ? new OpenScale(rules.fewestPlaces().getAsInt(), rules.fewestPlaces().getAsInt() == DecimalTypeRules.USUAL_PLACES)
+        ? new OpenScale(
+            rules.fewestPlaces().getAsInt(),
+            rules.fewestPlaces().getAsInt() == DecimalTypeRules.USUAL_PLACES)
         : of(new ParsedTypeName(field.type(), false, rules.length(), rules.padded()));
   }
 
@@ -116,7 +118,11 @@ public sealed interface TypeDetail {
   static TypeDetail ofDecimal(List<BoundExpression> numbers, IntBinaryOperator combined) {
     List<TypeDetail> details = numbers.stream().map(BoundExpression::detail).toList();
     boolean isRounded = details.stream().anyMatch(TypeDetail::isRounded);
-if (details.stream().anyMatch(OpenScale.class::isInstance)) { return new OpenScale(numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined), isRounded); } if (isRounded) {
+    if (details.stream().anyMatch(OpenScale.class::isInstance)) {
+      return new OpenScale(
+          numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined), isRounded);
+    }
+    if (isRounded) {
       return Simple.QUOTIENT;
     }
     return details.contains(Simple.TOTAL) && numbers.stream().allMatch(TypeDetail::isNarrowOrTotal)

@@ -1,12 +1,12 @@
 package io.stowage.storage.write;
 
-import io.stowage.model.table.FieldConstraints;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
 import java.util.List;
 
 /** Checks rows against the NOT NULL and VARCHAR(n) constraints of their fields. */

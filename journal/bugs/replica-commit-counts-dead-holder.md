@@ -8,8 +8,8 @@
 
 **Fix.** `OutputCommitter` calls the holders just before each try, until two machines have answered for every file. Those that fail are left out, so
 the file is copied again first. What remains cannot be closed: any check comes before the commit, and a disk that is lost between the two cannot be
-told from one that is lost just after it. That is the one loss which two copies are promised to survive. A transaction's COMMIT makes no such calls;
-its files were confirmed in this way when they were written, and repair has looked after them since.
+told from one that is lost just after it. That is the one loss which two copies are promised to survive. A transaction's COMMIT
+[makes the same calls](replica-transaction-commits-on-dead-holder.md).
 
 **Test.** `OutputCommitterTest.aHolderThatHasDiedUnnoticedIsNotOneOfTheTwoMachines`.
 

@@ -1,4 +1,4 @@
-# A transaction's COMMIT counts a copy on a worker that has died in the last 6 seconds, so its rows may be on only one live machine
+# A transaction's COMMIT counted a copy on a worker that had just died
 
 **Scripts.** `replica-transaction-commits-on-dead-holder`
 
@@ -6,6 +6,9 @@
 
 **Cause.** JobCommandProcessor.addJob goes by the catalog's view of the workers. Unlike OutputCommitter, nothing calls the holders first.
 
-**Fix.** None yet; the bug is open.
+**Fix.** Before each try of a COMMIT, the coordinator asks the catalog who holds the transaction's new files, and calls them as it does for a job
+(`HolderCheck`). Unless two machines answer for each file, the COMMIT waits for repair, as it does once the death is known, and in the end fails with 53000.
 
-**Test.** The script, which is expected to fail.
+**Cost.** A read of the catalog and a round trip to the holders for each COMMIT that publishes something. The query `ListWrittenHolders` is new in cluster version 5.
+
+**Test.** `TransactionsTest.aCommitCountsNoHolderThatHasDiedUnnoticed`.

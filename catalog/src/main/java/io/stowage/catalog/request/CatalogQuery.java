@@ -24,6 +24,7 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
@@ -155,6 +156,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /** The topology, or empty if it still has this version. No topology has version 0. */
   record ReadTopology(long knownVersion) implements CatalogQuery<Optional<ClusterTopology>> {}
+
+  /**
+   * The different lists of workers that hold the files which a transaction has written. None if it
+   * has ended. It needs cluster version 5.
+   */
+  record ListWrittenHolders(SessionScope scope) implements CatalogQuery<List<List<WorkerId>>> {}
 
   /** How many live files each worker holds. A draining worker is empty when it is not listed. */
   record CountReplicasByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}

@@ -1,10 +1,12 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.View;
+import io.stowage.model.table.WorkerId;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -17,9 +19,23 @@ import java.util.stream.Stream;
 
 /** Publishes all that a session's transaction has written, or nothing. */
 public record TransactionCommitter(Namespace names) {
-  /** The files that only the transaction has, all of which must be safe before it is published. */
-  public Stream<DataFile> writtenFiles() {
-    return names.transaction().stream().flatMap(CatalogTransaction::writtenFiles);
+  /** The error of a COMMIT that may succeed once repair has copied the transaction's files. */
+  public static StowageException tooFewReplicas() {
+    return new StowageException(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "the transaction's rows are no longer on two live machines; send it again when more workers are up");
+  }
+
+  /**
+   * The different holders of the files that only the transaction has, all of which must be safe
+   * before it is published.
+   */
+  public List<List<WorkerId>> writtenHolders() {
+    return names.transaction().stream()
+        .flatMap(CatalogTransaction::writtenFiles)
+        .map(DataFile::holders)
+        .distinct()
+        .toList();
   }
 
   /** Whether there is nothing to commit, because the workspace has been closed. */

@@ -31,6 +31,7 @@ import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.ObjectDefinitionStore;
+import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
 import io.stowage.catalog.table.ManifestPager;
@@ -398,6 +399,8 @@ public final class CatalogState {
           ready(reader.grantsAfter(after));
       case CatalogQuery.ReadVisibility(UserIdentity user) -> ready(reader.visibilityFor(user));
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
+      case CatalogQuery.ListWrittenHolders(SessionScope writer) ->
+          ready(new TransactionCommitter(workspaces.namespaceOf(writer)).writtenHolders());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.FindFragmentedTables(int limit) ->
           inTurn(

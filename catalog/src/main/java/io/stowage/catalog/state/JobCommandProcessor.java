@@ -154,13 +154,10 @@ final class JobCommandProcessor {
     }
     var committer = new TransactionCommitter(workspaces.namespaceOf(run.submission()));
     ClusterTopology topology = nodes.topology();
-    if (committer
-            .writtenFiles()
-            .anyMatch(file -> topology.liveMachines(file.holders()).size() < Copyset.SAFE_COPIES)
+    if (committer.writtenHolders().stream()
+            .anyMatch(holders -> topology.liveMachines(holders).size() < Copyset.SAFE_COPIES)
         && holderOfKey(run.submission(), now).isEmpty()) {
-      throw new StowageException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the transaction's rows are no longer on two live machines; send it again when more workers are up");
+      throw TransactionCommitter.tooFewReplicas();
     }
     if (committer.isLost()
         && run.submission().key().isPresent()

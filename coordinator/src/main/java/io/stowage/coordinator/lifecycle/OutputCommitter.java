@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import com.google.common.collect.Maps;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.TableChange;
@@ -22,20 +21,15 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ResultRowFormat;
-import io.stowage.protocol.link.FutureCombinators;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -100,37 +94,9 @@ record OutputCommitter(
     }
   }
 
-  /**
-   * Calls the holders of the output, until two machines have answered for each file. A holder may
-   * have died since it confirmed its replica, which the catalog learns only seconds later.
-   */
   private Set<WorkerId> silentHolders(TableChange change) {
-    ClusterTopology topology = context.clusterView().topology();
-    Map<WorkerId, CompletableFuture<Boolean>> pings = new TreeMap<>();
-    List<CompletableFuture<Void>> settled = new ArrayList<>();
-    for (List<WorkerId> holders :
-        change.files().stream().map(DataFile::holders).distinct().toList()) {
-      Set<WorkerId> answered = ConcurrentHashMap.newKeySet();
-      CompletableFuture<Void> enough = new CompletableFuture<>();
-      List<CompletableFuture<Void>> answers = new ArrayList<>();
-      for (WorkerId holder : holders) {
-        answers.add(
-            pings
-                .computeIfAbsent(holder, attemptContext.execution()::ping)
-                .thenAccept(
-                    alive -> {
-                      if (alive
-                          && answered.add(holder)
-                          && topology.liveMachines(answered).size() >= Copyset.SAFE_COPIES) {
-                        enough.complete(null);
-                      }
-                    }));
-      }
-      FutureCombinators.forward(FutureCombinators.allOf(answers), enough);
-      settled.add(enough);
-    }
-    boolean inTime = await(FutureCombinators.allOf(settled).thenApply(_ -> true), false, COPY_TIME);
-    return Set.copyOf(Maps.filterValues(pings, ping -> !ping.getNow(inTime)).keySet());
+    return new HolderCheck(attemptContext.execution(), context.clusterView().topology(), cancellation)
+        .silentAmong(change.files().stream().map(DataFile::holders).distinct().toList());
   }
 
   private static DataFile without(Set<WorkerId> workers, DataFile file) {
@@ -167,7 +133,7 @@ record OutputCommitter(
 
   private TableChange awaitAllReplicas(TableChange change, Duration timeout) {
     Map<FileId, DataFile> copied = new HashMap<>();
-    await(attemptContext.execution().finishCopies(), List.of(), timeout)
+    cancellation.await(attemptContext.execution().finishCopies(), List.of(), timeout)
         .forEach(file -> copied.put(file.id(), file));
     return change.withFiles(
         change.files().stream()
@@ -189,7 +155,7 @@ record OutputCommitter(
             .toList();
     return change.withFiles(
         IntStream.range(0, files.size())
-            .mapToObj(i -> await(files.get(i), change.files().get(i), COPY_TIME))
+            .mapToObj(i -> cancellation.await(files.get(i), change.files().get(i), COPY_TIME))
             .toList());
   }
 
@@ -235,16 +201,5 @@ record OutputCommitter(
               });
     }
     return result;
-  }
-
-  private <T> T await(CompletableFuture<T> future, T otherwise, Duration patience) {
-    return cancellation.during(
-        () -> {
-          try {
-            return future.get(patience.toMillis(), TimeUnit.MILLISECONDS);
-          } catch (ExecutionException | TimeoutException _) {
-            return otherwise;
-          }
-        });
   }
 }

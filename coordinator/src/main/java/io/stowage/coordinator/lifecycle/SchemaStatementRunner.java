@@ -3,22 +3,29 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ViewDefinitionBinder;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -80,6 +87,9 @@ record SchemaStatementRunner(
     while (true) {
       SchemaCommand command = cancellation.polled(() -> context.inPlanningTime(this::command));
       try {
+        if (command instanceof SchemaCommand.CommitTransaction) {
+          requireLiveHolders();
+        }
         return jobClient.runSchemaCommand(command);
       } catch (StowageException e) {
         boolean mayPass =
@@ -88,6 +98,23 @@ record SchemaStatementRunner(
         if (!mayPass || !backoff.pauseUnlessExhausted(cancellation)) {
           throw e;
         }
+      }
+    }
+  }
+
+  private void requireLiveHolders() {
+    if (context.clusterView().topology().clusterVersion() < SoftwareRelease.WRITTEN_HOLDERS_VERSION) {
+      return;
+    }
+    List<List<WorkerId>> holders =
+        context.catalog().call(new CatalogQuery.ListWrittenHolders(request.jobSettings().scope()));
+    if (holders.isEmpty()) {
+      return;
+    }
+    try (AttemptExecution execution =
+        context.engine(JobSettings.NATIVE).open(AttemptContext.unlistedAttempt())) {
+      if (!new HolderCheck(execution, context.clusterView().topology(), cancellation).areSafe(holders)) {
+        throw TransactionCommitter.tooFewReplicas();
       }
     }
   }

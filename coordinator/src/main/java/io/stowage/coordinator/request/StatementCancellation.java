@@ -6,6 +6,10 @@ import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -143,5 +147,17 @@ public final class StatementCancellation {
 
   private synchronized StowageException cancelled() {
     return new StowageException(SqlState.QUERY_CANCELED, "the statement was cancelled " + reason);
+  }
+
+  /** The result of a future, or {@code otherwise} if it fails or takes too long. */
+  public <T> T await(CompletableFuture<T> future, T otherwise, Duration patience) {
+    return during(
+        () -> {
+          try {
+            return future.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+          } catch (ExecutionException | TimeoutException _) {
+            return otherwise;
+          }
+        });
   }
 }

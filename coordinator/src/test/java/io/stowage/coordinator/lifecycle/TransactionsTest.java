@@ -328,6 +328,15 @@ class TransactionsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aCommitCountsNoHolderThatHasDiedUnnoticed() {
+    client.run("BEGIN; CREATE TABLE u AS SELECT 1");
+    cluster.engine().workers().stream().skip(1).forEach(cluster.engine()::kill);
+
+    assertThat(client.error("COMMIT")).contains("53000", "two live machines");
+    assertThat(other.run(TABLES)).isEqualTo("t");
+  }
+
+  @Test
   void aCommitWhoseReplyIsLostIsReportedOnce() {
     client.run("BEGIN; INSERT INTO t VALUES (0, 0)");
     AtomicBoolean lost = new AtomicBoolean();

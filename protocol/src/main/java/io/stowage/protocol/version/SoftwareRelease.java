@@ -67,6 +67,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int SAFE_REPAIR_VERSION = 5;
 
+  /** The cluster version from which COMMIT first calls the holders of the transaction's files. */
+  public static final int WRITTEN_HOLDERS_VERSION = 5;
+
   /** The cluster version from which a backup keeps its files from being deleted. */
   public static final int BACKUP_PINS_VERSION = 5;
 

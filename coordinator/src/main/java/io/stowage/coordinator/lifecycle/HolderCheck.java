@@ -1,0 +1,65 @@
+package io.stowage.coordinator.lifecycle;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.link.FutureCombinators;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Calls the holders of files that are about to be published. A holder may have died since it
+ * confirmed its replica, which the catalog learns only seconds later.
+ */
+record HolderCheck(
+    AttemptExecution execution, ClusterTopology topology, StatementCancellation cancellation) {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** Whether two machines answer for each of these lists of holders. */
+  boolean areSafe(List<List<WorkerId>> holderLists) {
+    Set<WorkerId> silent = silentAmong(holderLists);
+    return holderLists.stream()
+        .allMatch(holders -> areEnough(Sets.difference(Set.copyOf(holders), silent)));
+  }
+
+  /** Waits only until two machines have answered for each list, or all its holders have failed. */
+  Set<WorkerId> silentAmong(List<List<WorkerId>> holderLists) {
+    Map<WorkerId, CompletableFuture<Boolean>> pings = new TreeMap<>();
+    List<CompletableFuture<Void>> settled = new ArrayList<>();
+    for (List<WorkerId> holders : holderLists) {
+      Set<WorkerId> answered = ConcurrentHashMap.newKeySet();
+      CompletableFuture<Void> enough = new CompletableFuture<>();
+      List<CompletableFuture<Void>> answers = new ArrayList<>();
+      for (WorkerId holder : holders) {
+        answers.add(
+            pings
+                .computeIfAbsent(holder, execution::ping)
+                .thenAccept(
+                    alive -> {
+                      if (alive && answered.add(holder) && areEnough(answered)) {
+                        enough.complete(null);
+                      }
+                    }));
+      }
+      FutureCombinators.forward(FutureCombinators.allOf(answers), enough);
+      settled.add(enough);
+    }
+    boolean inTime =
+        cancellation.await(FutureCombinators.allOf(settled).thenApply(_ -> true), false, PATIENCE);
+    return Set.copyOf(Maps.filterValues(pings, ping -> !ping.getNow(inTime)).keySet());
+  }
+
+  private boolean areEnough(Set<WorkerId> holders) {
+    return topology.liveMachines(holders).size() >= Copyset.SAFE_COPIES;
+  }
+}

@@ -1,6 +1,6 @@
 # One query of tables with large definitions killed the catalog's leader
 
-**Scripts.** `limits-large-answers-at-once`, for the part that is open.
+**Scripts.** None. [Many such answers at once](limits-large-answers-at-once.md) were a bug of their own.
 
 **How it showed.** A user made 20 tables with a default of 6 MB each, and named them all in one SELECT. The member of 400 MB ran out of heap. The list
 of overgrown tables, which coordinators ask for by themselves, could grow in the same way: it repeated one table's bounds for up to 1,000 siblings.
@@ -10,6 +10,3 @@ of overgrown tables, which coordinators ask for by themselves, could grow in the
 **Fix.** Its size is computed first, and one that is too large is refused with 54000. The list of overgrown tables has no bounds, which its reader never used.
 
 **Test.** `CatalogMemoryLimitTest.anAnswerThatIsTooLargeToSendIsRefusedWithoutBeingEncoded` and `theListOfOvergrownTablesRepeatsNoBounds`.
-
-**What is left.** Answers below 64 MB are not counted together. Letting them take turns while they are encoded would not be enough, since they then wait
-in the connection's queue, which tells nobody when it has sent them.

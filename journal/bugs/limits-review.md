@@ -12,7 +12,7 @@ and the plans of TPC-H were not compared.
 **Found and fixed.**
 - [Grants on long names stopped the catalog for good](limits-grants-on-long-names.md).
 - [Many large statements at once killed a majority of its members](limits-large-requests-at-once.md).
-- [One query of large tables killed its leader](limits-large-answer-kills-catalog.md). Many at once still can: `limits-large-answers-at-once`.
+- [One query of large tables killed its leader](limits-large-answer-kills-catalog.md). So did [many at once](limits-large-answers-at-once.md).
 - [Open transactions took its reserve](limits-open-transactions-take-reserve.md).
 
 **Not attempted.** An object whose name has more than 1,024 characters, from an earlier release, cannot be named. Three users together can take all

@@ -1,4 +1,3 @@
-# Open: rank 2, by a race.
 """Crash: many queries at once of tables whose definitions have tens of megabytes fill the heap of a small catalog's leader.
 
 Promise: docs/guarantees.md: "One statement does not take a node down".

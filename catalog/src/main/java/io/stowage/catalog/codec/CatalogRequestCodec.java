@@ -33,16 +33,20 @@ public final class CatalogRequestCodec {
     return REQUESTS.decode(bytes);
   }
 
-  /** Refuses a reply that no message can carry, before its bytes take any memory. */
   public static <R> byte[] encodeReply(CatalogRequest<R> request, R reply) {
+    return toMessage(request, reply).toByteArray();
+  }
+
+  /** Refuses a reply that no message can carry, before its bytes take any memory. */
+  public static <R> Reply toMessage(CatalogRequest<R> request, R reply) {
     var message =
-        ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance());
+        (Reply) ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance());
     if (Integer.toUnsignedLong(message.getSerializedSize()) > RpcTransport.MAX_MESSAGE_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the catalog's answer is too large to send; name fewer tables and views in one statement");
     }
-    return message.toByteArray();
+    return message;
   }
 
   /** Skips the fields that a later release has added. */

@@ -16,29 +16,49 @@ public final class LargeRequestGate {
 
   private static final int ROOM_BYTES = 6 << 20;
 
-  /** So the largest requests go one at a time, and leave room for ordinary commits. */
-  private static final int MOST_CHARGED_BYTES = 4 << 20;
+  private final Semaphore room;
 
-  private final Semaphore room = new Semaphore(ROOM_BYTES);
+  /** So the largest requests go one at a time, and leave room for ordinary commits. */
+  private final int mostChargedBytes;
+
+  public LargeRequestGate() {
+    this(ROOM_BYTES);
+  }
+
+  public LargeRequestGate(int roomBytes) {
+    room = new Semaphore(roomBytes);
+    mostChargedBytes = roomBytes / 3 * 2;
+  }
 
   /** Does the work of a request once there is room. Empty if there was none in time. */
   public <T> Optional<T> pass(int bytes, Duration patience, Supplier<T> work) {
-    if (bytes <= FREE_BYTES) {
-      return Optional.of(work.get());
-    }
-    int charged = Math.min(bytes, MOST_CHARGED_BYTES);
-    try {
-      if (!room.tryAcquire(charged, patience.toMillis(), TimeUnit.MILLISECONDS)) {
-        return Optional.empty();
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    if (!enter(bytes, patience)) {
       return Optional.empty();
     }
     try {
       return Optional.of(work.get());
     } finally {
-      room.release(charged);
+      leave(bytes);
     }
+  }
+
+  /** Takes room until {@link #leave} is called. False if there was none in time. */
+  public boolean enter(int bytes, Duration patience) {
+    try {
+      return bytes <= FREE_BYTES
+          || room.tryAcquire(charged(bytes), patience.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  public void leave(int bytes) {
+    room.release(charged(bytes));
+  }
+
+  /** The room that a request of this size takes. */
+  public int charged(int bytes) {
+    return bytes <= FREE_BYTES ? 0 : Math.min(bytes, mostChargedBytes);
   }
 }

@@ -3,6 +3,7 @@ package io.stowage.catalog.server;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.codec.RepliesProto;
 import io.stowage.catalog.raft.RaftReplica;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import com.google.protobuf.MessageLite;
 
 /**
  * Serves the catalog's clients. It answers a request if this member leads, and otherwise tells the
@@ -52,6 +54,7 @@ final class CatalogClientService {
   private final Supplier<String> whileStopped;
   private final CatalogBackupSource backups;
   private final LargeRequestGate largeRequests = new LargeRequestGate();
+  private final AnswerEncoder answers = new AnswerEncoder(Runtime.getRuntime().maxMemory(), LONGEST_WAIT);
 
   /** While the member is not running, {@code whileStopped} supplies the reason. */
   CatalogClientService(
@@ -70,7 +73,10 @@ final class CatalogClientService {
 
   RpcService service() {
     return new RpcService(CatalogRpcMethods.SERVICE)
-        .answers(CatalogRpcMethods.CALL, this::call)
+        .answersAndTracks(
+            CatalogRpcMethods.CALL.withEncodedResponse(),
+            (call, delivery) ->
+                answers.encode(() -> call(call), delivery).orElseGet(() -> declined().toByteArray()))
         .answers(CatalogRpcMethods.BACKUP, this::backup)
         .answers(CatalogRpcMethods.DESCRIBE, _ -> status())
         .answers(CatalogRpcMethods.LIST_COORDINATORS, _ -> coordinators());
@@ -121,7 +127,7 @@ final class CatalogClientService {
     return list.build();
   }
 
-  private CatalogReply call(CatalogCall call) {
+  private MessageLite call(CatalogCall call) {
     return runningMember
         .get()
         .flatMap(member -> member.replica().leader())
@@ -134,12 +140,12 @@ final class CatalogClientService {
         .orElseGet(this::declined);
   }
 
-  private CatalogReply relay(CatalogCall call, NodeAddress leader) {
+  private MessageLite relay(CatalogCall call, NodeAddress leader) {
     return new RpcStub(transport, leader, CatalogRpcMethods.SERVICE)
         .call(CatalogRpcMethods.CALL, call.toBuilder().clearUnreachable().build(), RELAY_DEADLINE);
   }
 
-  private CatalogReply answerHere(CatalogCall call) {
+  private MessageLite answerHere(CatalogCall call) {
     requireRoomForRequest(call.getRequest().size());
     CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
     return runningMember
@@ -184,23 +190,21 @@ final class CatalogClientService {
             .isPresent();
   }
 
-  private Optional<CatalogReply> reply(RaftReplica replica, CatalogRequest<?> request) {
+  private <R> Optional<MessageLite> reply(RaftReplica replica, CatalogRequest<R> request) {
     return answer(replica, request)
         .map(
             answer ->
-                CatalogReply.newBuilder()
-                    .setAnswer(UnsafeByteOperations.unsafeWrap(answer))
+                RepliesProto.AnsweredCall.newBuilder()
+                    .setAnswer(CatalogRequestCodec.toMessage(request, answer))
                     .setLastNumber(replica.appliedState().lastNumber())
                     .build());
   }
 
-  private <R> Optional<byte[]> answer(RaftReplica replica, CatalogRequest<R> request) {
-    Optional<R> answer =
-        switch (request) {
-          case CatalogCommand<R> command -> clock.now().flatMap(now -> replica.apply(command, now));
-          case CatalogRead<R> query -> replica.currentState().map(state -> state.read(query));
-        };
-    return answer.map(value -> CatalogRequestCodec.encodeReply(request, value));
+  private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {
+    return switch (request) {
+      case CatalogCommand<R> command -> clock.now().flatMap(now -> replica.apply(command, now));
+      case CatalogRead<R> query -> replica.currentState().map(state -> state.read(query));
+    };
   }
 
   private CatalogReply backup(BackupPosition position) {

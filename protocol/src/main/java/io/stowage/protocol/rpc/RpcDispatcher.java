@@ -6,13 +6,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches RPC requests to the services on one port. */
 public final class RpcDispatcher {
-  private final Map<String, BiConsumer<byte[], CompletableFuture<byte[]>>> methods =
-      new HashMap<>();
+  private final Map<String, RpcService.Handler> methods = new HashMap<>();
 
   public RpcDispatcher(RpcService... services) {
     for (RpcService service : services) {
@@ -22,6 +20,13 @@ public final class RpcDispatcher {
 
   /** The result fails only with a {@link StowageException}. Cancelling it cancels the work. */
   public CompletableFuture<byte[]> answer(String subject, byte[] request, Executor threads) {
+    var immediate = new RpcDelivery();
+    immediate.end();
+    return answer(subject, request, immediate, threads);
+  }
+
+  /** Likewise, for a caller that ends the delivery when it has sent the result. */
+  CompletableFuture<byte[]> answer(String subject, byte[] request, RpcDelivery delivery, Executor threads) {
     var method = methods.get(subject);
     if (method == null) {
       return CompletableFuture.failedFuture(
@@ -29,7 +34,7 @@ public final class RpcDispatcher {
     }
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     var _ =
-        CompletableFuture.runAsync(() -> method.accept(request, answer), threads)
+        CompletableFuture.runAsync(() -> method.start(request, answer, delivery), threads)
             .exceptionally(failure -> fail(answer, failure));
     return answer;
   }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Sends frames in pieces, as fast as the socket takes them. Short frames go between the pieces of
@@ -22,12 +23,15 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
   private static final int HEADER_BYTES = 19;
   private static final long MAX_BACKLOG_BYTES = 4L * RpcTransport.MAX_MESSAGE_BYTES;
 
+  private record Queued(RpcFrame frame, Runnable whenGone) {}
+
   private final Channel channel;
-  private final Deque<RpcFrame> shortFrames = new ArrayDeque<>();
-  private final Deque<RpcFrame> longFrames = new ArrayDeque<>();
+  private final Deque<Queued> shortFrames = new ArrayDeque<>();
+  private final Deque<Queued> longFrames = new ArrayDeque<>();
   private int sentOfLong;
   private long backlog;
   private boolean draining;
+  private boolean closed;
 
   RpcFrameWriter(Channel channel) {
     this.channel = channel;
@@ -38,9 +42,18 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
    * closed.
    */
   void send(RpcFrame frame) {
+    send(frame, () -> {});
+  }
+
+  /** Likewise, and runs {@code whenGone} once the frame has been sent or dropped. */
+  void send(RpcFrame frame, Runnable whenGone) {
+    if (closed) {
+      whenGone.run();
+      return;
+    }
     // A cancellation must not overtake its request.
     boolean waits = frame.body().length > PIECE_BYTES || frame.kind() == RpcFrame.Kind.CANCEL;
-    (waits ? longFrames : shortFrames).addLast(frame);
+    (waits ? longFrames : shortFrames).addLast(new Queued(frame, whenGone));
     backlog += HEADER_BYTES + frame.body().length;
     if (backlog > MAX_BACKLOG_BYTES) {
       var _ = channel.close();
@@ -52,6 +65,16 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext context) {
     drain();
     context.fireChannelActive();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closed = true;
+    for (Deque<Queued> frames : List.of(shortFrames, longFrames)) {
+      frames.forEach(dropped -> dropped.whenGone().run());
+      frames.clear();
+    }
+    context.fireChannelInactive();
   }
 
   @Override
@@ -76,12 +99,15 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
 
   private ByteBuf nextPiece() {
     if (!shortFrames.isEmpty()) {
-      return piece(shortFrames.removeFirst(), 0);
+      ByteBuf whole = piece(shortFrames.getFirst().frame(), 0);
+      shortFrames.removeFirst().whenGone().run();
+      return whole;
     }
-    ByteBuf piece = piece(longFrames.getFirst(), sentOfLong);
+    RpcFrame frame = longFrames.getFirst().frame();
+    ByteBuf piece = piece(frame, sentOfLong);
     sentOfLong += PIECE_BYTES;
-    if (sentOfLong >= longFrames.getFirst().body().length) {
-      longFrames.removeFirst();
+    if (sentOfLong >= frame.body().length) {
+      longFrames.removeFirst().whenGone().run();
       sentOfLong = 0;
     }
     return piece;

@@ -12,6 +12,11 @@ public record RpcMethod<Q, A>(
     return new RpcMethod<>(name, RpcMessageCodec.of(request), RpcMessageCodec.of(answer));
   }
 
+  /** The same method, for a server that encodes the responses itself. */
+  public RpcMethod<Q, byte[]> withEncodedResponse() {
+    return new RpcMethod<>(name, request, RpcMessageCodec.BYTES);
+  }
+
   /** The name that identifies this method among all the services on one port. */
   String subjectAt(String service) {
     return service + ": " + name;

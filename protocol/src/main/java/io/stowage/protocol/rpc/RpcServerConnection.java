@@ -72,23 +72,34 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
       return;
     }
     long call = request.call();
+    var delivery = new RpcDelivery();
     CompletableFuture<byte[]> answer =
         open.size() < MAX_OPEN_CALLS
-            ? services.answer(request.subject(), request.body(), Thread::startVirtualThread)
+            ? services.answer(request.subject(), request.body(), delivery, Thread::startVirtualThread)
             : CompletableFuture.failedFuture(
                 new StowageException(SqlState.CONNECTION_FAILURE, "it has too many calls open"));
     open.put(call, answer);
     var _ =
         answer.whenCompleteAsync(
-            (body, failure) -> finish(call, body, failure), channel.eventLoop());
+            (body, failure) -> finish(call, body, failure, delivery), channel.eventLoop());
   }
 
-  private void finish(long call, byte[] body, @Nullable Throwable failure) {
-    if (open.remove(call) != null) {
-      writer.send(
-          failure instanceof StowageException known
-              ? RpcFrame.failure(call, known)
-              : new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", body));
+  private void finish(long call, byte[] body, @Nullable Throwable failure, RpcDelivery delivery) {
+    if (open.remove(call) == null) {
+      delivery.end();
+      return;
+    }
+    writer.send(
+        failure instanceof StowageException known
+            ? RpcFrame.failure(call, known)
+            : new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", body),
+        delivery::end);
+    if (delivery.isAwaited()) {
+      var cutOff =
+          channel
+              .eventLoop()
+              .schedule(() -> channel.close(), RpcDelivery.LONGEST.toMillis(), TimeUnit.MILLISECONDS);
+      delivery.whenEnded(() -> cutOff.cancel(false));
     }
   }
 

@@ -13,7 +13,10 @@ then by subpartition, those that are alone are passed over, and `FileId` spreads
 **Test.** `LargeManifestTest.theFilesOfALargeTableHaveDifferentHashCodes` covers the hash codes only. The rest was checked by hand, by loading,
 reading and changing a table of a million files.
 
-**What is left.** A commit still lists all the files of its table, several times, while the catalog answers nobody. The table had 1,050,000 files, on
-a machine of 32 cores at a load of 60 to 130. An INSERT of 50,000 files took 25 s, a count of all rows 30 s, a small DELETE 25 s, and a DELETE of one row
-in twenty 262 s. All were right. The INSERTs stalled nothing, but around the other changes the catalog was three times silent for over 20 seconds.
-`LargeManifestTest.aSmallDeleteStillWalksItsWholeTable` shows it at 50,000 files, and is expected to fail.
+**Commits.** A commit also listed all the files of its table, several times, while the catalog answered nobody. With 1,050,000 files a small DELETE took
+25 s, and the catalog was silent for over 20 seconds. INSERT, DELETE, UPDATE, MERGE, compaction, changes of columns, refreshes of layouts and COMMIT now work
+on a `TableExcerpt`, which has only the files that the change names, and the rows are counted from the arrays. The resulting state is the same as before, so it needs no
+cluster version. TRUNCATE, a new layout and a change of partitioning concern every file, and still list them. `system.tables` no longer holds a list of a
+table's files, and the listings of partitions and of overgrown tables take turns, as the other searches do.
+`LargeManifestTest.aSmallDeleteDoesNotWalkItsWholeTable` is the former expected failure, with the same limit. `TableExcerptTest` compares 2,000 random changes
+with what they make of the whole manifest.

@@ -14,4 +14,4 @@ changed, and a new test checks that the old date is refused. The other changes f
 **Found.**
 - [A fault that passed could cost a file all its good copies](replica-passing-fault-drops-good-copies.md). Fixed.
 - [A transaction's COMMIT did not call its holders](replica-transaction-commits-on-dead-holder.md). Fixed.
-- [A commit walks its whole table](replica-large-table-stalls-catalog.md). Open: `LargeManifestTest.aSmallDeleteStillWalksItsWholeTable` expects it.
+- [A commit walked its whole table](replica-large-table-stalls-catalog.md). Fixed.

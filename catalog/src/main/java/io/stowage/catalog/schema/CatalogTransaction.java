@@ -2,7 +2,6 @@ package io.stowage.catalog.schema;
 
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
-import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.model.access.UserIdentity;
@@ -11,7 +10,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
-import io.stowage.model.table.TableManifest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -166,15 +164,7 @@ record CatalogTransaction(
     if (origin.appended().isEmpty()) {
       tables.copy(committed, privateKeyOf(name), number);
     } else {
-      TableManifest published = tables.manifest(committed).orElseThrow();
-      var renamed =
-          new TableManifest(published.table().named(name), published.files(), published.layouts());
-      tables.publish(
-          privateKeyOf(name),
-          TableChangeApplier.next(
-                  name, () -> renamed, () -> renamed, origin.appended().get(), number)
-              .orElseThrow(),
-          number);
+      tables.copyAndAppend(committed, privateKeyOf(name), origin.appended().get(), number);
     }
     workspace.put(
         draft.withOrigin(Optional.of(new Draft.Origin(origin.name(), latest, origin.appended()))));
@@ -189,10 +179,7 @@ record CatalogTransaction(
   Stream<DataFile> writtenFiles() {
     TableMetadataStore tables = objects.tables();
     return names().stream()
-        .flatMap(name -> tables.manifest(privateKeyOf(name)).stream())
-        .flatMap(manifest -> manifest.files().stream())
-        .flatMap(DataFile::storedFiles)
-        .filter(file -> file.id().attempt() > workspace.number)
+        .flatMap(name -> tables.filesWrittenAfter(privateKeyOf(name), workspace.number))
         .filter(file -> tables.tablesOf(file.id()).allMatch(this::isOwnKey));
   }
 

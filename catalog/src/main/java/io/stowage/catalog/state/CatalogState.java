@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.TableGrant;
@@ -12,6 +13,7 @@ import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -105,6 +107,8 @@ public final class CatalogState {
 
   private final Lock repairSearch = new ReentrantLock();
   private final Lock compactionSearch = new ReentrantLock();
+  private final Lock growthSearch = new ReentrantLock();
+  private final Lock partitionListing = new ReentrantLock();
   private volatile CatalogOriginState originState;
   private @Nullable ReplicaRepairFinder repairFinder;
   private @Nullable FragmentedTableFinder fragmentedTableFinder;
@@ -370,7 +374,8 @@ public final class CatalogState {
       case CatalogQuery.ListManifests(String after) -> manifests(after);
       case CatalogQuery.ListTables(String after, int limit) ->
           summaries(names.tableKeysAfter(after), limit);
-      case CatalogQuery.ListPartitions(String name) -> partitions(names.keyOf(name));
+      case CatalogQuery.ListPartitions(String name) ->
+          inTurn(partitionListing, Suppliers.ofInstance(partitions(names.keyOf(name))));
       case CatalogQuery.ListSecondLayouts(Optional<String> table) ->
           secondLayouts(
               table
@@ -407,11 +412,7 @@ public final class CatalogState {
               compactionSearch,
               () -> fragmentedTables(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE)));
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
-          overgrownTables.find(
-              tables.versionSets().values(),
-              key -> List.of(accessControl.ownerOf(key), accessControl.keeperOfBounds(key)),
-              nodes.topology().placement().slices(),
-              only);
+          inTurn(growthSearch, () -> overgrownTables(only));
       case CatalogQuery.FindRepairs(int limit, List<CopyRoute> failedRoutes) ->
           inTurn(repairSearch, () -> repairs(Math.clamp(limit, 0, MAX_REPAIRS), failedRoutes));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
@@ -575,6 +576,11 @@ public final class CatalogState {
     FragmentedTableFinder current = fragmentedTableFinder;
     List<TableVersionSet> versionSets = List.copyOf(tables.versionSets().values());
     return () -> current.find(versionSets, limit);
+  }
+
+  private synchronized Supplier<List<OvergrownTable>> overgrownTables(Optional<String> only) {
+    return overgrownTables.find(
+        tables.versionSets().values(), key -> List.of(accessControl.ownerOf(key), accessControl.keeperOfBounds(key)), nodes.topology().placement().slices(), only);
   }
 
   private static Supplier<Object> ready(Object reply) {

@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
@@ -35,7 +34,6 @@ import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.CommitConflictDetector;
 import io.stowage.catalog.table.ManifestPager;
-import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
@@ -460,14 +458,7 @@ final class JobCommandProcessor {
       return new CommitReply.TooFewReplicas(unsafe);
     }
     long version = sequence.last() + 1;
-    Optional<TableVersionSet> next =
-        TableChangeApplier.next(
-                name,
-                Suppliers.memoize(() -> tables.manifest(target).orElseThrow()),
-                () -> tables.pinnedManifest(target, attempt.number()),
-                change,
-                version)
-            .map(manifest -> tables.withPublished(target, manifest, version));
+    Optional<TableVersionSet> next = tables.withChange(target, attempt.number(), change, version);
     next.ifPresent(
         versions ->
             workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));

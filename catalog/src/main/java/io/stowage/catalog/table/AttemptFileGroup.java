@@ -59,6 +59,7 @@ public final class AttemptFileGroup {
   final Optional<Scheme> edges;
   final FileAttributeArrays columns;
   private final List<List<WorkerId>> holders;
+  private volatile long heapBytes = -1;
 
   AttemptFileGroup(
       long attempt,
@@ -110,9 +111,12 @@ public final class AttemptFileGroup {
 
   /** The heap that it takes, without its edges. */
   long heapBytes() {
-    return MetadataSize.OBJECT / 2
+    if (heapBytes < 0) {
+      heapBytes = MetadataSize.OBJECT / 2
         + (long) MetadataSize.FILE * size()
         + MetadataSize.sum(Set.copyOf(columns.subpartitions), MetadataSize::of);
+    }
+    return heapBytes;
   }
 
   public int size() {
@@ -163,22 +167,41 @@ public final class AttemptFileGroup {
    */
   DataFile file(int index, Layout layout) {
     DataFile file = file(index);
-    if (edges.isPresent()
-        && layout.partitioning() instanceof TablePartitioning.Unpartitioned(int partitions)) {
-      file =
-          file.unrouted(
-              (int) ((long) columns.first[index] * partitions / edges.get().partitions()));
+    if (edges.isPresent() && layout.partitioning() instanceof TablePartitioning.Unpartitioned) {
+      file = file.unrouted(slice(index, layout));
     }
     return layout.subpartitioning().isEmpty() && file.subpartition().isPresent()
         ? file.inSubpartition(Optional.empty())
         : file;
   }
 
+  /** The slice that a file is in, or its partition if the layout has no slices. */
+  int slice(int index, Layout layout) {
+    int first = columns.first[index];
+    if (edges.isEmpty()) {
+      return layout.partitioning() instanceof TablePartitioning.Partitioned ? 0 : first;
+    }
+    return switch (layout.partitioning()) {
+      case TablePartitioning.Partitioned partitioned ->
+          edges.get().interval(first).from().map(partitioned.slices()::partitionOf).orElse(0);
+      case TablePartitioning.Unpartitioned(int partitions) ->
+          (int) ((long) first * partitions / edges.get().partitions());
+      case TablePartitioning.Replicated _ -> 0;
+    };
+  }
+
+  /** The rows that a file was written with. */
+  long rows(int index) {
+    return columns.rows[index];
+  }
+
   /** The same files, with new holders at some positions. */
   AttemptFileGroup withHolders(Map<Integer, List<WorkerId>> changes) {
-    List<List<WorkerId>> changed = new ArrayList<>(holders);
+    List<List<WorkerId>> changed = changes.isEmpty() ? holders : new ArrayList<>(holders);
     changes.forEach((index, workers) -> changed.set(index, MetadataInterner.holders(workers)));
-    return new AttemptFileGroup(attempt, edges, columns, changed);
+    var next = new AttemptFileGroup(attempt, edges, columns, changed);
+    next.heapBytes = heapBytes;
+    return next;
   }
 
   /** The same files. Those without holders here get them from another table's group. */

@@ -60,7 +60,7 @@ public final class CommitConflictDetector {
       case TableChange.Rewrite rewrite ->
           table.layoutVersion() == rewrite.layoutVersion()
               && table.dataVersion() == rewrite.dataVersion()
-              && (!attempt.readsTarget() || stillHas(TablePart.WHOLE));
+              && (!attempt.readsTarget() || stillHasAll());
       case TableChange.AlterFields alter -> table.layoutVersion() == alter.layoutVersion();
       case TableChange.ChangeRows rows ->
           pinnedTable().dataVersion() == table.dataVersion()
@@ -72,10 +72,10 @@ public final class CommitConflictDetector {
       case TableChange.BuildLayout build ->
           hasSameLayout(table)
               && versionOf(table, build.name()).equals(build.replaces())
-              && stillHas(TablePart.WHOLE);
+              && stillHasAll();
       case TableChange.ExtendLayout extend ->
           versionOf(table, extend.name()).equals(OptionalLong.of(extend.rows().layoutVersion()))
-              && stillHas(new TablePart.Remainder(extend.name()));
+              && stillHasRemainder(extend.name());
       case TableChange.DropLayout drop -> table.findSecondLayout(drop.name()).isPresent();
     };
   }
@@ -84,23 +84,31 @@ public final class CommitConflictDetector {
     if (compact.secondLayout().filter(layout -> versionOf(table, layout).isEmpty()).isPresent()) {
       return false;
     }
-    TableManifest current = current();
+    TableManifest current = current(compact.replaced());
     return areUnchanged(compact.replaced(), compact.part())
         && current.layouts().values().stream()
             .noneMatch(layout -> SecondLayoutChanges.mixes(compact.replaced(), layout.remainder()));
   }
 
-  /** Whether every file that the attempt read of this part is still in it, and has lost no row. */
-  private boolean stillHas(TablePart part) {
-    return liveRows(current().part(part))
-        .entrySet()
-        .containsAll(liveRows(pinned().part(part)).entrySet());
+  /** Whether every file that the attempt read is still in the table, and has lost no row. */
+  private boolean stillHasAll() {
+    return stillHas(TablePart.WHOLE, tables.manifest(name).orElseThrow(), tables.pinnedManifest(name, attempt.number()));
+  }
+
+  /** Likewise, for the files that a layout did not cover. */
+  private boolean stillHasRemainder(String layout) {
+    List<FileId> read = TableExcerpt.remainder(tables.versionsOf(name), pinnedVersion(), layout).toList();
+    return stillHas(new TablePart.Remainder(layout), current(read), pinned(read));
+  }
+
+  private static boolean stillHas(TablePart part, TableManifest current, TableManifest pinned) {
+    return liveRows(current.part(part)).entrySet().containsAll(liveRows(pinned.part(part)).entrySet());
   }
 
   /** Whether these files are still in a part, and have lost no row since the attempt began. */
   private boolean areUnchanged(List<FileId> files, TablePart part) {
-    Map<FileId, Long> now = liveRows(current().part(part));
-    Map<FileId, Long> read = liveRows(pinned());
+    Map<FileId, Long> now = liveRows(current(files).part(part));
+    Map<FileId, Long> read = liveRows(pinned(files));
     return files.stream()
         .allMatch(
             file ->
@@ -113,8 +121,8 @@ public final class CommitConflictDetector {
     return manifest.files().stream().collect(Collectors.toMap(DataFile::id, DataFile::rows));
   }
 
-  private TableManifest pinned() {
-    return tables.pinnedManifest(name, attempt.number());
+  private TableManifest pinned(List<FileId> only) {
+    return TableExcerpt.of(tables.versionsOf(name), pinnedVersion(), only.stream()).manifest();
   }
 
   private boolean hasSameLayout(Table table) {
@@ -122,11 +130,16 @@ public final class CommitConflictDetector {
   }
 
   private Table pinnedTable() {
-    return tables.versionsOf(name).pinnedBy(attempt.number()).table();
+    return pinnedVersion().table();
   }
 
-  private TableManifest current() {
-    return tables.manifest(name).orElseThrow();
+  private TableVersion pinnedVersion() {
+    return tables.versionsOf(name).pinnedBy(attempt.number());
+  }
+
+  private TableManifest current(List<FileId> only) {
+    TableVersionSet versionSet = tables.versionsOf(name);
+    return TableExcerpt.of(versionSet, versionSet.current().orElseThrow(), only.stream()).manifest();
   }
 
   private static OptionalLong versionOf(Table table, String layout) {

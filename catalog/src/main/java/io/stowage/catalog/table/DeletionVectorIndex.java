@@ -18,7 +18,7 @@ import java.util.function.LongFunction;
  */
 record DeletionVectorIndex(Map<FileId, FileId> byDataFile, StoredFileSet files) {
   private static final DeletionVectorIndex EMPTY =
-      new DeletionVectorIndex(Map.of(), new StoredFileSet(Collections.emptySortedMap()));
+      new DeletionVectorIndex(Map.of(), StoredFileSet.EMPTY);
 
   static DeletionVectorIndex of(List<DataFile> dataFiles, LongFunction<AttemptFileGroup> groups) {
     Map<FileId, FileId> vectors = new LinkedHashMap<>();
@@ -49,5 +49,16 @@ record DeletionVectorIndex(Map<FileId, FileId> byDataFile, StoredFileSet files) 
     }
     AttemptFileGroup group = groups.apply(vector.attempt());
     return file.withDeletionVector(Optional.of(group.file(group.indexOf(vector))));
+  }
+
+  /** These vectors without those {@code before}, and with those {@code after}. */
+  DeletionVectorIndex replacing(DeletionVectorIndex before, DeletionVectorIndex after) {
+    if (before.byDataFile.equals(after.byDataFile)) {
+      return this;
+    }
+    Map<FileId, FileId> next = new LinkedHashMap<>(byDataFile);
+    before.byDataFile.keySet().forEach(next::remove);
+    next.putAll(after.byDataFile);
+    return new DeletionVectorIndex(Collections.unmodifiableMap(next), files.replacing(before.files, after.files));
   }
 }

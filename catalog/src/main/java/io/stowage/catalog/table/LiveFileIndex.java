@@ -83,8 +83,15 @@ final class LiveFileIndex {
 
   /** Updates the counts of replicas after an attempt's {@link #group} has changed. */
   void recount(Optional<AttemptFileGroup> before, Optional<AttemptFileGroup> after) {
-    before.ifPresent(group -> group.holderLists().forEach(this::uncount));
-    after.ifPresent(group -> group.holderLists().forEach(replicaCounts::addAll));
+    int files = before.or(() -> after).map(AttemptFileGroup::size).orElse(0);
+    for (int i = 0; i < files; i++) {
+      List<WorkerId> old = before.isPresent() ? before.get().holders(i) : List.of();
+      List<WorkerId> now = after.isPresent() ? after.get().holders(i) : List.of();
+      if (!old.equals(now)) {
+        uncount(old);
+        replicaCounts.addAll(now);
+      }
+    }
   }
 
   void uncount(List<WorkerId> holders) {

@@ -60,7 +60,8 @@ final class RowChangeApplier {
   private static TableManifest withFiles(
       TableManifest current, List<DataFile> files, long version) {
     Table table = current.table();
-    long rows = files.stream().mapToLong(DataFile::rows).sum();
+    long deleted = SecondLayoutChanges.rows(current.files()) - SecondLayoutChanges.rows(files);
+    long rows = table.statistics().rows() - deleted;
     List<FieldStatistics> statistics =
         table.statistics().fields().stream()
             .map(field -> field.afterDeleting(rows, table.statistics().rows()))

@@ -256,7 +256,7 @@ final class SecondLayoutChanges {
         "layout \"%s\" was not given the rows that were read for it".formatted(layout.name()));
   }
 
-  private static long rows(List<DataFile> files) {
+  static long rows(List<DataFile> files) {
     return files.stream().mapToLong(DataFile::rows).sum();
   }
 

@@ -1,7 +1,9 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Sets;
 import io.stowage.model.table.FileId;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -15,6 +17,8 @@ import java.util.stream.Stream;
  *     must not be modified afterwards.
  */
 record StoredFileSet(SortedMap<Long, BitSet> positions) {
+  static final StoredFileSet EMPTY = new StoredFileSet(Collections.emptySortedMap());
+
   static StoredFileSet of(Stream<FileId> files, LongFunction<AttemptFileGroup> groups) {
     SortedMap<Long, BitSet> positions = new TreeMap<>();
     files.forEach(
@@ -39,5 +43,38 @@ record StoredFileSet(SortedMap<Long, BitSet> positions) {
               AttemptFileGroup group = groups.apply(ofAttempt.getKey());
               return ofAttempt.getValue().stream().mapToObj(index -> mapping.apply(group, index));
             });
+  }
+
+  /** These files without those {@code before}, and with those {@code after}. */
+  StoredFileSet replacing(StoredFileSet before, StoredFileSet after) {
+    SortedMap<Long, BitSet> next = new TreeMap<>(positions);
+    for (long attempt : Sets.union(before.positions.keySet(), after.positions.keySet())) {
+      BitSet files = (BitSet) of(attempt).clone();
+      files.andNot(before.of(attempt));
+      files.or(after.of(attempt));
+      next.compute(attempt, (_, _) -> files.isEmpty() ? null : files);
+    }
+    return new StoredFileSet(next);
+  }
+
+  /** Those of a few other files that are in this set too. */
+  StoredFileSet among(StoredFileSet others) {
+    SortedMap<Long, BitSet> common = new TreeMap<>();
+    others.positions.forEach(
+        (attempt, theirs) -> {
+          BitSet files = (BitSet) theirs.clone();
+          files.and(of(attempt));
+          common.put(attempt, files);
+        });
+    return new StoredFileSet(common);
+  }
+
+  /** The files of the attempts after this number. */
+  StoredFileSet after(long number) {
+    return new StoredFileSet(new TreeMap<>(positions).tailMap(number, false));
+  }
+
+  private BitSet of(long attempt) {
+    return positions.getOrDefault(attempt, new BitSet());
   }
 }

@@ -13,7 +13,7 @@ public final class TableChangeApplier {
    * Returns a table after a change that does not conflict, or empty if it is dropped. Throws if the
    * change is not valid.
    *
-   * @param current the table as it is now, with all its second layouts
+   * @param current the table as it is now, with all its second layouts, or a {@link TableExcerpt}
    * @param read the table as the job pinned it. Only builds and refreshes of layouts ask for it.
    * @param version a number that no version has had
    */

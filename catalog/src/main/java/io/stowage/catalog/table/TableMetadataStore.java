@@ -1,9 +1,11 @@
 package io.stowage.catalog.table;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.model.table.DataFile;
@@ -26,10 +28,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -108,9 +110,16 @@ public final class TableMetadataStore {
             .filter(layout -> !layout.automatic())
             .map(layout -> version.filesOf(layout).files());
     return Stream.concat(Stream.of(version.files(), version.deletionVectors().files()), layouts)
-        .flatMap(versionSet::files)
-        .mapToLong(DataFile::size)
+        .mapToLong(versionSet::bytes)
         .sum();
+  }
+
+  /** A table's own files and deletion vectors, as far as attempts after this number wrote them. */
+  public Stream<DataFile> filesWrittenAfter(String key, long number) {
+    TableVersionSet versionSet = versionsOf(key);
+    return versionSet.current().stream()
+        .flatMap(version -> Stream.of(version.files(), version.deletionVectors().files()))
+        .flatMap(files -> versionSet.files(files.after(number)));
   }
 
   /** Returns the version of a table that an attempt has pinned, with all its second layouts. */
@@ -166,39 +175,77 @@ public final class TableMetadataStore {
     publish(key, withPublished(key, manifest, number));
   }
 
-  /** Stores what {@link #withPublished} has just returned. */
+  /** Stores what {@link #withChange} has just returned. */
   public void publish(String key, TableVersionSet next) {
     sizes.remove(key);
     store(key, next);
   }
 
-  /** What would be stored under the key if the manifest were published. It changes nothing. */
-  public TableVersionSet withPublished(String key, TableManifest manifest, long number) {
-    Table table = manifest.table();
+  /**
+   * What would be stored under the key after an attempt's change, which must not conflict. Empty if
+   * the table is dropped. It changes nothing.
+   */
+  public Optional<TableVersionSet> withChange(String key, long attempt, TableChange change, long number) {
+    TableVersionSet base = versionsOf(key);
+    if (TableExcerpt.sufficesFor(change)) {
+      return Optional.of(withSmallChange(key, key, () -> base.pinnedBy(attempt), change, number));
+    }
+    return TableChangeApplier.next(
+            StorageKeys.nameOf(key),
+            Suppliers.memoize(() -> manifest(key).orElseThrow()),
+            () -> pinnedManifest(key, attempt),
+            change,
+            number)
+        .map(manifest -> withPublished(key, manifest, number));
+  }
+
+  /** Like {@link #copy}, with rows appended whose files are live already. */
+  public void copyAndAppend(String from, String to, TableChange.Append rows, long number) {
+    publish(to, withSmallChange(from, to, versionsOf(from).current()::orElseThrow, rows, number));
+  }
+
+  private TableVersionSet withSmallChange(
+      String from, String to, Supplier<TableVersion> read, TableChange change, long number) {
+    TableVersionSet base = versionsOf(from);
+    String name = StorageKeys.nameOf(to);
+    TableVersion current = base.current().orElseThrow();
+    var excerpt = TableExcerpt.forChange(base, current.copiedAs(name, current.number()), change);
+    TableManifest changed =
+        TableChangeApplier.next(
+                name,
+                excerpt::manifest,
+                () -> TableExcerpt.forChange(base, read.get(), change).manifest(),
+                change,
+                number)
+            .orElseThrow();
+    List<AttemptFileGroup> written = newGroupsOfAllParts(changed);
+    TableVersionSet known = withGroupsOf(from, changed, written);
+    return withVersion(
+        to, excerpt.completed(TableVersion.of(changed, number, known::group), change, known::group), written);
+  }
+
+  private TableVersionSet withPublished(String key, TableManifest manifest, long number) {
+    List<AttemptFileGroup> written = newGroupsOfAllParts(manifest);
+    return withVersion(key, TableVersion.of(manifest, number, withGroupsOf(key, manifest, written)::group), written);
+  }
+
+  private TableVersionSet withGroupsOf(String key, TableManifest manifest, List<AttemptFileGroup> written) {
+    return versionsOf(key)
+        .with(written)
+        .with(sharedGroups(key, manifest.allFiles().map(file -> file.id().attempt())));
+  }
+
+  private TableVersionSet withVersion(String key, TableVersion version, List<AttemptFileGroup> written) {
+    List<AttemptFileGroup> shared = sharedGroups(key, version.attempts());
+    return withCurrent(versionsOf(key).with(written).with(shared), version, !shared.isEmpty());
+  }
+
+  private List<AttemptFileGroup> newGroupsOfAllParts(TableManifest manifest) {
     List<AttemptFileGroup> written = new ArrayList<>(newGroups(manifest));
-    for (SecondLayout layout : table.secondLayouts()) {
+    for (SecondLayout layout : manifest.table().secondLayouts()) {
       written.addAll(newGroups(manifest.part(new TablePart.InLayout(layout.name()))));
     }
-    List<AttemptFileGroup> shared =
-        sharedGroups(key, manifest.allFiles().map(file -> file.id().attempt()));
-    TableVersionSet versionSet = versionsOf(key).with(written).with(shared);
-    Function<List<DataFile>, StoredFileSet> asSet =
-        files -> StoredFileSet.of(files.stream().map(DataFile::id), versionSet::group);
-    Map<String, TableVersion.LayoutFileSets> layouts =
-        Maps.transformValues(
-            manifest.layouts(),
-            layout ->
-                new TableVersion.LayoutFileSets(
-                    asSet.apply(layout.files()),
-                    StoredFileSet.of(layout.remainder().stream(), versionSet::group)));
-    TableVersion version =
-        new TableVersion(
-            table,
-            number,
-            asSet.apply(manifest.files()),
-            DeletionVectorIndex.of(manifest.files(), versionSet::group),
-            layouts);
-    return withCurrent(versionSet, version, !shared.isEmpty());
+    return written;
   }
 
   /**
@@ -208,9 +255,7 @@ public final class TableMetadataStore {
   public void copy(String from, String to, long number) {
     TableVersion version =
         versionsOf(from).current().orElseThrow().copiedAs(StorageKeys.nameOf(to), number);
-    Stream<Long> attempts =
-        version.allFiles().flatMap(files -> files.positions().keySet().stream());
-    publish(to, withCurrent(versionsOf(to).with(sharedGroups(to, attempts)), version, true));
+    publish(to, withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true));
   }
 
   /** The groups of those attempts whose files another table has too. */

@@ -24,21 +24,21 @@ public final class TableSummaryBuilder {
   public static TableSummary table(
       TableVersionSet versionSet, String owner, ClusterTopology topology) {
     TableVersion version = versionSet.current().orElseThrow();
-    List<DataFile> files = versionSet.dataFiles(version).flatMap(DataFile::storedFiles).toList();
     int wanted = topology.spares(List.of(), Copyset.COPIES).size();
     Map<List<WorkerId>, Long> bytesByHolders =
-        files.stream()
+        versionSet.dataFiles(version).flatMap(DataFile::storedFiles)
             .collect(
                 Collectors.groupingBy(DataFile::holders, Collectors.summingLong(DataFile::size)));
-    int minCopies = files.isEmpty() ? wanted : Integer.MAX_VALUE;
+    int minCopies = bytesByHolders.isEmpty() ? wanted : Integer.MAX_VALUE;
     long pending = 0;
     for (var group : bytesByHolders.entrySet()) {
       int copies = topology.liveMachines(group.getKey()).size();
       minCopies = Math.min(minCopies, copies);
       pending += Math.max(0, wanted - copies) * group.getValue();
     }
+    long bytes = bytesByHolders.values().stream().mapToLong(Long::longValue).sum();
     return new TableSummary(
-        version.table(), owner, files.stream().mapToLong(DataFile::size).sum(), minCopies, pending);
+        version.table(), owner, bytes, minCopies, pending);
   }
 
   public static List<SecondLayoutSummary> secondLayouts(
@@ -61,7 +61,7 @@ public final class TableSummaryBuilder {
         version.table().name(),
         layout.asTable(version.table()).fields(),
         layout,
-        versionSet.files(files).mapToLong(DataFile::size).sum(),
+        versionSet.bytes(files),
         versionSet
             .holderLists(files)
             .mapToInt(holders -> topology.liveMachines(holders).size())

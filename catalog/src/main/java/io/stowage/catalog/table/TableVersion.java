@@ -1,12 +1,18 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Maps;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** One state of a table, with its own files and those of its second layouts. It is immutable. */
@@ -16,7 +22,12 @@ public final class TableVersion {
    *
    * @param remainder the table's own files whose rows the layout does not cover
    */
-  record LayoutFileSets(StoredFileSet files, StoredFileSet remainder) {}
+  record LayoutFileSets(StoredFileSet files, StoredFileSet remainder) {
+    LayoutFileSets replacing(LayoutFileSets before, LayoutFileSets after) {
+      return new LayoutFileSets(
+          files.replacing(before.files, after.files), remainder.replacing(before.remainder, after.remainder));
+    }
+  }
 
   private final Table table;
   private final long number;
@@ -35,6 +46,31 @@ public final class TableVersion {
     this.files = files;
     this.deletionVectors = deletionVectors;
     this.layouts = layouts.isEmpty() ? Collections.emptySortedMap() : new TreeMap<>(layouts);
+  }
+
+  static TableVersion of(TableManifest manifest, long number, LongFunction<AttemptFileGroup> groups) {
+    Function<List<DataFile>, StoredFileSet> asSet =
+        files -> StoredFileSet.of(files.stream().map(DataFile::id), groups);
+    return new TableVersion(
+        manifest.table(),
+        number,
+        asSet.apply(manifest.files()),
+        DeletionVectorIndex.of(manifest.files(), groups),
+        Maps.transformValues(
+            manifest.layouts(),
+            layout ->
+                new LayoutFileSets(
+                    asSet.apply(layout.files()), StoredFileSet.of(layout.remainder().stream(), groups))));
+  }
+
+  /** The same with only some of its files, for listing those. The counts are still of all. */
+  TableVersion restrictedTo(StoredFileSet wanted) {
+    return new TableVersion(
+        table,
+        number,
+        files.among(wanted),
+        deletionVectors,
+        Maps.transformValues(layouts, layout -> new LayoutFileSets(layout.files.among(wanted), layout.remainder)));
   }
 
   /** The table, with all its second layouts, whether or not they can be read just now. */
@@ -84,6 +120,11 @@ public final class TableVersion {
     return Stream.concat(
         Stream.of(files, deletionVectors.files()),
         layouts.values().stream().map(LayoutFileSets::files));
+  }
+
+  /** The attempts that wrote its files, some of them more than once. */
+  Stream<Long> attempts() {
+    return allFiles().flatMap(set -> set.positions().keySet().stream());
   }
 
   boolean has(long attempt, int index) {

@@ -88,6 +88,10 @@ public final class TableVersionSet {
         .map(file -> version.deletionVectors().attach(file, this::group));
   }
 
+  long bytes(StoredFileSet files) {
+    return files.map(this::group, (group, index) -> group.columns.sizes()[index]).mapToLong(Long::longValue).sum();
+  }
+
   /** The distinct lists of workers that hold these files. */
   Stream<List<WorkerId>> holderLists(StoredFileSet files) {
     return files.map(this::group, AttemptFileGroup::holders).distinct();
@@ -125,6 +129,11 @@ public final class TableVersionSet {
 
   AttemptFileGroup group(long attempt) {
     return Objects.requireNonNull(groups.get(attempt));
+  }
+
+  /** Whether the file has a position in one of its groups. */
+  boolean knows(FileId file) {
+    return groups.containsKey(file.attempt()) && group(file.attempt()).indexOf(file) >= 0;
   }
 
   Map<Long, AttemptFileGroup> groups() {
@@ -203,9 +212,13 @@ public final class TableVersionSet {
           for (int i = positions.nextClearBit(0);
               i < group.size();
               i = positions.nextClearBit(i + 1)) {
-            unheld.put(i, List.of());
+            if (!group.holders(i).isEmpty()) {
+              unheld.put(i, List.of());
+            }
           }
-          remaining.put(attempt, unheld.isEmpty() ? group : group.withHolders(unheld));
+          // Any group with a gap is made anew, which the store takes for a hint of garbage.
+          boolean isWhole = positions.nextClearBit(0) >= group.size();
+          remaining.put(attempt, isWhole ? group : group.withHolders(unheld));
         });
     return new TableVersionSet(current, retired, remaining);
   }

@@ -2,7 +2,6 @@ package io.stowage.catalog.state;
 
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
@@ -122,16 +121,12 @@ class LargeManifestTest {
         .isEqualTo(all.subList(10, all.size()));
   }
 
-  /**
-   * Expected to fail: see journal/bugs/replica-large-table-stalls-catalog.md. Allocation stands in
-   * for the time in which the catalog answers nobody. Once it holds, keep only the inner assertion.
-   */
+  /** Allocation stands in for the time in which the catalog answers nobody. */
   @Test
-  void aSmallDeleteStillWalksItsWholeTable() {
+  void aSmallDeleteDoesNotWalkItsWholeTable() {
     long small = bytesAllocatedToDropOneFile(100);
     long large = bytesAllocatedToDropOneFile(50_000);
-    assertThatThrownBy(() -> assertThat(large).isLessThan(small + 50_000 * 20))
-        .isInstanceOf(AssertionError.class);
+    assertThat(large).isLessThan(small + 50_000 * 20);
   }
 
   private static long bytesAllocatedToDropOneFile(int count) {

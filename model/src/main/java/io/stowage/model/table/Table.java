@@ -59,6 +59,10 @@ public record Table(
         name, fields, other, layoutVersion, dataVersion, uniqueKeys, statistics, secondLayouts);
   }
 
+  public Table withStatistics(TableStatistics other) {
+    return new Table(name, fields, layout, layoutVersion, dataVersion, uniqueKeys, other, secondLayouts);
+  }
+
   public Table withUniqueKeys(List<List<Integer>> others) {
     return new Table(
         name, fields, layout, layoutVersion, dataVersion, others, statistics, secondLayouts);

@@ -1,0 +1,134 @@
+package io.stowage.catalog.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A change must make the same of an excerpt as older members make of the whole manifest. */
+class TableExcerptTest {
+  private static final Scheme SCHEME = Scheme.hash(List.of(DataType.BIGINT), 3);
+  private static final Layout LAYOUT = CatalogTestDriver.partitioned(SCHEME);
+
+  private final Random random = new Random(1);
+  private final List<Long> losses = new ArrayList<>();
+  private final List<Long> expectedLosses = new ArrayList<>();
+  private final TableMetadataStore tables = new TableMetadataStore(Map.of(), losses::add);
+  private final TableMetadataStore expected = new TableMetadataStore(Map.of(), expectedLosses::add);
+  private long attempt = 1;
+  private int task;
+
+  @Test
+  void randomChangesGiveTheSameTables() {
+    apply(new TableChange.Create(CatalogTestDriver.contents(LAYOUT, List.of())));
+    for (int step = 0; step < 2000; step++) {
+      apply(randomChange(manifest()));
+    }
+  }
+
+  private TableManifest manifest() {
+    return expected.manifest("t").orElseThrow();
+  }
+
+  private void apply(TableChange change) {
+    long number = attempt + 1;
+    TableManifest whole =
+        TableChangeApplier.next("t", this::manifest, this::manifest, change, number).orElseThrow();
+    expected.publish("t", whole, number);
+    tables.publish("t", tables.withChange("t", attempt, change, number).orElseThrow());
+    attempt += 2;
+
+    assertThat(tables.manifest("t")).as("after %s", change).contains(manifest());
+    assertThat(tables.heapBytes()).isEqualTo(expected.heapBytes());
+    assertThat(tables.replicaCounts()).isEqualTo(expected.replicaCounts());
+    assertThat(losses.equals(expectedLosses)).isTrue();
+  }
+
+  private TableChange randomChange(TableManifest now) {
+    Table table = now.table();
+    String name = "l" + random.nextInt(2);
+    Optional<SecondLayout> layout = table.findSecondLayout(name);
+    int choice = random.nextInt(40);
+    if (choice < 12) {
+      return append(table, someFiles());
+    } else if (choice < 17) {
+      return changeRows(now);
+    } else if (choice < 25) {
+      return compact(now, Optional.empty());
+    } else if (choice < 26) {
+      return new TableChange.Truncate();
+    } else if (layout.isEmpty()) {
+      return new TableChange.BuildLayout(
+          name, OptionalLong.empty(), List.of(0), List.of(Value.NULL), false,
+          CatalogTestDriver.contents(LAYOUT, copiesOf(now.files())), Optional.empty());
+    } else if (choice < 33) {
+      return new TableChange.ExtendLayout(
+          name, append(layout.get().asTable(table), copiesOf(now.part(new TablePart.Remainder(name)).files())));
+    }
+    return choice < 38 ? compact(now, Optional.of(name)) : new TableChange.DropLayout(name);
+  }
+
+  private static TableChange.Append append(Table table, List<DataFile> files) {
+    return new TableChange.Append(
+        table.layoutVersion(), LAYOUT, List.of(List.of(0)), CatalogTestDriver.statistics(0, 9), files);
+  }
+
+  private TableChange changeRows(TableManifest now) {
+    List<TableChange.ChangeRows.Deletion> deletions = new ArrayList<>();
+    List<FileId> dropped = new ArrayList<>();
+    for (DataFile file : now.files()) {
+      int choice = random.nextInt(8);
+      if (choice == 0) {
+        dropped.add(file.id());
+      } else if (choice == 1 && file.rows() > 1) {
+        deletions.add(new TableChange.ChangeRows.Deletion(file.id(), file(file.interval(), file.deletedRows() + 1)));
+      }
+    }
+    return new TableChange.ChangeRows(
+        append(now.table(), someFiles()), deletions, dropped, List.of(), List.of(Privilege.DELETE));
+  }
+
+  private TableChange compact(TableManifest now, Optional<String> layout) {
+    RoutingInterval interval = SCHEME.interval(random.nextInt(3));
+    List<DataFile> replaced =
+        now.part(TablePart.filesOf(layout)).files().stream()
+            .filter(file -> file.interval().equals(interval) && random.nextBoolean())
+            .toList();
+    return new TableChange.Compact(
+        layout,
+        replaced.stream().map(DataFile::id).toList(),
+        replaced.isEmpty() ? List.of() : List.of(file(interval, SecondLayoutChanges.rows(replaced))));
+  }
+
+  private List<DataFile> someFiles() {
+    return random.ints(random.nextInt(4), 0, 3).mapToObj(i -> file(SCHEME.interval(i), 1 + random.nextInt(9))).toList();
+  }
+
+  private List<DataFile> copiesOf(List<DataFile> files) {
+    return files.stream().map(file -> file(file.interval(), file.rows())).toList();
+  }
+
+  private DataFile file(RoutingInterval interval, long rows) {
+    return new DataFile(
+        new FileId(attempt, task++, 0), interval, 0, rows, 100, 0, List.of(CatalogTestDriver.w(random.nextInt(3))));
+  }
+}

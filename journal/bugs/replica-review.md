@@ -5,8 +5,7 @@ three workers were then replaced and drained while one session deleted rows and 
 files removed. No statement failed, and the restored backup had every row, also after `catalog resume`.
 
 **Only read.** The lock on a worker's folder, routes that fail, the pages of manifests, commits and inventories with a change of leader between two, two
-backups at once, and the guards for cluster version 4. Nothing was found there. A coordinator's folder is still not locked: a second coordinator on it
-deletes the input of running COPYs, which touches no table's files.
+backups at once, and the guards for cluster version 4. Nothing was found there. [A coordinator's folder was not locked](replica-shared-coordinator-folder.md).
 
 **Changed tests.** `SecondLayoutCatalogTest.repairKeepsALayoutOnTheFirstTwoMembersOfItsCopysetThatServe` is as strict as before: only the date of its report
 changed, and a new test checks that the old date is refused. The other changes follow signatures. No guarantee is weaker.

@@ -23,6 +23,7 @@ import io.stowage.model.access.LoginAccount;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.disk.FolderLock;
 import io.stowage.protocol.dispatch.NativeEngine;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.link.CoordinatorApi;
@@ -52,6 +53,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
   private final RpcTransport transport;
   private final Catalog catalog;
+  private final FolderLock lock;
   private final LoginAccountLookup logins;
   private final ClusterMembership membership;
   private final NativeEngine engine;
@@ -69,7 +71,8 @@ public final class CoordinatorNode implements AutoCloseable {
     }
   }
 
-  private CoordinatorNode(CoordinatorConfig config) {
+  private CoordinatorNode(CoordinatorConfig config, FolderLock lock) {
+    this.lock = lock;
     JoinedCatalogIdentityFile joined =
         JoinedCatalogIdentityFile.in(config.data(), config.secrets().clusterId());
     transport = new RpcTransport(config.secrets());
@@ -99,9 +102,16 @@ public final class CoordinatorNode implements AutoCloseable {
   /** Likewise, with engines besides the native one, by the names that {@code SET engine} takes. */
   public static CoordinatorNode start(
       CoordinatorConfig config, Map<String, ExecutionEngine> otherEngines) {
-    CoordinatorNode node = new CoordinatorNode(config);
-    Thread.ofVirtual().name("joining").start(() -> node.join(config, otherEngines));
-    return node;
+    // A second coordinator on the folder would delete the input of the first one's COPYs.
+    FolderLock lock = FolderLock.take(config.data(), "coordinator");
+    try {
+      CoordinatorNode node = new CoordinatorNode(config, lock);
+      Thread.ofVirtual().name("joining").start(() -> node.join(config, otherEngines));
+      return node;
+    } catch (RuntimeException e) {
+      lock.close();
+      throw e;
+    }
   }
 
   /** Where it listens for other nodes. */
@@ -262,5 +272,6 @@ public final class CoordinatorNode implements AutoCloseable {
     engine.close();
     membership.close();
     transport.close();
+    lock.close();
   }
 }

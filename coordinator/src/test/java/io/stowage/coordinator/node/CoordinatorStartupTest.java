@@ -20,10 +20,26 @@ final class CoordinatorStartupTest {
 
   @Test
   void withoutTheCatalogItDoesNotClaimThatNothingWasPublished() {
+    try (CoordinatorNode node = start()) {
+      assertThatThrownBy(() -> node.session(UserIdentity.ADMIN))
+          .isInstanceOfSatisfying(
+              StowageException.class,
+              error -> assertThat(error.state()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
+    }
+  }
+
+  @Test
+  void aFolderHasOneCoordinatorAtATime() {
+    try (var _ = start()) {
+      assertThatThrownBy(() -> start().close()).hasMessageContaining("another coordinator is using");
+    }
+    start().close();
+  }
+
+  private CoordinatorNode start() {
     NodeAddress any = NodeAddress.loopback(0);
     List<NodeAddress> absentCatalog = List.of(NodeAddress.loopback(1));
-    try (CoordinatorNode node =
-        CoordinatorNode.start(
+    return CoordinatorNode.start(
             new CoordinatorConfig(
                 "c",
                 any,
@@ -34,11 +50,6 @@ final class CoordinatorStartupTest {
                 ClusterSecrets.generate(),
                 1,
                 Duration.ofHours(1),
-                SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT))) {
-      assertThatThrownBy(() -> node.session(UserIdentity.ADMIN))
-          .isInstanceOfSatisfying(
-              StowageException.class,
-              error -> assertThat(error.state()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
-    }
+                SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT));
   }
 }

@@ -1,0 +1,11 @@
+# A second coordinator could be started on the folder of a running one
+
+**Scripts.** None. A review read it from the code.
+
+**How it showed.** It then deletes the spooled input of the first one's COPYs, as the leftovers of a crash.
+
+**Cause.** Only workers and catalog members locked their folders.
+
+**Fix.** `CoordinatorNode` takes a `FolderLock` before it reads anything.
+
+**Test.** `CoordinatorStartupTest.aFolderHasOneCoordinatorAtATime`.

@@ -6,9 +6,9 @@
 
 **Cause.** Names had no limit, and nothing counted the memory of a table's definition.
 
-**Fix.** The lexer refuses a name of more than 1,024 characters with 54000. Names that come another way, such as from a file, count towards [the
+**Fix.** A session refuses a new name of more than 1,024 characters with 54000. Names that come another way, such as from a file, count towards [the
 catalog's limits](limits-metadata-kills-catalog.md).
 
 **Test.** `HostileClientTest.namesAreLimited`, and `CatalogMemoryLimitTest.oneDefinitionIsLimited`.
 
-**Cost.** An object that was given a longer name before can be reached only through `*` or CASCADE.
+**Cost.** None is left: [objects that have longer names already](limits-old-long-names.md) can be called by them.

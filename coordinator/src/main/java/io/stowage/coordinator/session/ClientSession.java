@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -235,7 +236,9 @@ public final class ClientSession implements AutoCloseable {
     try {
       reserveMemoryFor(text);
       long start = System.nanoTime();
-      List<SqlStatement> statements = timeZone().apply(() -> StatementParser.parseLazily(text));
+      TokenCursor tokens = TokenCursor.of(text);
+      requireExisting(NameLengthLimit.longNamesIn(tokens));
+      List<SqlStatement> statements = timeZone().apply(() -> StatementParser.parseLazily(tokens));
       if (!(isOneWrite(statements) && executor.isCrowded() && !PasswordHashing.mayBeIn(text))) {
         statements.forEach(StatementParser::check);
       }
@@ -550,6 +553,20 @@ public final class ClientSession implements AutoCloseable {
       return cancellation.polled(() -> work.apply(cancellation));
     } finally {
       entry.end();
+    }
+  }
+
+  private void requireExisting(Set<String> longNames) {
+    if (longNames.isEmpty()) {
+      return;
+    }
+    Optional<StowageException> refusal =
+        cancellable(
+            cancellation ->
+                executor.withListing(
+                    settings.forJob(user), cancellation, listing -> NameLengthLimit.refusalOf(longNames, listing)));
+    if (refusal.isPresent()) {
+      throw refusal.get();
     }
   }
 

@@ -48,6 +48,24 @@ class HostileClientTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void anObjectThatHasALongerNameAlreadyCanBeCalledByIt() {
+    String name = "y".repeat(5000);
+    // An earlier release did not check the names in a text.
+    for (SqlStatement old :
+        StatementParser.parse(
+            "CREATE SCHEMA s%s; CREATE TABLE s%1$s.t%1$s (c%1$s int); CREATE VIEW v AS SELECT c%1$s AS k FROM s%1$s.t%1$s a%1$s".formatted(name))) {
+      var _ = client.session().execute(old, List.of());
+    }
+
+    client.run("INSERT INTO s%s.t%1$s (c%1$s) VALUES (7)".formatted(name));
+    assertThat(client.run("SELECT k FROM v")).isEqualTo("7");
+    assertThat(client.error("ALTER TABLE s%s.t%1$s RENAME TO u%1$s".formatted(name))).startsWith("54000");
+    client.run("ALTER TABLE s%s.t%1$s RENAME c%1$s TO c".formatted(name));
+    assertThat(client.run("SELECT c FROM s%s.t%1$s".formatted(name))).isEqualTo("7");
+    assertThat(client.run("DROP SCHEMA s%s CASCADE".formatted(name))).isEqualTo("DROP SCHEMA");
+  }
+
+  @Test
   void aTimeoutEndsBindingOutsideAJob() {
     client.run("SET statement_timeout = '200ms'");
     SqlStatement select = client.session().parse(SLOW_LIMIT).getFirst();

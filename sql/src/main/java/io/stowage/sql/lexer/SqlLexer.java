@@ -26,9 +26,6 @@ final class SqlLexer {
    */
   static final long MOST_TOKENS = Math.max(200_000, Runtime.getRuntime().maxMemory() / 2048);
 
-  /** Names are kept in many places, by the catalog and by sessions. PostgreSQL cuts them at 63. */
-  private static final int MOST_NAME_CHARACTERS = 1024;
-
   private final String source;
   private int start;
   private int next;
@@ -128,7 +125,7 @@ final class SqlLexer {
       folded.append(c < 0x80 ? Character.toLowerCase(c) : c);
       next++;
     }
-    return name(Kind.WORD, folded);
+    return token(Kind.WORD, folded.toString());
   }
 
   private SqlToken number() {
@@ -165,17 +162,7 @@ final class SqlLexer {
     if (name.isEmpty()) {
       throw error("a quoted name must not be empty");
     }
-    return name(Kind.QUOTED_NAME, name);
-  }
-
-  private SqlToken name(Kind kind, StringBuilder name) {
-    if (name.length() > MOST_NAME_CHARACTERS) {
-      throw new StowageException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the name \"%.20s...\" has more than %d characters; shorten it"
-              .formatted(name, MOST_NAME_CHARACTERS));
-    }
-    return token(kind, name.toString());
+    return token(Kind.QUOTED_NAME, name.toString());
   }
 
   private SqlToken string(boolean escapes) {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A cursor over tokens. The last one only marks their end, and is never passed. */
 public final class TokenCursor {
@@ -28,6 +29,11 @@ public final class TokenCursor {
   /** The words and symbols in a text, up to its first error. None of them is kept. */
   public static long countTokens(String text) {
     return SqlLexer.count(text);
+  }
+
+  /** All its tokens, whether or not they have been taken. */
+  public Stream<SqlToken> all() {
+    return tokens.stream();
   }
 
   public SqlToken peek() {

@@ -51,7 +51,10 @@ public final class StatementParser {
 
   /** As {@link #parse}, but much cheaper: a query is left unparsed until it is first used. */
   public static List<SqlStatement> parseLazily(String text) {
-    TokenCursor script = TokenCursor.of(text);
+    return parseLazily(TokenCursor.of(text));
+  }
+
+  public static List<SqlStatement> parseLazily(TokenCursor script) {
     List<SqlStatement> statements = new ArrayList<>();
     do {
       List<SqlToken> tokens = script.takeUntil(token -> token.is(";"));

@@ -10,6 +10,9 @@ tasks on one thread.
 **Fix.** One user may hold four of twelve places, and `admin` has places of its own. A worker runs up to twelve such queries at once, each on one
 thread. Jobs of the HTTP API are now in `pg_stat_activity`, so `pg_cancel_backend` reaches whatever is not in `system.jobs`.
 
-**Test.** `HostileClientTest.oneUserCannotTakeAllPlacesForLookups` and `TaskSlotPoolTest.aSideQueryRunsWhileOthersHaveTasksThatDoNotEnd`.
+Three users together could still take all twelve, on the coordinator and on the worker, where even `admin` then waited. So there are twenty more places, only for users
+who have none, and a worker runs up to 96 such queries.
+
+**Test.** `HostileClientTest.aFewUsersCannotTakeAllPlacesForLookups` and `TaskSlotPoolTest.aSideQueryRunsWhileOthersHaveTasksThatDoNotEnd`.
 
 **Cost.** One user's fifth query of system tables waits for one of the first four. Several long ones take processor time from a worker's jobs.

@@ -24,7 +24,7 @@ public final class AdmissionQueue {
   private static final double LONG_WAIT_NANOS = 1e9;
 
   private final int maxQueued;
-  private final int maxRunningPerUser;
+  private final PlaceRule placeRule;
   private final LongSupplier nanoClock;
   private final Map<String, UserQueue> userQueues = new HashMap<>();
   private int capacity;
@@ -36,16 +36,21 @@ public final class AdmissionQueue {
   private double typicalNanos;
 
   public AdmissionQueue(int capacity, int maxQueued, LongSupplier nanoClock) {
-    this(capacity, Integer.MAX_VALUE, maxQueued, nanoClock);
+    this(capacity, (_, _) -> true, maxQueued, nanoClock);
   }
 
   /** A queue in which no user can take all places, however long that user's work runs. */
   public AdmissionQueue(
-      int capacity, int maxRunningPerUser, int maxQueued, LongSupplier nanoClock) {
-    this.maxRunningPerUser = maxRunningPerUser;
+      int capacity, PlaceRule placeRule, int maxQueued, LongSupplier nanoClock) {
+    this.placeRule = placeRule;
     this.capacity = capacity;
     this.maxQueued = maxQueued;
     this.nanoClock = nanoClock;
+  }
+
+  /** Whether a user may take a free place, given the places that are taken. */
+  public interface PlaceRule {
+    boolean mayTake(int takenByUser, int takenByAll);
   }
 
   /** One user's jobs. */
@@ -126,7 +131,7 @@ public final class AdmissionQueue {
    * Queues a job. Throws SQLSTATE 53000 if the queue is full and this user has a fair share of it.
    */
   public synchronized Ticket enter(String user) {
-    if (isFull()) {
+    if (isFull() || (queued >= maxQueued && !mayTakePlace(user))) {
       UserQueue own = userQueues.get(user);
       int share = own == null ? 1 : own.waiting.size() + 1;
       UserQueue longest =
@@ -158,6 +163,11 @@ public final class AdmissionQueue {
 
   public synchronized int queuedJobs() {
     return queued;
+  }
+
+  private boolean mayTakePlace(String user) {
+    UserQueue own = userQueues.get(user);
+    return placeRule.mayTake(own == null ? 0 : own.running, running);
   }
 
   private boolean isFull() {
@@ -192,7 +202,7 @@ public final class AdmissionQueue {
           userQueues.values().stream()
               .filter(
                   userQueue ->
-                      !userQueue.waiting.isEmpty() && userQueue.running < maxRunningPerUser)
+                      !userQueue.waiting.isEmpty() && placeRule.mayTake(userQueue.running, running))
               .min(
                   Comparator.<UserQueue>comparingInt(
                           userQueue ->

@@ -64,6 +64,10 @@ import java.util.function.Function;
 public final class JobService implements StatementExecutor, AutoCloseable {
   private static final int MOST_LOOKUPS = 12;
   private static final int MOST_LOOKUPS_OF_ONE_USER = 4;
+
+  /** These places are only for users who have no other, so that a few users cannot take all. */
+  private static final int SPARE_LOOKUPS = 20;
+
   private static final int MOST_WAITING_LOOKUPS = 1000;
   private static final Duration LARGE_READ_PATIENCE = Duration.ofMinutes(1);
 
@@ -76,7 +80,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   /** For what the coordinator computes outside any job: queries of system tables. */
   private final AdmissionQueue lookups =
       new AdmissionQueue(
-          MOST_LOOKUPS, MOST_LOOKUPS_OF_ONE_USER, MOST_WAITING_LOOKUPS, System::nanoTime);
+          MOST_LOOKUPS + SPARE_LOOKUPS,
+(own, all) -> own == 0 || (own < MOST_LOOKUPS_OF_ONE_USER && all < MOST_LOOKUPS), MOST_WAITING_LOOKUPS, System::nanoTime);
 
   /** The admin waits for no other user, and so can always find and end what they run. */
   private final AdmissionQueue adminLookups =

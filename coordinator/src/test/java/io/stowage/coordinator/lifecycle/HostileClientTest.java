@@ -30,6 +30,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one client can make a coordinator hold or compute. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -74,13 +76,12 @@ class HostileClientTest extends InMemoryClusterTestBase {
     assertThat(client.error("CREATE VIEW v AS " + SLOW_LIMIT)).startsWith("57014");
   }
 
-  @Test
-  void oneUserCannotTakeAllPlacesForLookups() throws InterruptedException {
-
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aFewUsersCannotTakeAllPlacesForLookups(int users) throws InterruptedException {
     CompletableFuture<Boolean> finish = new CompletableFuture<>();
-    JobSettings hostile = JobSettings.defaultsFor(new UserIdentity("mal", 1));
-
     for (int i = 0; i < 20; i++) {
+      JobSettings hostile = JobSettings.defaultsFor(new UserIdentity("mal" + i % users, 1));
       Thread lookup =
           Thread.startVirtualThread(
               () -> {

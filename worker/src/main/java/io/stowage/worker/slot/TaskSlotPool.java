@@ -33,8 +33,8 @@ public final class TaskSlotPool implements AutoCloseable {
    */
   private static final long STACK_BYTES = 16 << 20;
 
-  /** More than one user may run through two coordinators. */
-  private static final int SIDE_QUERIES = 12;
+  /** More than two coordinators admit. Only those that are used take memory. */
+  private static final int SIDE_QUERIES = 96;
 
   private final ThreadPoolExecutor jobs;
   private final ThreadPoolExecutor sideQueries;

@@ -28,9 +28,9 @@ class TaskSlotPoolTest {
     long first = ExecutionEngine.FIRST_UNLISTED_ATTEMPT;
     try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
       for (int task = 0; task < 100; task++) {
-        slots.of(first + task % 8).execute(release::join);
+        slots.of(first + task % 44).execute(release::join);
       }
-      assertThat(CompletableFuture.runAsync(() -> {}, slots.of(first + 8)))
+      assertThat(CompletableFuture.runAsync(() -> {}, slots.of(first + 44)))
           .succeedsWithin(Duration.ofSeconds(30));
       release.complete(null);
     }

@@ -71,6 +71,9 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   private static final int MOST_WAITING_LOOKUPS = 1000;
   private static final Duration LARGE_READ_PATIENCE = Duration.ofMinutes(1);
 
+  /** Rows take up to six times what they weigh, so this is an eighth of the heap. */
+  private static final long LARGE_READ_ROOM_BYTES = Runtime.getRuntime().maxMemory() / 48;
+
   private final RetryingCatalog catalog;
   private final CoordinatorContext context;
   private final Path spools;
@@ -119,7 +122,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             clusterView,
             Map.copyOf(engines),
             new MemoryAdmissionController(capacity),
-            new SystemTableReadLimiter(LARGE_READ_PATIENCE),
+            new SystemTableReadLimiter(LARGE_READ_PATIENCE, LARGE_READ_ROOM_BYTES),
             new BatchedJobRequests(this.catalog),
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
@@ -234,7 +237,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       StatementCancellation cancellation,
       Function<DatabaseListing, T> work) {
     try (AdmissionQueue.Ticket ticket = enterLookup(jobSettings);
-        SystemTableReadLimiter.Reader reader = context.largeReads().newReader()) {
+        SystemTableReadLimiter.Reader reader = context.largeReads().newReader(jobSettings.user().name())) {
       cancellation.during(ticket::await);
       return cancellation.polled(
           () ->

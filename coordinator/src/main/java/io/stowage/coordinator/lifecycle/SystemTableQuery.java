@@ -44,7 +44,7 @@ record SystemTableQuery(
   }
 
   private AttemptOutcome attempt(OptimizerSettings settings) {
-    try (SystemTableReadLimiter.Reader reader = context.largeReads().newReader()) {
+    try (SystemTableReadLimiter.Reader reader = context.largeReads().newReader(request.jobSettings().user().name())) {
       return attempt(settings, reader);
     }
   }

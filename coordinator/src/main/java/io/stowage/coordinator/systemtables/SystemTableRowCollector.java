@@ -24,12 +24,17 @@ final class SystemTableRowCollector {
   /** The rows travel to a worker inside the plan, in one message. */
   private static final long MOST_BYTES = 32 << 20;
 
+  private static final long MOST_BYTES_OF_STATEMENT = 2 * MOST_BYTES;
   private static final int ROWS_BETWEEN_SORTS = 1000;
 
   private final Scan scan;
   private final Limit limit;
   private final boolean inOrder;
   private final SystemTableReadLimiter.Reader reader;
+
+  /** What the statement's other scans hold. */
+  private final long earlierBytes;
+
   private List<List<Value>> rows = new ArrayList<>();
   private long bytes;
 
@@ -40,6 +45,7 @@ final class SystemTableRowCollector {
   SystemTableRowCollector(
       SystemTablePushdown pushdown, boolean inOrder, SystemTableReadLimiter.Reader reader) {
     this.reader = reader;
+    this.earlierBytes = reader.heldBytes();
     this.scan = pushdown.scan();
     this.limit = pushdown.limit();
     this.inOrder = inOrder;
@@ -71,13 +77,13 @@ final class SystemTableRowCollector {
                   .toList());
       bytes = rows.stream().mapToLong(SystemTableRowCollector::weight).sum();
     }
-    if (bytes > MOST_BYTES) {
+    if (bytes > MOST_BYTES || earlierBytes + bytes > MOST_BYTES_OF_STATEMENT) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the query reads more than %d MB of %s; ask for fewer rows or columns"
               .formatted(MOST_BYTES >> 20, scan.table()));
     }
-    reader.hold(bytes);
+    reader.hold(earlierBytes + bytes);
     return inOrder && !undecided && rows.size() >= limit.end();
   }
 

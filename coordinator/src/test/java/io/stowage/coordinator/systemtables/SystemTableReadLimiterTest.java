@@ -12,9 +12,9 @@ class SystemTableReadLimiterTest {
 
   @Test
   void oneLargeReadAtATimeGoesOnBesideAnySmallOnes() {
-    SystemTableReadLimiter reads = new SystemTableReadLimiter(Duration.ZERO);
-    try (SystemTableReadLimiter.Reader second = reads.newReader()) {
-      try (SystemTableReadLimiter.Reader first = reads.newReader()) {
+    SystemTableReadLimiter reads = new SystemTableReadLimiter(Duration.ZERO, 8 * LARGE);
+    try (SystemTableReadLimiter.Reader second = reads.newReader("ann")) {
+      try (SystemTableReadLimiter.Reader first = reads.newReader("ann")) {
         first.hold(LARGE);
         first.hold(2 * LARGE);
         second.hold(SystemTableReadLimiter.SMALL_BYTES);
@@ -26,8 +26,8 @@ class SystemTableReadLimiterTest {
 
   @Test
   void aStatementThatWaitsCanBeCancelled() {
-    SystemTableReadLimiter reads = new SystemTableReadLimiter(Duration.ofSeconds(10));
-    reads.newReader().hold(LARGE);
+    SystemTableReadLimiter reads = new SystemTableReadLimiter(Duration.ofSeconds(10), 8 * LARGE);
+    reads.newReader("ann").hold(LARGE);
     RowSizeAndCancellationGuard cancelled =
         new RowSizeAndCancellationGuard(
             RowSizeAndCancellationGuard.MAX_ROW_BYTES,
@@ -38,9 +38,21 @@ class SystemTableReadLimiterTest {
             () ->
                 cancelled.apply(
                     () -> {
-                      reads.newReader().hold(LARGE);
+                      reads.newReader("ann").hold(LARGE);
                       return true;
                     }))
         .isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void otherUsersShareTheRoomBesideALongRead() {
+    SystemTableReadLimiter reads = new SystemTableReadLimiter(Duration.ZERO, 8 * LARGE);
+    reads.newReader("mal").hold(100 * LARGE);
+    try (SystemTableReadLimiter.Reader ann = reads.newReader("ann")) {
+      ann.hold(4 * LARGE);
+      assertThatThrownBy(() -> reads.newReader("ann").hold(LARGE)).hasMessageContaining("try again");
+      assertThatThrownBy(() -> reads.newReader("bob").hold(3 * LARGE)).hasMessageContaining("try again");
+    }
+    reads.newReader("bob").hold(4 * LARGE);
   }
 }

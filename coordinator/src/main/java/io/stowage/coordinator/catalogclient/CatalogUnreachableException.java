@@ -19,7 +19,7 @@ public final class CatalogUnreachableException extends StowageException {
         SqlState.STATEMENT_COMPLETION_UNKNOWN, String.valueOf(cause.getMessage()));
   }
 
-  static CatalogUnreachableException ofShutdown() {
+  public static CatalogUnreachableException ofShutdown() {
     return new CatalogUnreachableException(
         SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
   }

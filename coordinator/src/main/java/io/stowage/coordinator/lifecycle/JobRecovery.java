@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import com.google.common.base.Throwables;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
@@ -22,8 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -49,6 +53,11 @@ final class JobRecovery implements AutoCloseable {
   private final AdmissionQueue queue;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("recovery").factory());
+
+  /** Jobs run on these, because the planning clock cannot read a virtual thread's time. */
+  private final ExecutorService jobThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resumed job").daemon().factory());
+
   private final Map<Adoption, JobCatalogClient> adopted = new ConcurrentHashMap<>();
   private final Semaphore inDoubt = new Semaphore(MOST_IN_DOUBT);
   private final Semaphore resuming = new Semaphore(MOST_ADOPTED);
@@ -177,10 +186,16 @@ final class JobRecovery implements AutoCloseable {
               new StatementCancellation(),
               now,
               () -> {});
-      if (lifecycle.runWhenAdmitted(queue.readmit(submission.user()))
-          instanceof AttemptOutcome.Delivering(ResultRowStream unwanted)) {
+      Future<AttemptOutcome.Final> outcome =
+          jobThreads.submit(() -> lifecycle.runWhenAdmitted(queue.readmit(submission.user())));
+      if (outcome.get() instanceof AttemptOutcome.Delivering(ResultRowStream unwanted)) {
         unwanted.close();
       }
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(e.getCause());
+      throw new IllegalStateException(e);
+    } catch (InterruptedException | RejectedExecutionException _) {
+      throw CatalogUnreachableException.ofShutdown();
     } finally {
       resuming.release();
     }
@@ -227,5 +242,6 @@ final class JobRecovery implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+    jobThreads.shutdownNow();
   }
 }

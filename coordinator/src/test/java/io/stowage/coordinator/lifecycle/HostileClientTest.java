@@ -3,6 +3,8 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
@@ -188,6 +190,20 @@ class HostileClientTest extends InMemoryClusterTestBase {
     assertThat(planAfter.apply(2).alternativesTried())
         .isLessThan(optimizer.plan(query).alternativesTried() / 2);
     assertThatThrownBy(() -> planAfter.apply(4)).hasMessageContaining("too large to plan in 3 s");
+  }
+
+  @Test
+  void aJobThatIsTakenOverIsPlannedWithAClock() {
+    var hurried = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED, Duration.ofNanos(-1));
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Commit.class,
+            () -> {
+              cluster.catalog().call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+              hurried.tick();
+            });
+    assertThat(client.error("CREATE TABLE t AS SELECT k FROM generate_series(1, 9) g (k)")).contains("too large to plan");
   }
 
   @Test

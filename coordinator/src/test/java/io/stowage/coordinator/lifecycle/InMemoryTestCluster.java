@@ -80,7 +80,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
     final JobService jobs;
     volatile CatalogInterceptor interceptor = CatalogInterceptor.NONE;
 
-    private TestCoordinator(String name, int maxQueued) {
+    private TestCoordinator(String name, int maxQueued, Duration planningTime) {
       view =
           new ClusterView(
               this,
@@ -94,7 +94,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
               this,
               view,
               Map.of(JobSettings.NATIVE, InMemoryTestCluster.this::openAttempt),
-              new JobServiceOptions(maxQueued, folder.resolve(name), Duration.ofMillis(200)));
+              new JobServiceOptions(maxQueued, folder.resolve(name), Duration.ofMillis(200), planningTime));
     }
 
     @Override
@@ -157,7 +157,11 @@ public final class InMemoryTestCluster implements AutoCloseable {
   }
 
   TestCoordinator addCoordinator(int maxQueued) {
-    coordinators.add(new TestCoordinator("c" + coordinators.size(), maxQueued));
+    return addCoordinator(maxQueued, Duration.ofDays(1));
+  }
+
+  TestCoordinator addCoordinator(int maxQueued, Duration planningTime) {
+    coordinators.add(new TestCoordinator("c" + coordinators.size(), maxQueued, planningTime));
     return coordinators.getLast();
   }
 

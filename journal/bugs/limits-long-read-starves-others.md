@@ -6,7 +6,7 @@
 
 **Cause.** There was one permit, whatever the size of the read. Besides, each scan was weighed alone, so a statement with many scans had no limit.
 
-**Fix.** Other users' reads share a 48th of the heap beside the permit, and each user may take half of what is left. All scans of a statement count together, up to 64 MB.
+**Fix.** Other users' reads share a 48th of the heap beside the permit, and each user may take half of what is left. All scans of a statement count together, up to 64 MB or a twelfth of the heap.
 Ending the long statement was rejected, since it may be somebody's job.
 
 **Test.** `SystemTableReadLimiterTest.otherUsersShareTheRoomBesideALongRead`.

@@ -16,7 +16,7 @@ rejected, because a repeated Commit could then be refused although its first sen
 **Test.** `CatalogMemoryLimitTest`. `ReplayCheckingCatalog` now applies every command with a capacity, so the other tests of the state machine run the
 accounting too.
 
-**Cost.** `LogEntry.capacity` is new in cluster version 5; a cluster at version 4 has no limit until it is finalized. The capacity is the leader's, so
-members need equal memory. A small catalog refuses somewhat before its heap would have been full: one of 400 MB takes 110 MB of metadata, and one of 4
+**Cost.** `LogEntry.capacity` is new in cluster version 5; a cluster at version 4 has no limit until it is finalized. The capacity is
+[that of the smallest member](limits-unequal-members.md). A small catalog refuses somewhat before its heap would have been full: one of 400 MB takes 110 MB of metadata, and one of 4
 GB takes 2,266 MB. Bounds that tables share are charged to each. A user who fills the catalog can stop a user who owns still more from growing, until
 a superuser drops something.

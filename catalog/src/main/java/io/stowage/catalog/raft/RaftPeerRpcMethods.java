@@ -23,11 +23,10 @@ public final class RaftPeerRpcMethods {
    * A leader calls this before each read, to confirm that it still leads. Only voting members
    * answer.
    */
-  public static final RpcMethod<byte[], Long> READ_TERM =
-      new RpcMethod<>(
-          "read term",
-          RpcMessageCodec.BYTES,
-          new RpcMessageCodec<>(Longs::toByteArray, Longs::fromByteArray));
+  public static final RpcMethod<byte[], Long> READ_TERM = number("read term");
+
+  /** The most heap that a member may use. Older releases turn this call away. */
+  public static final RpcMethod<byte[], Long> READ_HEAP = number("read heap");
 
   public static final RpcMethod<byte[], CatalogTime> READ_CLOCK =
       new RpcMethod<>(
@@ -40,5 +39,9 @@ public final class RaftPeerRpcMethods {
 
   private static RpcMethod<byte[], byte[]> opaque(String name) {
     return new RpcMethod<>(name, RpcMessageCodec.BYTES, RpcMessageCodec.BYTES);
+  }
+
+  private static RpcMethod<byte[], Long> number(String name) {
+    return new RpcMethod<>(name, RpcMessageCodec.BYTES, new RpcMessageCodec<>(Longs::toByteArray, Longs::fromByteArray));
   }
 }

@@ -272,13 +272,18 @@ public final class RaftReplica implements AutoCloseable {
    * Commits a command. Empty if this member does not lead, or stopped leading; the command may then
    * still take effect.
    */
-  @SuppressWarnings("unchecked") // The reply is the one that the state gave to this command.
   public <R> Optional<R> apply(CatalogCommand<R> command, CatalogTime now) {
+    return apply(command, now, Runtime.getRuntime().maxMemory());
+  }
+
+  /** Likewise, in a group whose smallest member has this heap. */
+  @SuppressWarnings("unchecked") // The reply is the one that the state gave to this command.
+  public <R> Optional<R> apply(CatalogCommand<R> command, CatalogTime now, long heapBytes) {
     if (!leads()) {
       return Optional.empty();
     }
     machine.state().requireTrusted();
-    var message = RatisStateMachine.ENTRY.toMessage(machine.entryFor(command, now));
+    var message = RatisStateMachine.ENTRY.toMessage(machine.entryFor(command, now, heapBytes));
     requireFinalized(message);
     byte[] entry = message.toByteArray();
 

@@ -104,12 +104,12 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   /** The log entry with which this member, as the leader, proposes a command. */
-  CommandLogEntry entryFor(CatalogCommand<?> command, CatalogTime now) {
+  CommandLogEntry entryFor(CatalogCommand<?> command, CatalogTime now, long heapBytes) {
     return new CommandLogEntry(
         now,
         command,
         state.clusterVersion().orElse(0) >= SoftwareRelease.CATALOG_CAPACITY_VERSION
-            ? CatalogMemoryLimit.capacityOf(Runtime.getRuntime().maxMemory())
+            ? CatalogMemoryLimit.capacityOf(heapBytes)
             : CatalogMemoryLimit.NONE);
   }
 

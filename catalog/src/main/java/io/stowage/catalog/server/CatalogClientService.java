@@ -1,6 +1,7 @@
 package io.stowage.catalog.server;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.codec.RepliesProto;
@@ -35,7 +36,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
-import com.google.protobuf.MessageLite;
 
 /**
  * Serves the catalog's clients. It answers a request if this member leads, and otherwise tells the
@@ -53,6 +53,7 @@ final class CatalogClientService {
   private final Supplier<Optional<CatalogMemberRuntime>> runningMember;
   private final Supplier<String> whileStopped;
   private final CatalogBackupSource backups;
+  private final SmallestMemberHeap smallestHeap;
   private final LargeRequestGate largeRequests = new LargeRequestGate();
   private final AnswerEncoder answers = new AnswerEncoder(Runtime.getRuntime().maxMemory(), LONGEST_WAIT);
 
@@ -68,6 +69,7 @@ final class CatalogClientService {
     this.config = config;
     this.transport = transport;
     this.runningMember = runningMember;
+    smallestHeap = new SmallestMemberHeap(config.group(), transport);
     backups = new CatalogBackupSource(config.data());
   }
 
@@ -202,7 +204,7 @@ final class CatalogClientService {
 
   private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {
     return switch (request) {
-      case CatalogCommand<R> command -> clock.now().flatMap(now -> replica.apply(command, now));
+      case CatalogCommand<R> command -> clock.now().flatMap(now -> replica.apply(command, now, smallestHeap.bytes()));
       case CatalogRead<R> query -> replica.currentState().map(state -> state.read(query));
     };
   }
@@ -253,7 +255,7 @@ final class CatalogClientService {
             .map(
                 state ->
                     CatalogMemoryLimit.largestRequest(
-                        Runtime.getRuntime().maxMemory(), state.usedBytes()))
+                        smallestHeap.bytes(), state.usedBytes()))
             .orElse(Long.MAX_VALUE);
     if (bytes > largest) {
       throw new StowageException(

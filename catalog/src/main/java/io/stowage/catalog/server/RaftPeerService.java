@@ -39,6 +39,7 @@ final class RaftPeerService {
             RaftPeerRpcMethods.INSTALL_SNAPSHOT,
             by((member, it) -> member.replica().gate().onInstallSnapshot(ByteBuffer.wrap(it))))
         .answers(RaftPeerRpcMethods.READ_CLOCK, _ -> clock.localReading())
+        .answers(RaftPeerRpcMethods.READ_HEAP, _ -> Runtime.getRuntime().maxMemory())
         .answers(RaftPeerRpcMethods.READ_TERM, by((member, _) -> term(member)))
         .answers(
             RaftPeerRpcMethods.ASK,

@@ -1,0 +1,34 @@
+"""Crash: a leader with more memory than a follower accepts tables until that one runs out of heap.
+
+Promise: docs/guarantees.md: "One statement does not take a node down".
+Shown: two members have a heap of 3 GB, and one of them leads. The third has 400 MB. A user creates tables with a DEFAULT of 3 MB each.
+Cause: the catalog's capacity came from the heap of the leader alone.
+Fix: take the smallest heap of all members.
+"""
+import os
+from unittest import mock
+
+from _overload import dead
+from _raft import kill, start
+from harness import cluster, expect, expect_equal, main
+
+
+def reproduce():
+    with cluster(catalogs=3, workers=2) as c:
+        kill(c, 'catalog-0', 'catalog-1')
+        with mock.patch.dict(os.environ, _JAVA_OPTIONS='-Xmx3g'):
+            start(c, 'catalog-0', 'catalog-1')
+        # If it leads, it now stops doing so.
+        kill(c, 'catalog-2')
+        c.session().run("CREATE USER mal PASSWORD 'pw-mal-123'")
+        start(c, 'catalog-2')
+        nodes, mal, text = c.nodes('catalog'), c.session(0, 'mal', 'pw-mal-123'), '\u20ac' * 1_000_000
+        for i in range(200):
+            error = mal.outcome(f"CREATE TABLE w{i} (u text DEFAULT '{i}{text}')")
+            if error or dead(nodes):
+                break
+        expect('every member outlives the statements', not dead(nodes), f'{dead(nodes)} died at statement {i + 1}')
+        expect_equal('the catalog refuses what its smallest member cannot hold', error and error[:5], '53400')
+
+
+main(reproduce)

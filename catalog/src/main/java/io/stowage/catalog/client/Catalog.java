@@ -2,6 +2,7 @@ package io.stowage.catalog.client;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobFilter;
@@ -12,7 +13,10 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
@@ -26,6 +30,9 @@ import java.util.stream.Stream;
  * block, and may be made from any thread.
  */
 public interface Catalog {
+  /** How many tables {@link #eachTable} first asks for in one call. */
+  int TABLES_AT_ONCE = 200;
+
   /**
    * Sends a request and returns its answer.
    *
@@ -53,6 +60,26 @@ public interface Catalog {
             .map(name -> new RequiredPrivilege(name, RequiredPrivilege.Right.NONE))
             .toList();
     return TableLookup.of(call(new CatalogQuery.ReadTables(UserIdentity.ADMIN, needs)).tables());
+  }
+
+  /**
+   * Those of any number of tables that exist, read a few at a time as the stream is consumed. So
+   * they may come from different states of the catalog.
+   */
+  default Stream<Table> eachTable(List<String> names) {
+    return Lists.partition(names, TABLES_AT_ONCE).stream().flatMap(this::tablesThatFit);
+  }
+
+  private Stream<Table> tablesThatFit(List<String> names) {
+    try {
+      TableLookup found = tables(names);
+      return names.stream().flatMap(name -> found.find(name).stream());
+    } catch (StowageException e) {
+      if (e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED || names.size() == 1) {
+        throw e;
+      }
+      return Lists.partition(names, Math.ceilDiv(names.size(), 2)).stream().flatMap(this::tablesThatFit);
+    }
   }
 
   default ClusterTopology topology() {

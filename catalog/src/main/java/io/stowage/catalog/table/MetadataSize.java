@@ -1,6 +1,7 @@
 package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.ChangedFiles;
+import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
@@ -72,6 +73,17 @@ public final class MetadataSize {
 
   public static long of(Table table) {
     return ofWithoutSchemes(table) + sum(schemesOf(table).toList(), MetadataSize::of);
+  }
+
+  public static long of(SecondLayoutSummary summary) {
+    SecondLayout second = summary.layout();
+    return OBJECT
+        + of(summary.table())
+        + of(second.name())
+        + sum(summary.fields(), MetadataSize::of)
+        + of(second.layout())
+        + of(second.statistics())
+        + sum(second.omittedKeys(), MetadataSize::of);
   }
 
   public static long of(Layout layout) {

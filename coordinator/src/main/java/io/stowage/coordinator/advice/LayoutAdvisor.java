@@ -1,7 +1,6 @@
 package io.stowage.coordinator.advice;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
@@ -129,11 +128,7 @@ public final class LayoutAdvisor {
             .distinct()
             .filter(visibility::seesBoundsOf)
             .toList();
-    List<Table> existing = new ArrayList<>();
-    for (List<String> page : Lists.partition(names, CatalogQuery.MAX_PAGE)) {
-      TableLookup found = catalog.tables(page);
-      page.forEach(name -> found.find(name).ifPresent(existing::add));
-    }
+    List<Table> existing = catalog.eachTable(names).toList();
     return new LayoutAdvisor(recorded, existing, cluster).rank();
   }
 

@@ -96,8 +96,10 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
       return;
     }
     TableLookup tables =
-        catalog.tables(
-            joins.stream().flatMap(SecondLayoutSummary::tables).collect(Collectors.toSet()));
+        TableLookup.of(
+            catalog
+                .eachTable(joins.stream().flatMap(SecondLayoutSummary::tables).distinct().toList())
+                .toList());
     for (SecondLayoutSummary layout : joins) {
       StoredJoin join = layout.layout().join().orElseThrow();
       long version = join.partner().layoutVersion();

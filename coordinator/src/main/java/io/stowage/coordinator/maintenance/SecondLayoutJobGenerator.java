@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
   public static final int DEFAULT_BUDGET_PERCENT = 30;
 
+  private static final long MOST_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private final Catalog catalog;
   private final ClusterView view;
   private final WorkloadProfileUpdater history;
@@ -46,20 +48,22 @@ public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
   @Override
   public List<MaintenanceJob> plan() {
     // Listed first, so that the profile knows the build of every layout in the list.
-    List<SecondLayoutSummary> existing = catalog.allSecondLayouts().toList();
+    var definitions = new LayoutDefinitions(MOST_DEFINITION_BYTES);
+    catalog.allSecondLayouts().forEach(definitions::add);
     WorkloadLayoutProfile workload = history.catchUp();
     List<LayoutDemand> demands = workload.currentDemands();
-    Set<String> names = tablesOfInterest(demands, existing);
+    Set<String> names = tablesOfInterest(demands, definitions.layouts());
     if (names.isEmpty()) {
       return List.of();
     }
-    TableLookup tables = catalog.tables(names);
+    catalog.eachTable(List.copyOf(names)).forEach(definitions::add);
+    TableLookup tables = definitions.tables();
     return new SecondLayoutChooser(
             workload,
             demands,
             tables,
-            existing,
-            budget(existing, workload),
+            definitions.layouts(),
+            budget(definitions, workload),
             view.topology().placement().slices())
         .choose().stream().map(action -> jobFor(action, tables)).toList();
   }
@@ -81,20 +85,15 @@ public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
   }
 
   /** Until there is an automatic layout, a low limit only means that tables were still loading. */
-  private LayoutBudget budget(List<SecondLayoutSummary> existing, WorkloadLayoutProfile workload) {
-    long limit = budgetBytes(existing);
-    return existing.stream().anyMatch(summary -> summary.layout().automatic())
+  private LayoutBudget budget(LayoutDefinitions existing, WorkloadLayoutProfile workload) {
+    long limit = budgetBytes(existing.diskOfUsersLayouts());
+    return existing.layouts().stream().anyMatch(summary -> summary.layout().automatic())
         ? limits.observe(workload.jobs(), limit)
         : LayoutBudget.steady(limit);
   }
 
   /** A table has three replicas on disk, and a second layout two. */
-  private long budgetBytes(List<SecondLayoutSummary> existing) {
-    long addedByUsers =
-        existing.stream()
-            .filter(summary -> !summary.layout().automatic())
-            .mapToLong(SecondLayoutSummary::bytes)
-            .sum();
+  private long budgetBytes(long addedByUsers) {
     double disk =
         (double) Copyset.COPIES * (catalog.call(new CatalogQuery.SumTableBytes()) - addedByUsers);
     return Math.round(disk * budgetPercent / 100 / Copyset.SAFE_COPIES);

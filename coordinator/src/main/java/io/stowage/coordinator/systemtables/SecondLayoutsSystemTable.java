@@ -11,7 +11,6 @@ import io.stowage.coordinator.workload.SecondLayoutCostBenefit;
 import io.stowage.coordinator.workload.WorkloadLayoutProfile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
-import io.stowage.model.table.TableLookup;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.LayoutClauseFormatter;
 import java.util.List;
@@ -85,25 +84,15 @@ final class SecondLayoutsSystemTable {
     }
     SystemTableVisibility visibility = pushdown.visibility();
     WorkloadLayoutProfile workload = sources.workload().catchUp();
-    List<SecondLayoutSummary> visible =
-        catalog
-            .allSecondLayouts()
-            .filter(summary -> summary.tables().allMatch(visibility::includes))
-            .toList();
-    TableLookup joined =
-        catalog.tables(
-            visible.stream()
-                .filter(summary -> summary.layout().isJoin())
-                .flatMap(SecondLayoutSummary::tables)
-                .distinct()
-                .toList());
-    return visible.stream()
+    return catalog
+        .allSecondLayouts()
+        .filter(summary -> summary.tables().allMatch(visibility::includes))
         .map(
             summary ->
                 new LayoutRow(
                     summary,
                     workload.account(summary.table(), summary.layout().name()),
                     summary.tables().allMatch(visibility::seesBoundsOf),
-                    summary.isStaleJoin(joined)));
+                    summary.layout().isJoin() && summary.isStaleJoin(catalog.tables(summary.tables().distinct().toList()))));
   }
 }

@@ -3,12 +3,16 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.limit.PlanningMemory;
@@ -204,6 +208,23 @@ class HostileClientTest extends InMemoryClusterTestBase {
               hurried.tick();
             });
     assertThat(client.error("CREATE TABLE t AS SELECT k FROM generate_series(1, 9) g (k)")).contains("too large to plan");
+  }
+
+  @Test
+  void layoutsAreChosenAndListedWhenTheirTablesDoNotFitOneAnswer() {
+    for (int i = 0; i < 5; i++) {
+      client.run("CREATE TABLE t%d (k int); ALTER TABLE t%1$d ADD LAYOUT l PARTITIONED BY HASH (k)".formatted(i));
+    }
+    var first = cluster.first();
+    first.interceptor =
+        (request, call) -> {
+          if (request instanceof CatalogQuery.ReadTables read && read.needs().size() > 2) {
+            throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "too large to send");
+          }
+          return call.get();
+        };
+    assertThat(new SecondLayoutJobGenerator(first, first.view, first.jobs.workload(), 30).plan()).isEmpty();
+    assertThat(client.run("SELECT count(*) FROM system.layouts")).isEqualTo("5");
   }
 
   @Test

@@ -78,7 +78,8 @@ public interface Catalog {
       if (e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED || names.size() == 1) {
         throw e;
       }
-      return Lists.partition(names, Math.ceilDiv(names.size(), 2)).stream().flatMap(this::tablesThatFit);
+      return Lists.partition(names, Math.ceilDiv(names.size(), 2)).stream()
+          .flatMap(this::tablesThatFit);
     }
   }
 

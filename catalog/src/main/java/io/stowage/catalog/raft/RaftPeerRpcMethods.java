@@ -42,6 +42,9 @@ public final class RaftPeerRpcMethods {
   }
 
   private static RpcMethod<byte[], Long> number(String name) {
-    return new RpcMethod<>(name, RpcMessageCodec.BYTES, new RpcMessageCodec<>(Longs::toByteArray, Longs::fromByteArray));
+    return new RpcMethod<>(
+        name,
+        RpcMessageCodec.BYTES,
+        new RpcMessageCodec<>(Longs::toByteArray, Longs::fromByteArray));
   }
 }

@@ -1,11 +1,11 @@
 package io.stowage.catalog.server;
 
+import com.google.protobuf.MessageLite;
 import io.stowage.catalog.request.LargeRequestGate;
 import io.stowage.protocol.rpc.RpcDelivery;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
-import com.google.protobuf.MessageLite;
 
 /** Limits the bytes of a member's answers, from before they are encoded until they are sent. */
 final class AnswerEncoder {

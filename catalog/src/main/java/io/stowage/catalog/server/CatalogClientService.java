@@ -55,7 +55,8 @@ final class CatalogClientService {
   private final CatalogBackupSource backups;
   private final SmallestMemberHeap smallestHeap;
   private final LargeRequestGate largeRequests = new LargeRequestGate();
-  private final AnswerEncoder answers = new AnswerEncoder(Runtime.getRuntime().maxMemory(), LONGEST_WAIT);
+  private final AnswerEncoder answers =
+      new AnswerEncoder(Runtime.getRuntime().maxMemory(), LONGEST_WAIT);
 
   /** While the member is not running, {@code whileStopped} supplies the reason. */
   CatalogClientService(
@@ -78,7 +79,9 @@ final class CatalogClientService {
         .answersAndTracks(
             CatalogRpcMethods.CALL.withEncodedResponse(),
             (call, delivery) ->
-                answers.encode(() -> call(call), delivery).orElseGet(() -> declined().toByteArray()))
+                answers
+                    .encode(() -> call(call), delivery)
+                    .orElseGet(() -> declined().toByteArray()))
         .answers(CatalogRpcMethods.BACKUP, this::backup)
         .answers(CatalogRpcMethods.DESCRIBE, _ -> status())
         .answers(CatalogRpcMethods.LIST_COORDINATORS, _ -> coordinators());
@@ -204,7 +207,8 @@ final class CatalogClientService {
 
   private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {
     return switch (request) {
-      case CatalogCommand<R> command -> clock.now().flatMap(now -> replica.apply(command, now, smallestHeap.bytes()));
+      case CatalogCommand<R> command ->
+          clock.now().flatMap(now -> replica.apply(command, now, smallestHeap.bytes()));
       case CatalogRead<R> query -> replica.currentState().map(state -> state.read(query));
     };
   }
@@ -253,9 +257,7 @@ final class CatalogClientService {
             .get()
             .flatMap(member -> member.replica().currentState())
             .map(
-                state ->
-                    CatalogMemoryLimit.largestRequest(
-                        smallestHeap.bytes(), state.usedBytes()))
+                state -> CatalogMemoryLimit.largestRequest(smallestHeap.bytes(), state.usedBytes()))
             .orElse(Long.MAX_VALUE);
     if (bytes > largest) {
       throw new StowageException(

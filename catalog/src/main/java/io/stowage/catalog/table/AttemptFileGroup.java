@@ -112,9 +112,10 @@ public final class AttemptFileGroup {
   /** The heap that it takes, without its edges. */
   long heapBytes() {
     if (heapBytes < 0) {
-      heapBytes = MetadataSize.OBJECT / 2
-        + (long) MetadataSize.FILE * size()
-        + MetadataSize.sum(Set.copyOf(columns.subpartitions), MetadataSize::of);
+      heapBytes =
+          MetadataSize.OBJECT / 2
+              + (long) MetadataSize.FILE * size()
+              + MetadataSize.sum(Set.copyOf(columns.subpartitions), MetadataSize::of);
     }
     return heapBytes;
   }

@@ -92,17 +92,23 @@ public final class CommitConflictDetector {
 
   /** Whether every file that the attempt read is still in the table, and has lost no row. */
   private boolean stillHasAll() {
-    return stillHas(TablePart.WHOLE, tables.manifest(name).orElseThrow(), tables.pinnedManifest(name, attempt.number()));
+    return stillHas(
+        TablePart.WHOLE,
+        tables.manifest(name).orElseThrow(),
+        tables.pinnedManifest(name, attempt.number()));
   }
 
   /** Likewise, for the files that a layout did not cover. */
   private boolean stillHasRemainder(String layout) {
-    List<FileId> read = TableExcerpt.remainder(tables.versionsOf(name), pinnedVersion(), layout).toList();
+    List<FileId> read =
+        TableExcerpt.remainder(tables.versionsOf(name), pinnedVersion(), layout).toList();
     return stillHas(new TablePart.Remainder(layout), current(read), pinned(read));
   }
 
   private static boolean stillHas(TablePart part, TableManifest current, TableManifest pinned) {
-    return liveRows(current.part(part)).entrySet().containsAll(liveRows(pinned.part(part)).entrySet());
+    return liveRows(current.part(part))
+        .entrySet()
+        .containsAll(liveRows(pinned.part(part)).entrySet());
   }
 
   /** Whether these files are still in a part, and have lost no row since the attempt began. */
@@ -139,7 +145,8 @@ public final class CommitConflictDetector {
 
   private TableManifest current(List<FileId> only) {
     TableVersionSet versionSet = tables.versionsOf(name);
-    return TableExcerpt.of(versionSet, versionSet.current().orElseThrow(), only.stream()).manifest();
+    return TableExcerpt.of(versionSet, versionSet.current().orElseThrow(), only.stream())
+        .manifest();
   }
 
   private static OptionalLong versionOf(Table table, String layout) {

@@ -59,6 +59,7 @@ record DeletionVectorIndex(Map<FileId, FileId> byDataFile, StoredFileSet files) 
     Map<FileId, FileId> next = new LinkedHashMap<>(byDataFile);
     before.byDataFile.keySet().forEach(next::remove);
     next.putAll(after.byDataFile);
-    return new DeletionVectorIndex(Collections.unmodifiableMap(next), files.replacing(before.files, after.files));
+    return new DeletionVectorIndex(
+        Collections.unmodifiableMap(next), files.replacing(before.files, after.files));
   }
 }

@@ -58,7 +58,8 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
     };
   }
 
-  static TableExcerpt forChange(TableVersionSet versionSet, TableVersion version, TableChange change) {
+  static TableExcerpt forChange(
+      TableVersionSet versionSet, TableVersion version, TableChange change) {
     Stream<FileId> concerned =
         switch (change) {
           case TableChange.ChangeRows rows -> rows.touched().stream();
@@ -81,13 +82,16 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
    *
    * @param changed what the change has made of the excerpt
    */
-  TableVersion completed(TableVersion changed, TableChange change, LongFunction<AttemptFileGroup> groups) {
+  TableVersion completed(
+      TableVersion changed, TableChange change, LongFunction<AttemptFileGroup> groups) {
     TableVersion before = TableVersion.of(manifest, version.number(), groups);
     StoredFileSet files = version.files().replacing(before.files(), changed.files());
     var counter =
         new RowCounter(
             groups,
-            version.deletionVectors().replacing(before.deletionVectors(), changed.deletionVectors()));
+            version
+                .deletionVectors()
+                .replacing(before.deletionVectors(), changed.deletionVectors()));
     Optional<TablePart> rewritten = partWithOtherFiles(change);
     boolean inTable = rewritten.equals(Optional.of(TablePart.WHOLE));
     Table table = changed.table();
@@ -103,14 +107,17 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
           rewritten.equals(Optional.of(new TablePart.InLayout(layout.name())))
               ? counter.count(own.files(), layout.layout(), layout.statistics())
               : layout.statistics();
-      TableStatistics uncovered = counter.count(own.remainder(), table.layout(), table.statistics());
+      TableStatistics uncovered =
+          counter.count(own.remainder(), table.layout(), table.statistics());
       layoutFiles.put(layout.name(), own);
       layouts.add(layout.withCounts(stored, uncovered.rows(), uncovered.files()));
     }
     return new TableVersion(
         table
             .withStatistics(
-                inTable ? counter.count(files, table.layout(), table.statistics()) : table.statistics())
+                inTable
+                    ? counter.count(files, table.layout(), table.statistics())
+                    : table.statistics())
             .withSecondLayouts(layouts),
         changed.number(),
         files,
@@ -136,11 +143,13 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
         AttemptFileGroup group = groups.apply(ofAttempt.getKey());
         BitSet indexes = ofAttempt.getValue();
         for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1), count++) {
-          sliceRows.computeIfAbsent(group.slice(i, layout), _ -> new long[1])[0] += group.rows(i) - deletedRows(group, i);
+          sliceRows.computeIfAbsent(group.slice(i, layout), _ -> new long[1])[0] +=
+              group.rows(i) - deletedRows(group, i);
         }
       }
       var rows = sliceRows.values().stream().mapToLong(sum -> sum[0]).summaryStatistics();
-      return new TableStatistics(rows.getSum(), Math.max(0, rows.getMax()), count, ofFields.fields());
+      return new TableStatistics(
+          rows.getSum(), Math.max(0, rows.getMax()), count, ofFields.fields());
     }
 
     private long deletedRows(AttemptFileGroup group, int index) {

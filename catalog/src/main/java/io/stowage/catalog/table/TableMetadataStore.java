@@ -185,7 +185,8 @@ public final class TableMetadataStore {
    * What would be stored under the key after an attempt's change, which must not conflict. Empty if
    * the table is dropped. It changes nothing.
    */
-  public Optional<TableVersionSet> withChange(String key, long attempt, TableChange change, long number) {
+  public Optional<TableVersionSet> withChange(
+      String key, long attempt, TableChange change, long number) {
     TableVersionSet base = versionsOf(key);
     if (TableExcerpt.sufficesFor(change)) {
       return Optional.of(withSmallChange(key, key, () -> base.pinnedBy(attempt), change, number));
@@ -221,21 +222,28 @@ public final class TableMetadataStore {
     List<AttemptFileGroup> written = newGroupsOfAllParts(changed);
     TableVersionSet known = withGroupsOf(from, changed, written);
     return withVersion(
-        to, excerpt.completed(TableVersion.of(changed, number, known::group), change, known::group), written);
+        to,
+        excerpt.completed(TableVersion.of(changed, number, known::group), change, known::group),
+        written);
   }
 
   private TableVersionSet withPublished(String key, TableManifest manifest, long number) {
     List<AttemptFileGroup> written = newGroupsOfAllParts(manifest);
-    return withVersion(key, TableVersion.of(manifest, number, withGroupsOf(key, manifest, written)::group), written);
+    return withVersion(
+        key,
+        TableVersion.of(manifest, number, withGroupsOf(key, manifest, written)::group),
+        written);
   }
 
-  private TableVersionSet withGroupsOf(String key, TableManifest manifest, List<AttemptFileGroup> written) {
+  private TableVersionSet withGroupsOf(
+      String key, TableManifest manifest, List<AttemptFileGroup> written) {
     return versionsOf(key)
         .with(written)
         .with(sharedGroups(key, manifest.allFiles().map(file -> file.id().attempt())));
   }
 
-  private TableVersionSet withVersion(String key, TableVersion version, List<AttemptFileGroup> written) {
+  private TableVersionSet withVersion(
+      String key, TableVersion version, List<AttemptFileGroup> written) {
     List<AttemptFileGroup> shared = sharedGroups(key, version.attempts());
     return withCurrent(versionsOf(key).with(written).with(shared), version, !shared.isEmpty());
   }
@@ -255,7 +263,8 @@ public final class TableMetadataStore {
   public void copy(String from, String to, long number) {
     TableVersion version =
         versionsOf(from).current().orElseThrow().copiedAs(StorageKeys.nameOf(to), number);
-    publish(to, withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true));
+    publish(
+        to, withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true));
   }
 
   /** The groups of those attempts whose files another table has too. */

@@ -26,7 +26,9 @@ public final class TableSummaryBuilder {
     TableVersion version = versionSet.current().orElseThrow();
     int wanted = topology.spares(List.of(), Copyset.COPIES).size();
     Map<List<WorkerId>, Long> bytesByHolders =
-        versionSet.dataFiles(version).flatMap(DataFile::storedFiles)
+        versionSet
+            .dataFiles(version)
+            .flatMap(DataFile::storedFiles)
             .collect(
                 Collectors.groupingBy(DataFile::holders, Collectors.summingLong(DataFile::size)));
     int minCopies = bytesByHolders.isEmpty() ? wanted : Integer.MAX_VALUE;
@@ -37,8 +39,7 @@ public final class TableSummaryBuilder {
       pending += Math.max(0, wanted - copies) * group.getValue();
     }
     long bytes = bytesByHolders.values().stream().mapToLong(Long::longValue).sum();
-    return new TableSummary(
-        version.table(), owner, bytes, minCopies, pending);
+    return new TableSummary(version.table(), owner, bytes, minCopies, pending);
   }
 
   public static List<SecondLayoutSummary> secondLayouts(

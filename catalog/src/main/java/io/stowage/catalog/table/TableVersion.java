@@ -25,7 +25,8 @@ public final class TableVersion {
   record LayoutFileSets(StoredFileSet files, StoredFileSet remainder) {
     LayoutFileSets replacing(LayoutFileSets before, LayoutFileSets after) {
       return new LayoutFileSets(
-          files.replacing(before.files, after.files), remainder.replacing(before.remainder, after.remainder));
+          files.replacing(before.files, after.files),
+          remainder.replacing(before.remainder, after.remainder));
     }
   }
 
@@ -48,7 +49,8 @@ public final class TableVersion {
     this.layouts = layouts.isEmpty() ? Collections.emptySortedMap() : new TreeMap<>(layouts);
   }
 
-  static TableVersion of(TableManifest manifest, long number, LongFunction<AttemptFileGroup> groups) {
+  static TableVersion of(
+      TableManifest manifest, long number, LongFunction<AttemptFileGroup> groups) {
     Function<List<DataFile>, StoredFileSet> asSet =
         files -> StoredFileSet.of(files.stream().map(DataFile::id), groups);
     return new TableVersion(
@@ -60,7 +62,8 @@ public final class TableVersion {
             manifest.layouts(),
             layout ->
                 new LayoutFileSets(
-                    asSet.apply(layout.files()), StoredFileSet.of(layout.remainder().stream(), groups))));
+                    asSet.apply(layout.files()),
+                    StoredFileSet.of(layout.remainder().stream(), groups))));
   }
 
   /** The same with only some of its files, for listing those. The counts are still of all. */
@@ -70,7 +73,8 @@ public final class TableVersion {
         number,
         files.among(wanted),
         deletionVectors,
-        Maps.transformValues(layouts, layout -> new LayoutFileSets(layout.files.among(wanted), layout.remainder)));
+        Maps.transformValues(
+            layouts, layout -> new LayoutFileSets(layout.files.among(wanted), layout.remainder)));
   }
 
   /** The table, with all its second layouts, whether or not they can be read just now. */

@@ -89,7 +89,10 @@ public final class TableVersionSet {
   }
 
   long bytes(StoredFileSet files) {
-    return files.map(this::group, (group, index) -> group.columns.sizes()[index]).mapToLong(Long::longValue).sum();
+    return files
+        .map(this::group, (group, index) -> group.columns.sizes()[index])
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   /** The distinct lists of workers that hold these files. */

@@ -12,6 +12,7 @@ import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.layout.Layout;
@@ -44,6 +45,9 @@ import java.util.stream.Stream;
  * process, but not their sockets or folders.
  */
 final class CatalogBenchmark {
+  /** That of the member in {@code scripts/large-catalog}. */
+  private static final long CAPACITY = CatalogMemoryLimit.capacityOf(4000L << 20);
+
   private CatalogBenchmark() {}
 
   static void main(String[] args) throws Exception {
@@ -195,7 +199,7 @@ final class CatalogBenchmark {
               @Override
               public <R> R call(CatalogRequest<R> request) {
                 return request instanceof CatalogCommand<R> command
-                    ? state.apply(command, CatalogTime.exactly(0))
+                    ? state.apply(command, CatalogTime.exactly(0), CAPACITY)
                     : state.read((CatalogRead<R>) request);
               }
             },
@@ -215,6 +219,9 @@ final class CatalogBenchmark {
       s.writeHashed("t" + i, placement, CatalogTestDriver.partitioned(scheme));
     }
     IO.println("heap: %d MB".formatted(heapMegabytes()));
+    IO.println(
+        "accepted: %d MB of a capacity of %d MB"
+            .formatted(state.usedBytes() >> 20, CAPACITY >> 20));
     Runnable survey = () -> s.catalog.call(new CatalogQuery.FindRepairs(1000));
     IO.println(
         "survey for repair: %.0f ms, again %.0f ms".formatted(millis(survey), millis(survey)));

@@ -78,18 +78,30 @@ class TableExcerptTest {
       return new TableChange.Truncate();
     } else if (layout.isEmpty()) {
       return new TableChange.BuildLayout(
-          name, OptionalLong.empty(), List.of(0), List.of(Value.NULL), false,
-          CatalogTestDriver.contents(LAYOUT, copiesOf(now.files())), Optional.empty());
+          name,
+          OptionalLong.empty(),
+          List.of(0),
+          List.of(Value.NULL),
+          false,
+          CatalogTestDriver.contents(LAYOUT, copiesOf(now.files())),
+          Optional.empty());
     } else if (choice < 33) {
       return new TableChange.ExtendLayout(
-          name, append(layout.get().asTable(table), copiesOf(now.part(new TablePart.Remainder(name)).files())));
+          name,
+          append(
+              layout.get().asTable(table),
+              copiesOf(now.part(new TablePart.Remainder(name)).files())));
     }
     return choice < 38 ? compact(now, Optional.of(name)) : new TableChange.DropLayout(name);
   }
 
   private static TableChange.Append append(Table table, List<DataFile> files) {
     return new TableChange.Append(
-        table.layoutVersion(), LAYOUT, List.of(List.of(0)), CatalogTestDriver.statistics(0, 9), files);
+        table.layoutVersion(),
+        LAYOUT,
+        List.of(List.of(0)),
+        CatalogTestDriver.statistics(0, 9),
+        files);
   }
 
   private TableChange changeRows(TableManifest now) {
@@ -100,7 +112,9 @@ class TableExcerptTest {
       if (choice == 0) {
         dropped.add(file.id());
       } else if (choice == 1 && file.rows() > 1) {
-        deletions.add(new TableChange.ChangeRows.Deletion(file.id(), file(file.interval(), file.deletedRows() + 1)));
+        deletions.add(
+            new TableChange.ChangeRows.Deletion(
+                file.id(), file(file.interval(), file.deletedRows() + 1)));
       }
     }
     return new TableChange.ChangeRows(
@@ -116,11 +130,16 @@ class TableExcerptTest {
     return new TableChange.Compact(
         layout,
         replaced.stream().map(DataFile::id).toList(),
-        replaced.isEmpty() ? List.of() : List.of(file(interval, SecondLayoutChanges.rows(replaced))));
+        replaced.isEmpty()
+            ? List.of()
+            : List.of(file(interval, SecondLayoutChanges.rows(replaced))));
   }
 
   private List<DataFile> someFiles() {
-    return random.ints(random.nextInt(4), 0, 3).mapToObj(i -> file(SCHEME.interval(i), 1 + random.nextInt(9))).toList();
+    return random
+        .ints(random.nextInt(4), 0, 3)
+        .mapToObj(i -> file(SCHEME.interval(i), 1 + random.nextInt(9)))
+        .toList();
   }
 
   private List<DataFile> copiesOf(List<DataFile> files) {
@@ -129,6 +148,12 @@ class TableExcerptTest {
 
   private DataFile file(RoutingInterval interval, long rows) {
     return new DataFile(
-        new FileId(attempt, task++, 0), interval, 0, rows, 100, 0, List.of(CatalogTestDriver.w(random.nextInt(3))));
+        new FileId(attempt, task++, 0),
+        interval,
+        0,
+        rows,
+        100,
+        0,
+        List.of(CatalogTestDriver.w(random.nextInt(3))));
   }
 }

@@ -40,8 +40,7 @@ public final class AdmissionQueue {
   }
 
   /** A queue in which no user can take all places, however long that user's work runs. */
-  public AdmissionQueue(
-      int capacity, PlaceRule placeRule, int maxQueued, LongSupplier nanoClock) {
+  public AdmissionQueue(int capacity, PlaceRule placeRule, int maxQueued, LongSupplier nanoClock) {
     this.placeRule = placeRule;
     this.capacity = capacity;
     this.maxQueued = maxQueued;

@@ -108,8 +108,8 @@ record CoordinatorContext(
   }
 
   /**
-   * Does work that binds or optimizes one statement. Only the system's own jobs
-   * run on virtual threads, whose processor time cannot be read.
+   * Does work that binds or optimizes one statement. Only the system's own jobs run on virtual
+   * threads, whose processor time cannot be read.
    */
   <T> T inPlanningTime(Supplier<T> work) {
     return Thread.currentThread().isVirtual()

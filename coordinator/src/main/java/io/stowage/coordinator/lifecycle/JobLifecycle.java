@@ -133,7 +133,8 @@ final class JobLifecycle {
   }
 
   private AttemptOutcome attempt(OptimizerSettings settings) {
-    try (SystemTableReadLimiter.Reader reader = context.largeReads().newReader(request.jobSettings().user().name())) {
+    try (SystemTableReadLimiter.Reader reader =
+        context.largeReads().newReader(request.jobSettings().user().name())) {
       return attempt(settings, reader);
     }
   }

@@ -84,7 +84,9 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   private final AdmissionQueue lookups =
       new AdmissionQueue(
           MOST_LOOKUPS + SPARE_LOOKUPS,
-(own, all) -> own == 0 || (own < MOST_LOOKUPS_OF_ONE_USER && all < MOST_LOOKUPS), MOST_WAITING_LOOKUPS, System::nanoTime);
+          (own, all) -> own == 0 || (own < MOST_LOOKUPS_OF_ONE_USER && all < MOST_LOOKUPS),
+          MOST_WAITING_LOOKUPS,
+          System::nanoTime);
 
   /** The admin waits for no other user, and so can always find and end what they run. */
   private final AdmissionQueue adminLookups =
@@ -237,7 +239,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       StatementCancellation cancellation,
       Function<DatabaseListing, T> work) {
     try (AdmissionQueue.Ticket ticket = enterLookup(jobSettings);
-        SystemTableReadLimiter.Reader reader = context.largeReads().newReader(jobSettings.user().name())) {
+        SystemTableReadLimiter.Reader reader =
+            context.largeReads().newReader(jobSettings.user().name())) {
       cancellation.during(ticket::await);
       return cancellation.polled(
           () ->

@@ -95,7 +95,8 @@ record OutputCommitter(
   }
 
   private Set<WorkerId> silentHolders(TableChange change) {
-    return new HolderCheck(attemptContext.execution(), context.clusterView().topology(), cancellation)
+    return new HolderCheck(
+            attemptContext.execution(), context.clusterView().topology(), cancellation)
         .silentAmong(change.files().stream().map(DataFile::holders).distinct().toList());
   }
 
@@ -133,7 +134,8 @@ record OutputCommitter(
 
   private TableChange awaitAllReplicas(TableChange change, Duration timeout) {
     Map<FileId, DataFile> copied = new HashMap<>();
-    cancellation.await(attemptContext.execution().finishCopies(), List.of(), timeout)
+    cancellation
+        .await(attemptContext.execution().finishCopies(), List.of(), timeout)
         .forEach(file -> copied.put(file.id(), file));
     return change.withFiles(
         change.files().stream()

@@ -103,7 +103,8 @@ record SchemaStatementRunner(
   }
 
   private void requireLiveHolders() {
-    if (context.clusterView().topology().clusterVersion() < SoftwareRelease.WRITTEN_HOLDERS_VERSION) {
+    if (context.clusterView().topology().clusterVersion()
+        < SoftwareRelease.WRITTEN_HOLDERS_VERSION) {
       return;
     }
     List<List<WorkerId>> holders =
@@ -113,7 +114,8 @@ record SchemaStatementRunner(
     }
     try (AttemptExecution execution =
         context.engine(JobSettings.NATIVE).open(AttemptContext.unlistedAttempt())) {
-      if (!new HolderCheck(execution, context.clusterView().topology(), cancellation).areSafe(holders)) {
+      if (!new HolderCheck(execution, context.clusterView().topology(), cancellation)
+          .areSafe(holders)) {
         throw TransactionCommitter.tooFewReplicas();
       }
     }

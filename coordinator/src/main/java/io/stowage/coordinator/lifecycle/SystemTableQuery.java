@@ -44,7 +44,8 @@ record SystemTableQuery(
   }
 
   private AttemptOutcome attempt(OptimizerSettings settings) {
-    try (SystemTableReadLimiter.Reader reader = context.largeReads().newReader(request.jobSettings().user().name())) {
+    try (SystemTableReadLimiter.Reader reader =
+        context.largeReads().newReader(request.jobSettings().user().name())) {
       return attempt(settings, reader);
     }
   }

@@ -15,9 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * The second layouts and tables that one round of choosing looks at. No session is charged for them,
- * so they have a limit of their own. Beyond it the tables with the largest definitions are left out,
- * with all their layouts, which then stay as they are.
+ * The second layouts and tables that one round of choosing looks at. No session is charged for
+ * them, so they have a limit of their own. Beyond it the tables with the largest definitions are
+ * left out, with all their layouts, which then stay as they are.
  */
 final class LayoutDefinitions {
   private final long mostBytes;
@@ -55,7 +55,9 @@ final class LayoutDefinitions {
     return TableLookup.of(List.copyOf(tables.values()));
   }
 
-  /** The size of one replica of the layouts that users have added, with those that were left out. */
+  /**
+   * The size of one replica of the layouts that users have added, with those that were left out.
+   */
   long diskOfUsersLayouts() {
     return diskOfUsersLayouts;
   }

@@ -564,7 +564,9 @@ public final class ClientSession implements AutoCloseable {
         cancellable(
             cancellation ->
                 executor.withListing(
-                    settings.forJob(user), cancellation, listing -> NameLengthLimit.refusalOf(longNames, listing)));
+                    settings.forJob(user),
+                    cancellation,
+                    listing -> NameLengthLimit.refusalOf(longNames, listing)));
     if (refusal.isPresent()) {
       throw refusal.get();
     }

@@ -23,7 +23,9 @@ final class NameLengthLimit {
 
   static Set<String> longNamesIn(TokenCursor text) {
     return text.all()
-        .filter(token -> token.kind() == SqlToken.Kind.WORD || token.kind() == SqlToken.Kind.QUOTED_NAME)
+        .filter(
+            token ->
+                token.kind() == SqlToken.Kind.WORD || token.kind() == SqlToken.Kind.QUOTED_NAME)
         .map(SqlToken::value)
         .filter(name -> name.length() > MOST_CHARACTERS)
         .collect(Collectors.toSet());

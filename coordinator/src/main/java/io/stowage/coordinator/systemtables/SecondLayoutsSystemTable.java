@@ -93,6 +93,8 @@ final class SecondLayoutsSystemTable {
                     summary,
                     workload.account(summary.table(), summary.layout().name()),
                     summary.tables().allMatch(visibility::seesBoundsOf),
-                    summary.layout().isJoin() && summary.isStaleJoin(catalog.tables(summary.tables().distinct().toList()))));
+                    summary.layout().isJoin()
+                        && summary.isStaleJoin(
+                            catalog.tables(summary.tables().distinct().toList()))));
   }
 }

@@ -83,7 +83,9 @@ public final class SystemTableReadLimiter {
 
     /** Waits until the statement may hold so many bytes in all. */
     public void hold(long bytes) {
-      for (long polls = 0; bytes > Math.max(SMALL_BYTES, heldBytes) && !tryHold(this, bytes); polls++) {
+      for (long polls = 0;
+          bytes > Math.max(SMALL_BYTES, heldBytes) && !tryHold(this, bytes);
+          polls++) {
         RowSizeAndCancellationGuard.checkCancelled();
         if (polls > patience.dividedBy(POLL)) {
           throw new StowageException(

@@ -24,7 +24,8 @@ final class SystemTableRowCollector {
   /** The rows travel to a worker inside the plan, in one message. */
   private static final long MOST_BYTES = 32 << 20;
 
-  private static final long MOST_BYTES_OF_STATEMENT = Math.max(2 * MOST_BYTES, Runtime.getRuntime().maxMemory() / 12);
+  private static final long MOST_BYTES_OF_STATEMENT =
+      Math.max(2 * MOST_BYTES, Runtime.getRuntime().maxMemory() / 12);
   private static final int ROWS_BETWEEN_SORTS = 1000;
 
   private final Scan scan;

@@ -61,13 +61,15 @@ class HostileClientTest extends InMemoryClusterTestBase {
     // An earlier release did not check the names in a text.
     for (SqlStatement old :
         StatementParser.parse(
-            "CREATE SCHEMA s%s; CREATE TABLE s%1$s.t%1$s (c%1$s int); CREATE VIEW v AS SELECT c%1$s AS k FROM s%1$s.t%1$s a%1$s".formatted(name))) {
+            "CREATE SCHEMA s%s; CREATE TABLE s%1$s.t%1$s (c%1$s int); CREATE VIEW v AS SELECT c%1$s AS k FROM s%1$s.t%1$s a%1$s"
+                .formatted(name))) {
       var _ = client.session().execute(old, List.of());
     }
 
     client.run("INSERT INTO s%s.t%1$s (c%1$s) VALUES (7)".formatted(name));
     assertThat(client.run("SELECT k FROM v")).isEqualTo("7");
-    assertThat(client.error("ALTER TABLE s%s.t%1$s RENAME TO u%1$s".formatted(name))).startsWith("54000");
+    assertThat(client.error("ALTER TABLE s%s.t%1$s RENAME TO u%1$s".formatted(name)))
+        .startsWith("54000");
     client.run("ALTER TABLE s%s.t%1$s RENAME c%1$s TO c".formatted(name));
     assertThat(client.run("SELECT c FROM s%s.t%1$s".formatted(name))).isEqualTo("7");
     assertThat(client.run("DROP SCHEMA s%s CASCADE".formatted(name))).isEqualTo("DROP SCHEMA");
@@ -198,22 +200,30 @@ class HostileClientTest extends InMemoryClusterTestBase {
 
   @Test
   void aJobThatIsTakenOverIsPlannedWithAClock() {
-    var hurried = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED, Duration.ofNanos(-1));
+    var hurried =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED, Duration.ofNanos(-1));
     cluster
         .first()
         .before(
             JobCatalogCommand.Commit.class,
             () -> {
-              cluster.catalog().call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+              cluster
+                  .catalog()
+                  .call(
+                      new MembershipCatalogCommand.DeclareCoordinatorDead(
+                          cluster.first().view.self()));
               hurried.tick();
             });
-    assertThat(client.error("CREATE TABLE t AS SELECT k FROM generate_series(1, 9) g (k)")).contains("too large to plan");
+    assertThat(client.error("CREATE TABLE t AS SELECT k FROM generate_series(1, 9) g (k)"))
+        .contains("too large to plan");
   }
 
   @Test
   void layoutsAreChosenAndListedWhenTheirTablesDoNotFitOneAnswer() {
     for (int i = 0; i < 5; i++) {
-      client.run("CREATE TABLE t%d (k int); ALTER TABLE t%1$d ADD LAYOUT l PARTITIONED BY HASH (k)".formatted(i));
+      client.run(
+          "CREATE TABLE t%d (k int); ALTER TABLE t%1$d ADD LAYOUT l PARTITIONED BY HASH (k)"
+              .formatted(i));
     }
     var first = cluster.first();
     first.interceptor =
@@ -223,7 +233,8 @@ class HostileClientTest extends InMemoryClusterTestBase {
           }
           return call.get();
         };
-    assertThat(new SecondLayoutJobGenerator(first, first.view, first.jobs.workload(), 30).plan()).isEmpty();
+    assertThat(new SecondLayoutJobGenerator(first, first.view, first.jobs.workload(), 30).plan())
+        .isEmpty();
     assertThat(client.run("SELECT count(*) FROM system.layouts")).isEqualTo("5");
   }
 

@@ -94,7 +94,8 @@ public final class InMemoryTestCluster implements AutoCloseable {
               this,
               view,
               Map.of(JobSettings.NATIVE, InMemoryTestCluster.this::openAttempt),
-              new JobServiceOptions(maxQueued, folder.resolve(name), Duration.ofMillis(200), planningTime));
+              new JobServiceOptions(
+                  maxQueued, folder.resolve(name), Duration.ofMillis(200), planningTime));
     }
 
     @Override

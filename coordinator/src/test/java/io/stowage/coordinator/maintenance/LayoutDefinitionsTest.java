@@ -13,7 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LayoutDefinitionsTest {
-  private static final Layout LAYOUT = new Layout(new TablePartitioning.Unpartitioned(1), List.of());
+  private static final Layout LAYOUT =
+      new Layout(new TablePartitioning.Unpartitioned(1), List.of());
 
   @Test
   void theLargestTablesAreLeftOutWithAllTheirLayouts() {
@@ -23,12 +24,17 @@ class LayoutDefinitionsTest {
     definitions.add(summary("large", 300_000));
     definitions.add(summary("large", 10));
 
-    assertThat(definitions.layouts()).extracting(SecondLayoutSummary::table).containsExactly("small");
+    assertThat(definitions.layouts())
+        .extracting(SecondLayoutSummary::table)
+        .containsExactly("small");
     assertThat(definitions.diskOfUsersLayouts()).isEqualTo(4);
   }
 
   private static SecondLayoutSummary summary(String table, int nameLength) {
-    var layout = new SecondLayout("l", List.of(0), LAYOUT, 1, TableStatistics.empty(1), List.of(), 0, 0, false);
-    return new SecondLayoutSummary(table, List.of(new Field("x".repeat(nameLength), DataType.BIGINT)), layout, 1, 2);
+    var layout =
+        new SecondLayout(
+            "l", List.of(0), LAYOUT, 1, TableStatistics.empty(1), List.of(), 0, 0, false);
+    return new SecondLayoutSummary(
+        table, List.of(new Field("x".repeat(nameLength), DataType.BIGINT)), layout, 1, 2);
   }
 }

@@ -31,7 +31,8 @@ final class CoordinatorStartupTest {
   @Test
   void aFolderHasOneCoordinatorAtATime() {
     try (var _ = start()) {
-      assertThatThrownBy(() -> start().close()).hasMessageContaining("another coordinator is using");
+      assertThatThrownBy(() -> start().close())
+          .hasMessageContaining("another coordinator is using");
     }
     start().close();
   }
@@ -40,16 +41,16 @@ final class CoordinatorStartupTest {
     NodeAddress any = NodeAddress.loopback(0);
     List<NodeAddress> absentCatalog = List.of(NodeAddress.loopback(1));
     return CoordinatorNode.start(
-            new CoordinatorConfig(
-                "c",
-                any,
-                any,
-                absentCatalog,
-                "m",
-                folder,
-                ClusterSecrets.generate(),
-                1,
-                Duration.ofHours(1),
-                SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT));
+        new CoordinatorConfig(
+            "c",
+            any,
+            any,
+            absentCatalog,
+            "m",
+            folder,
+            ClusterSecrets.generate(),
+            1,
+            Duration.ofHours(1),
+            SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT));
   }
 }

@@ -50,8 +50,10 @@ class SystemTableReadLimiterTest {
     reads.newReader("mal").hold(100 * LARGE);
     try (SystemTableReadLimiter.Reader ann = reads.newReader("ann")) {
       ann.hold(4 * LARGE);
-      assertThatThrownBy(() -> reads.newReader("ann").hold(LARGE)).hasMessageContaining("try again");
-      assertThatThrownBy(() -> reads.newReader("bob").hold(3 * LARGE)).hasMessageContaining("try again");
+      assertThatThrownBy(() -> reads.newReader("ann").hold(LARGE))
+          .hasMessageContaining("try again");
+      assertThatThrownBy(() -> reads.newReader("bob").hold(3 * LARGE))
+          .hasMessageContaining("try again");
     }
     reads.newReader("bob").hold(4 * LARGE);
   }

@@ -249,6 +249,17 @@ public record SecondLayout(
 
   /** The same layout with other counts of its own rows, and of those that it does not cover. */
   public SecondLayout withCounts(TableStatistics own, long uncoveredRows, int uncoveredFiles) {
-    return new SecondLayout(name, fields, layout, version, own, omittedKeys, uncoveredRows, uncoveredFiles, automatic, storedIds, join);
+    return new SecondLayout(
+        name,
+        fields,
+        layout,
+        version,
+        own,
+        omittedKeys,
+        uncoveredRows,
+        uncoveredFiles,
+        automatic,
+        storedIds,
+        join);
   }
 }

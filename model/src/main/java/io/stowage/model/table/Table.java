@@ -60,7 +60,8 @@ public record Table(
   }
 
   public Table withStatistics(TableStatistics other) {
-    return new Table(name, fields, layout, layoutVersion, dataVersion, uniqueKeys, other, secondLayouts);
+    return new Table(
+        name, fields, layout, layoutVersion, dataVersion, uniqueKeys, other, secondLayouts);
   }
 
   public Table withUniqueKeys(List<List<Integer>> others) {

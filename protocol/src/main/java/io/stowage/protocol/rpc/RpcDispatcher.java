@@ -26,7 +26,8 @@ public final class RpcDispatcher {
   }
 
   /** Likewise, for a caller that ends the delivery when it has sent the result. */
-  CompletableFuture<byte[]> answer(String subject, byte[] request, RpcDelivery delivery, Executor threads) {
+  CompletableFuture<byte[]> answer(
+      String subject, byte[] request, RpcDelivery delivery, Executor threads) {
     var method = methods.get(subject);
     if (method == null) {
       return CompletableFuture.failedFuture(

@@ -75,7 +75,8 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
     var delivery = new RpcDelivery();
     CompletableFuture<byte[]> answer =
         open.size() < MAX_OPEN_CALLS
-            ? services.answer(request.subject(), request.body(), delivery, Thread::startVirtualThread)
+            ? services.answer(
+                request.subject(), request.body(), delivery, Thread::startVirtualThread)
             : CompletableFuture.failedFuture(
                 new StowageException(SqlState.CONNECTION_FAILURE, "it has too many calls open"));
     open.put(call, answer);
@@ -98,7 +99,8 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
       var cutOff =
           channel
               .eventLoop()
-              .schedule(() -> channel.close(), RpcDelivery.LONGEST.toMillis(), TimeUnit.MILLISECONDS);
+              .schedule(
+                  () -> channel.close(), RpcDelivery.LONGEST.toMillis(), TimeUnit.MILLISECONDS);
       delivery.whenEnded(() -> cutOff.cancel(false));
     }
   }

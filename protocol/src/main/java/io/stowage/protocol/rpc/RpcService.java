@@ -39,7 +39,8 @@ public final class RpcService {
   }
 
   /** Likewise, for a method that counts the memory of its answers until they have been sent. */
-  public <Q, A> RpcService answersAndTracks(RpcMethod<Q, A> method, BiFunction<Q, RpcDelivery, A> work) {
+  public <Q, A> RpcService answersAndTracks(
+      RpcMethod<Q, A> method, BiFunction<Q, RpcDelivery, A> work) {
     return add(method, work.andThen(CompletableFuture::completedFuture), answer -> answer);
   }
 
@@ -50,14 +51,17 @@ public final class RpcService {
   }
 
   private <Q, R, A> RpcService add(
-      RpcMethod<Q, A> method, BiFunction<Q, RpcDelivery, CompletableFuture<R>> work, Function<R, A> toAnswer) {
+      RpcMethod<Q, A> method,
+      BiFunction<Q, RpcDelivery, CompletableFuture<R>> work,
+      Function<R, A> toAnswer) {
     methods.put(
         method.subjectAt(name),
         (request, answer, delivery) -> {
           if (!ready.getAsBoolean()) {
             throw new StowageException(SqlState.CONNECTION_FAILURE, "it is still joining");
           }
-          CompletableFuture<R> result = work.apply(method.request().decoder().apply(request), delivery);
+          CompletableFuture<R> result =
+              work.apply(method.request().decoder().apply(request), delivery);
           var _ =
               result
                   .thenAccept(

@@ -28,6 +28,7 @@ class RpcFrameWriterTest {
   }
 
   private void send(long call, int bytes) {
-    writer.send(new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", new byte[bytes]), () -> gone.add(call));
+    writer.send(
+        new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", new byte[bytes]), () -> gone.add(call));
   }
 }

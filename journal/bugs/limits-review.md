@@ -15,6 +15,5 @@ and the plans of TPC-H were not compared.
 - [One query of large tables killed its leader](limits-large-answer-kills-catalog.md). So did [many at once](limits-large-answers-at-once.md).
 - [Open transactions took its reserve](limits-open-transactions-take-reserve.md).
 
-**Not attempted.** An object whose name has more than 1,024 characters, from an earlier release, cannot be named. Three users together can take all
-places for lookups but `admin`'s. The catalog of 30,000 tables with bounds of their own is tested with one column each and no backup; with a backup, every
+**Not attempted.** The catalog of 30,000 tables with bounds of their own is tested with one column each and no backup; with a backup, every
 table that is replaced counts twice until the next.

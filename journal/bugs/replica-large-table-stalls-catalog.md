@@ -19,4 +19,4 @@ on a `TableExcerpt`, which has only the files that the change names, and the row
 cluster version. TRUNCATE, a new layout and a change of partitioning concern every file, and still list them. `system.tables` no longer holds a list of a
 table's files, and the listings of partitions and of overgrown tables take turns, as the other searches do.
 `LargeManifestTest.aSmallDeleteDoesNotWalkItsWholeTable` is the former expected failure, with the same limit. `TableExcerptTest` compares 2,000 random changes
-with what they make of the whole manifest.
+with what they make of the whole manifest. The same comparison was once run on every such change of the fuzzers, the simulation and the coordinator's tests.

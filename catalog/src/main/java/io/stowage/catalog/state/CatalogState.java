@@ -580,7 +580,10 @@ public final class CatalogState {
 
   private synchronized Supplier<List<OvergrownTable>> overgrownTables(Optional<String> only) {
     return overgrownTables.find(
-        tables.versionSets().values(), key -> List.of(accessControl.ownerOf(key), accessControl.keeperOfBounds(key)), nodes.topology().placement().slices(), only);
+        tables.versionSets().values(),
+        key -> List.of(accessControl.ownerOf(key), accessControl.keeperOfBounds(key)),
+        nodes.topology().placement().slices(),
+        only);
   }
 
   private static Supplier<Object> ready(Object reply) {

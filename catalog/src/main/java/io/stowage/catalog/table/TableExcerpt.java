@@ -73,7 +73,7 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
   }
 
   static Stream<FileId> remainder(TableVersionSet versionSet, TableVersion version, String layout) {
-    return Stream.ofNullable(version.layouts().get(layout))
+    return Optional.ofNullable(version.layouts().get(layout)).stream()
         .flatMap(files -> files.remainder().map(versionSet::group, AttemptFileGroup::id));
   }
 

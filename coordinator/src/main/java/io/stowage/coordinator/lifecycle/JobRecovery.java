@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -192,7 +193,7 @@ final class JobRecovery implements AutoCloseable {
         unwanted.close();
       }
     } catch (ExecutionException e) {
-      Throwables.throwIfUnchecked(e.getCause());
+      Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));
       throw new IllegalStateException(e);
     } catch (InterruptedException | RejectedExecutionException _) {
       throw CatalogUnreachableException.ofShutdown();

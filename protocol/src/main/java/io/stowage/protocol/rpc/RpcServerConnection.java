@@ -99,8 +99,7 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
       var cutOff =
           channel
               .eventLoop()
-              .schedule(
-                  () -> channel.close(), RpcDelivery.LONGEST.toMillis(), TimeUnit.MILLISECONDS);
+              .schedule(this::hangUp, RpcDelivery.LONGEST.toMillis(), TimeUnit.MILLISECONDS);
       delivery.whenEnded(() -> cutOff.cancel(false));
     }
   }
@@ -121,6 +120,10 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = channel.close();
+  }
+
+  private void hangUp() {
     var _ = channel.close();
   }
 }

@@ -1,8 +1,10 @@
-"""Sequences about large results, layouts that must be reused, and an Iceberg table that another engine changes."""
+"""Sequences about large results, layouts that must be reused, and Iceberg tables that another engine changes."""
 import json
 import sqlite3
+import struct
 import uuid
 
+from borrowed import BYTE_ARRAY, INT64, iceberg, parquet
 from workloads import Sequence, change, series
 
 
@@ -48,6 +50,15 @@ class Reuse(Sequence):
             *2 * [change(f'CREATE OR REPLACE TABLE {table} /* in place */ AS {query}', [f'DROP TABLE {table}', f'CREATE TABLE {table} AS {query}'])]])]
 
 
+def commit_elsewhere(client, name, what, twin, commit):
+    """Records another engine's commit as a write."""
+    op, start = client.begin('write', key=None, model='sequence', object=name, form='foreign', twin=twin), client.history.now()
+    if committed := commit():
+        times = {'start': start, 'end': client.history.now()}
+        client.history.add('sending', op=op, manner='patient', code=None, message='', steps=[{'sql': what, 'publishes': True, 'tags': [], **times}], **times)
+    return committed
+
+
 class Foreign(Sequence):
     """The check plays the other engine. It changes columns, and alters the specs so that the older files' buckets and order become lies."""
     name, absent, outside, maintain, next_id = 'foreign', ['42703'], True, None, 3001
@@ -86,10 +97,9 @@ class Foreign(Sequence):
             new = f'{folder}/{int(name[:5]) + 1:05}-{uuid.uuid4()}.metadata.json'
             with open(new.removeprefix('file:'), 'w') as file:
                 json.dump(metadata, file)
-            op, start = client.begin('write', key=None, model='sequence', object=self.name, form='foreign', twin=twin), client.history.now()
-            if catalog.execute('UPDATE iceberg_tables SET metadata_location = ?, previous_metadata_location = ? WHERE metadata_location = ?', (new, old, old)).rowcount:
-                times, self.columns = {'start': start, 'end': client.history.now()}, columns
-                client.history.add('sending', op=op, manner='patient', code=None, message='', steps=[{'sql': what, 'publishes': True, 'tags': [], **times}], **times)
+            swap = 'UPDATE iceberg_tables SET metadata_location = ?, previous_metadata_location = ? WHERE metadata_location = ?'
+            if commit_elsewhere(client, self.name, what, twin, lambda: catalog.execute(swap, (new, old, old)).rowcount):
+                self.columns = columns
 
     @staticmethod
     def evolve(random, metadata, columns):
@@ -117,3 +127,56 @@ class Foreign(Sequence):
         metadata['schemas'].append({'type': 'struct', 'schema-id': metadata['current-schema-id'], 'fields': fields})
         columns[:] = [field['name'] for field in fields[2:]]
         return kind, twin
+
+
+class Deletes(Sequence):
+    """Another engine deletes rows of an Iceberg table, rewrites its manifests and expires its snapshots. Keys that it has deleted come back with later appends."""
+    name, outside, maintain, next_id, FIELD_ID = 'deletes', True, None, 10001, 9
+    setup = [(f'CREATE TABLE lake_d.yard.t PARTITIONED BY BUCKET (id) PARTITIONS 4 SORTED BY (id NULLS FIRST) AS SELECT i::bigint AS id, 0 AS v FROM {series(1, 500)}', '')]
+    model_setup = [f'CREATE TABLE yard.t AS SELECT i AS id, 0 AS v FROM {series(1, 500)}']
+
+    def __init__(self, lake):
+        self.folder = f'{lake}-deletes'
+
+    def twin(self, sql):
+        return sql.replace('lake_d.', '')
+
+    def queries(self, random):
+        return [f'SELECT {what} FROM lake_d.yard.t {how}' for what, how in (
+            ('*', ''), ('count(*)', ''), ('sum(v)', 'WHERE v > 20'), ('id, count(*)', 'GROUP BY id'), ('count(*), sum(a.v)', 'a JOIN lake_d.yard.t b ON a.id = b.id'))]
+
+    def next_changes(self, random):
+        self.next_id += 100
+        first = random.choice([self.next_id - 100, random.randrange(1, 400)])
+        sql = f'INSERT INTO lake_d.yard.t SELECT i, {random.randrange(50)} FROM {series(first, first + 99)}'
+        return [change(sql, [self.twin(sql)], private=False)]
+
+    def write_one(self, client):
+        random, path = client.random, f'{self.folder}/deletes-{uuid.uuid4()}.parquet'
+        kind = random.choice(['append'] * 4 + ['equality', 'position', 'upkeep'])
+        if kind == 'append':
+            return super().write_one(client)
+        table = 'var t = table("yard.t"); '
+        builder = f'FileMetadata.deleteFileBuilder(t.spec()).withFormat(FileFormat.PARQUET).withFileSizeInBytes(new java.io.File("{path}").length())'
+        twin, java = [], 't.rewriteManifests().clusterBy(_ -> 0).commit(); t.expireSnapshots().expireOlderThan(System.currentTimeMillis()).cleanExpiredFiles(false).commit();'
+        if kind == 'equality':
+            ids = sorted(random.sample(range(1, 500), 40))
+            for bucket in ['', 0, 1, 2, 3]:
+                with open(f'{path}{bucket}', 'wb') as file:
+                    file.write(parquet(40, [('id', INT64, struct.pack('<40q', *ids), {self.FIELD_ID: 1})]))
+            twin, java = [f'DELETE FROM yard.t WHERE id IN {tuple(ids)}'], (
+                f'var delta = t.newRowDelta(); for (int b = 0; b < 4; b++) delta.addDeletes({builder}.ofEqualityDeletes(1).withPath("{path}" + b).withRecordCount(40)'
+                '.withPartitionPath(t.spec().fields().get(0).name() + "=" + b).build()); delta.commit();')
+        if kind == 'position':
+            # A file is sorted, so its first row has its least id. Ids above 10,000 are there only once.
+            listed = iceberg(self.folder, 'for (var f : files("yard.t")) IO.println(f.location() + " " + org.apache.iceberg.types.Conversions.fromByteBuffer(Types.LongType.get(), f.lowerBounds().get(1)));')
+            if not (files := [line.split() for line in listed.splitlines() if int(line.split()[1]) > 10000]):
+                return None
+            data_file, least = random.choice(files)
+            with open(path, 'wb') as file:
+                file.write(parquet(1, [('file_path', BYTE_ARRAY, struct.pack('<i', len(data_file)) + data_file.encode(), {6: 0, self.FIELD_ID: 2147483546}),
+                                       ('pos', INT64, bytes(8), {self.FIELD_ID: 2147483545})]))
+            twin, java = [f'DELETE FROM yard.t WHERE id = {least}'], (
+                f'for (var f : files("yard.t")) if (f.location().equals("{data_file}")) '
+                f't.newRowDelta().addDeletes({builder}.ofPositionDeletes().withPath("{path}").withRecordCount(1).withPartition(f.partition()).build()).commit();')
+        return commit_elsewhere(client, self.name, kind, twin, lambda: iceberg(self.folder, table + java) is not None)

@@ -4,22 +4,22 @@ import os
 from access import CREDENTIAL, Intruder, Revoked
 from borrowed import S3
 from client import PASSWORD, Client
-from layouts import Foreign, Pages, Reuse
+from layouts import Deletes, Foreign, Pages, Reuse
 from meaning import Names, Values
-from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn
+from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
 
 
 class Workloads:
     def __init__(self, shared, lake, only):
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet')]
-        only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Revoked(), Intruder(lake),
+        only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
                            Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet')]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
-        self.churns = 'churn' in (only or [])
+        self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))
         self.bucket = S3() if any(each.name.startswith('s3-') for each in self.all) else None
-        only = only + ['ledger'] if self.sessions or self.churns else only
+        only = only + ['ledger'] if self.sessions or self.churns or self.imports else only
         self.active = [each for each in self.all if not only or each.name in only]
         self.crowd = 3 if only else 1
 
@@ -31,9 +31,9 @@ class Workloads:
             options = f"endpoint 'http://127.0.0.1:{self.bucket.server.server_port}', access_key_id 'id', secret_access_key '{CREDENTIAL}'"
             statements += [(admin, f"CREATE LOCATION b 's3://b' WITH ({options})"), (admin, 'GRANT ALL ON LOCATION b TO ann')]
         for workload in self.all:
-            if name := {'iceberg': 'ice', 'foreign': 'other'}.get(workload.name):
+            if name := {'iceberg': 'ice', 'foreign': 'other', 'deletes': 'lake_d'}.get(workload.name):
                 os.makedirs(folder := f'{self.lake}-{workload.name}', exist_ok=True)
-                statements += [(admin, f"CREATE LOCATION {name} 'file://{folder}' WITH (catalog 'jdbc', catalog_uri 'jdbc:sqlite:{folder}.db?busy_timeout=60000')"),
+                statements += [(admin, f"CREATE LOCATION {name} 'file://{folder}' WITH (catalog 'jdbc', catalog_name 'lake', catalog_uri 'jdbc:sqlite:{folder}.db?busy_timeout=60000')"),
                                (admin, f'GRANT ALL ON LOCATION {name} TO ann')]
             if isinstance(workload, Intruder):
                 statements += [(admin, sql) for sql in workload.admin_setup()]
@@ -59,6 +59,8 @@ class Workloads:
             self._repeat(Client(self.shared, f'slow writer {n}', rude=.1), lambda c: self.ledger.write_one(c, c.random.choice(['slow transaction', 'slow temporary'])), 1)
         for n in range(2 * self.churns):
             self._repeat(Client(self.shared, f'churner {n}'), churn, 1)
+        for n in range(2 * self.imports):
+            self._repeat(Client(self.shared, f'importer {n}'), lambda client: import_batch(client, self.lake), 1)
         if self.sessions:
             for n in range(4):
                 self._repeat(Client(self.shared, f'sessions writer {n}'), self.sessions.write_one, .4)

@@ -1,5 +1,6 @@
 package io.stowage.iceberg;
 
+import com.google.common.collect.Maps;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.table.Field;
@@ -10,8 +11,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.NullOrder;
@@ -21,7 +24,6 @@ import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +34,22 @@ final class IcebergColumns {
 
   private final List<Types.NestedField> columns;
   private final Map<Integer, Integer> positionsById = new HashMap<>();
-  private final NameMapping namesInFilesWithoutIds;
+
+  /** The field that each name stands for in a file without field ids. */
+  private final Map<String, Integer> idsByName = new TreeMap<>();
 
   IcebergColumns(Table table, List<Types.NestedField> columns) {
     this.columns = columns;
     columns.forEach(column -> positionsById.put(column.fieldId(), positionsById.size()));
-    this.namesInFilesWithoutIds =
-        NameMappingParser.fromJson(
-            table.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "[]"));
+    String mapping = table.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "[]");
+    for (MappedField field : NameMappingParser.fromJson(mapping).asMappedFields().fields()) {
+      field.names().forEach(name -> idsByName.put(name, Objects.requireNonNullElse(field.id(), 0)));
+    }
+    // A name that the mapping lacks belongs to the first column that had it.
+    new TreeMap<>(table.schemas())
+        .values().stream()
+            .flatMap(schema -> schema.columns().stream())
+            .forEach(column -> idsByName.putIfAbsent(column.name(), column.fieldId()));
   }
 
   List<Types.NestedField> all() {
@@ -59,7 +69,6 @@ final class IcebergColumns {
 
   /** A column of a type that we lack is described as TEXT, and must not be read. */
   ExternalColumn external(Types.NestedField column, @Nullable Object whereMissing) {
-    MappedField mapped = namesInFilesWithoutIds.find(column.fieldId());
     Optional<DataType> type = IcebergTypes.toSql(column.type());
     return new ExternalColumn(
         column.name(),
@@ -68,9 +77,15 @@ final class IcebergColumns {
         false,
         false,
         new ExternalColumn.IcebergDetails(
-            mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
+            namesOf(column),
             type.isPresent() ? IcebergTypes.toSql(column.type(), whereMissing) : Value.NULL,
             column.type().equals(Types.TimestampType.withZone())));
+  }
+
+  private List<String> namesOf(Types.NestedField column) {
+    List<String> names =
+        List.copyOf(Maps.filterValues(idsByName, id -> id == column.fieldId()).keySet());
+    return names.isEmpty() ? ExternalColumn.IcebergDetails.NO_NAME : names;
   }
 
   /** Empty if the column is not among these, or cannot be read. */

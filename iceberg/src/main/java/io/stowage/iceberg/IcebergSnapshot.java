@@ -17,12 +17,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
@@ -147,8 +149,7 @@ public final class IcebergSnapshot {
     try (CloseableIterable<FileScanTask> tasks =
         snapshot.filter(filter).ignoreResiduals().planFiles()) {
       for (FileScanTask task : tasks) {
-
-        files.add(selected.computeIfAbsent(task.file().location(), _ -> converter.convert(task)));
+        files.add(selected.computeIfAbsent(entryOf(task.file()), _ -> converter.convert(task)));
         limit.check(table, files.size(), selected.size());
       }
     } catch (IOException e) {
@@ -156,6 +157,11 @@ public final class IcebergSnapshot {
     }
     files.sort(Comparator.comparing(planned -> planned.file().object().url()));
     return files;
+  }
+
+  /** A file that was appended twice has two entries, to which different deletes may apply. */
+  private static String entryOf(DataFile file) {
+    return file.location() + " " + file.pos() + " " + Objects.hashCode(file.manifestLocation());
   }
 
   private void requireReadable(Types.NestedField column) {

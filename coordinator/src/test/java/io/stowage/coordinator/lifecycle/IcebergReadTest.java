@@ -2,12 +2,22 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads tables whose columns have changed, at earlier times, and with delete files. */
 class IcebergReadTest extends IcebergClusterTestBase {
@@ -75,5 +85,63 @@ class IcebergReadTest extends IcebergClusterTestBase {
     assertThat(client.error("SELECT id FROM lake.db.t"))
         .startsWith("0A000")
         .contains("nanoseconds");
+  }
+
+  @Test
+  void aFileThatIsAppendedAgainHasItsDeletedRowsAgain() {
+    client.run(
+        """
+        CREATE TABLE lake.db.t AS SELECT 0 AS id WHERE false;
+        CREATE TABLE lake.db.ids AS SELECT g::int AS id FROM generate_series(1, 2) g;
+        CREATE TABLE lake.db.keys AS SELECT 1 AS id""");
+    lake.borrowFiles("db.t", "db.ids", _ -> {});
+    lake.deleteByKeysOf("db.t", "db.keys", 1);
+    lake.borrowFiles("db.t", "db.ids", _ -> {});
+    assertThat(client.run("SELECT id FROM lake.db.t ORDER BY id")).isEqualTo("1\n2\n2");
+  }
+
+  /** The mapping, if there is one, is that of an engine which does not keep it up to date. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewColumnDoesNotGetTheValuesOfANamesakeInAFileWithoutIds(boolean hasMapping)
+      throws IOException {
+    Path file = warehouse.resolve("plain.parquet");
+    client.run("CREATE TABLE lake.db.t AS SELECT 0 AS a, 0 AS b WHERE false");
+    client.run("COPY (SELECT 1 AS a, 10 AS b) TO '%s'".formatted(file));
+    Table table = lake.table("db.t");
+    String mapping = NameMappingParser.toJson(MappingUtil.create(table.schema()));
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .build())
+        .commit();
+    table.updateSchema().renameColumn("a", "x").deleteColumn("b").commit();
+    table
+        .updateSchema()
+        .addColumn("a", Types.IntegerType.get())
+        .addColumn("b", Types.IntegerType.get())
+        .commit();
+    if (hasMapping) {
+      table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+    }
+    assertThat(client.run("SELECT x, a, b FROM lake.db.t")).isEqualTo("1|NULL|NULL");
+  }
+
+  @Test
+  void anOlderSnapshotIsReadAfterANewColumnHasBecomeAPartition() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id");
+    long first = lake.table("db.t").currentSnapshot().snapshotId();
+    lake.table("db.t").updateSchema().addColumn("region", Types.IntegerType.get()).commit();
+    lake.table("db.t").updateSpec().addField("region").commit();
+    client.run("INSERT INTO lake.db.t VALUES (2, 7)");
+    assertThat(
+            client.run(
+                "SELECT * FROM read_iceberg('lake', 'db.t', snapshot_id => %d) WHERE id > 0"
+                    .formatted(first)))
+        .isEqualTo("1");
   }
 }

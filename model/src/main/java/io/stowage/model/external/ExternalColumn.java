@@ -26,12 +26,15 @@ public record ExternalColumn(
   /**
    * What only Iceberg's schemas say about a column.
    *
-   * @param mappedNames further names that it may have in files without field ids
+   * @param mappedNames the names that it has in files without field ids, if not just its own
    * @param initialValue what it is in a file that lacks it, in place of NULL
    * @param instant whether its timestamps are instants, which we hold in UTC
    */
   public record IcebergDetails(List<String> mappedNames, Value initialValue, boolean instant) {
     public static final IcebergDetails NONE = new IcebergDetails(List.of(), Value.NULL, false);
+
+    /** For a column that no such file has, since its name there means another. */
+    public static final List<String> NO_NAME = List.of("");
 
     public IcebergDetails {
       mappedNames = List.copyOf(mappedNames);
@@ -52,7 +55,9 @@ public record ExternalColumn(
   }
 
   public boolean isNamed(String stored) {
-    return name.equals(stored) || iceberg.mappedNames().contains(stored);
+    return iceberg.mappedNames().isEmpty()
+        ? name.equals(stored)
+        : iceberg.mappedNames().contains(stored);
   }
 
   public Field field() {

@@ -5,9 +5,12 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.storage.objectstore.ObjectReader;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -49,10 +52,17 @@ final class CsvObjectText {
     return head.startsWith(GZIP_MAGIC) || head.startsWith(ZSTD_MAGIC);
   }
 
-  /** Throws if the text is plainly of another format. */
-  void requireCsv() {
-    try (InputStream text = textOf(0, size())) {
-      ImportFileFormat.requireCsv(url(), latin(text.readNBytes(ImportFileFormat.HEAD_BYTES)));
+  /** Passes the text on, unless it is plainly of another format. Nearly any bytes parse as CSV. */
+  private InputStream checked(InputStream text) {
+    if (!isCompressed()
+        && (url().endsWith(".gz") || url().endsWith(".zst"))
+        && (GZIP_MAGIC.startsWith(head) || ZSTD_MAGIC.startsWith(head))) {
+      throw damaged(new EOFException("it has been cut off"));
+    }
+    try {
+      byte[] start = text.readNBytes(ImportFileFormat.HEAD_BYTES);
+      ImportFileFormat.requireCsv(url(), latin(start));
+      return new SequenceInputStream(new ByteArrayInputStream(start), text);
     } catch (IOException e) {
       throw damaged(e);
     }
@@ -60,8 +70,9 @@ final class CsvObjectText {
 
   /** The names of its columns; none if it has no text. */
   List<String> names() {
-    try (DelimitedLineReader lines =
-        new DelimitedLineReader(url(), textOf(0, size()), dialect, List.of())) {
+    try (InputStream text = textOf(0, size());
+        DelimitedLineReader lines =
+            new DelimitedLineReader(url(), checked(text), dialect, List.of())) {
       List<String> names = CsvSchemaInference.namesIn(lines, dialect);
       if (Set.copyOf(names).size() < names.size()) {
         throw new StowageException(
@@ -70,6 +81,8 @@ final class CsvObjectText {
                 .formatted(url()));
       }
       return names;
+    } catch (IOException e) {
+      throw damaged(e);
     }
   }
 

@@ -90,7 +90,6 @@ public record ExternalFileSummary(
 
   /** A file in which a row was seen to have several lines is not split. */
   private static ExternalFileSummary ofCsv(CsvObjectText text, long sampleBytes) {
-    text.requireCsv();
     List<String> names = text.names();
     int width = names.size();
     Map<Integer, Set<CsvTypeCandidate>> suitable = new HashMap<>();

@@ -12,6 +12,7 @@ import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +30,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -134,6 +136,29 @@ class DamagedFilesTest {
     for (byte[] rest : List.of(Arrays.copyOf(second, 6), concat(new byte[32], second))) {
       Files.write(file, concat(first, rest));
       assertThatThrownBy(() -> read(file)).hasMessageContaining("cannot be decompressed");
+    }
+  }
+
+  /** Planning opens only some files of a table whose columns are declared. */
+  @Test
+  void aWorkerTakesNoOtherFormatForCsv() throws IOException {
+    Map<String, byte[]> files =
+        Map.of(
+            "a.json", "{\"id\":1}\n{\"id\":2}\n".getBytes(UTF_8),
+            "a.csv.gz", Arrays.copyOf(gzip("id\n1\n"), 1),
+            "a.csv.zst", new byte[] {'('});
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      StoredObject stored =
+          LocalFiles.find(Files.write(folder.resolve(file.getKey()), file.getValue()));
+      var source =
+          new ExternalSource(
+              LocalFiles.LOCATION, CSV, List.of(new ExternalColumn("id", DataType.BIGINT)));
+      assertThatThrownBy(
+              () ->
+                  ExternalSplitReader.open(
+                      source, ExternalSplit.whole(ExternalFile.of(stored)), List.of(0)))
+          .isInstanceOf(StowageException.class)
+          .hasMessageContaining(file.getKey());
     }
   }
 

@@ -334,6 +334,14 @@ final class SqlClientsTest {
   }
 
   @Test
+  void importTakesFilesWhoseLinesEndInDifferentWays() throws Exception {
+    CLUSTER
+        .stowage("import", "endings", write("mac.csv", "k\r1\r2\r"), write("unix.csv", "k\n3\n"))
+        .succeeded();
+    assertThat(CLUSTER.rows("SELECT k FROM endings ORDER BY k")).containsExactly("1", "2", "3");
+  }
+
+  @Test
   void importDoesNotRoundANumericWithoutAScale() throws Exception {
     CLUSTER.execute("CREATE TABLE shares AS SELECT sum(1::bigint) AS x, 1::numeric(5,2) AS y");
     assertThat(

@@ -35,6 +35,8 @@ public abstract sealed class TableImporter
       case CSV -> {
         CsvSchemaInference survey = CsvSchemaInference.of(files, dialect);
         yield folders.isEmpty()
+                && survey.records().stream()
+                    .noneMatch(CsvSchemaInference.DataByteRange::returnsAlone)
             ? new CsvPassthroughImporter(survey, dialect)
             : new BinaryBlockImporter(
                 files, file -> folders.addTo(survey.rowsOf(file, dialect), file));

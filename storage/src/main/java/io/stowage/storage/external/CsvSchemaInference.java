@@ -43,8 +43,12 @@ public record CsvSchemaInference(List<Field> fields, List<DataByteRange> records
    */
   private static final int INFERENCE_THREADS = 4;
 
-  /** The bytes of a file that are rows: no byte order mark, header or end mark. */
-  public record DataByteRange(Path file, long from, long to) {}
+  /**
+   * The bytes of a file that are rows: no byte order mark, header or end mark.
+   *
+   * @param returnsAlone whether they end without line feeds, and so cannot be one text with others
+   */
+  public record DataByteRange(Path file, long from, long to, boolean returnsAlone) {}
 
   /** The rows of one of the files, parsed. */
   public ExternalRowReader rowsOf(Path file, TextFileDialect dialect) {
@@ -126,7 +130,8 @@ public record CsvSchemaInference(List<Field> fields, List<DataByteRange> records
               Gatherers.mapConcurrent(
                   INFERENCE_THREADS, cells -> inferCandidates(lines, cells.get(), names.size())))
           .forEachOrdered(found -> narrow(suitable, found));
-      DataByteRange records = new DataByteRange(file, from, start + lines.offset());
+      DataByteRange records =
+          new DataByteRange(file, from, start + lines.offset(), lines.endsRowsWithReturnsAlone());
       requireNothingAfter(records);
       return records;
     }

@@ -72,6 +72,10 @@ final class DelimitedLineReader implements AutoCloseable {
     return cells.rows() == 0 ? null : cells;
   }
 
+  boolean endsRowsWithReturnsAlone() {
+    return bytes.endsRowsWithReturnsAlone();
+  }
+
   /** The number of bytes in the rows that have been read so far. */
   long offset() {
     return ended ? bytes.rowOffset() : bytes.offset();

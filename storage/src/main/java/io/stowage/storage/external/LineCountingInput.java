@@ -64,6 +64,10 @@ final class LineCountingInput {
     return true;
   }
 
+  boolean endsRowsWithReturnsAlone() {
+    return endings.areReturnsAlone();
+  }
+
   /** For a part of a longer text. */
   void startAfterLineFeed() {
     endings.add(true);

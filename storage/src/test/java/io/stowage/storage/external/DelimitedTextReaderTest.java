@@ -110,7 +110,7 @@ class DelimitedTextReaderTest {
         .extracting(Field::type)
         .containsExactly(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT, DataType.BIGINT);
     assertThat(survey.records())
-        .containsExactly(new CsvSchemaInference.DataByteRange(file, 12, 12 + rows.length()));
+        .containsExactly(new CsvSchemaInference.DataByteRange(file, 12, 12 + rows.length(), false));
 
     Files.writeString(file, "a,b,c,d\n" + rows + "1,1,é,1\n", StandardCharsets.ISO_8859_1);
     assertThatThrownBy(

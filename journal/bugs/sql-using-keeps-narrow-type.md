@@ -6,6 +6,6 @@
 
 **Cause.** The kept side was copied without a cast.
 
-**Fix.** It is cast to the common type, unless both are integers.
+**Fix.** It is cast to the common type. [Two integers followed later](sql-using-keeps-narrow-integer.md).
 
 **Test.** `numeric.sql` of `ScriptsAgreeWithPostgresTest`.

@@ -9,7 +9,6 @@ import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -89,7 +88,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
   private BoundFrom bind(FromClauseItem item, FromClauseNamespace before) {
     return switch (item) {
       case FromClauseItem.NamedTable(List<SqlToken> name, Optional<Alias> alias) ->
-          aliased(named(name), Optional.of(name.getLast()), alias);
+          named(name, alias);
       case FromClauseItem.DerivedTable(
               QueryExpression query,
               boolean lateral,
@@ -120,13 +119,20 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
         alias.map(Alias::name).or(() -> ownName));
   }
 
-  private BoundQuery named(List<SqlToken> name) {
+  private BoundFrom named(List<SqlToken> name, Optional<Alias> alias) {
+    Optional<SqlToken> ownName = Optional.of(name.getLast());
     BoundQuery withQuery =
         name.size() == 1 ? outer.withQueries().get(name.getFirst().value()) : null;
     if (withQuery != null) {
-      return new QueryBinder(context).read(withQuery);
+      return aliased(new QueryBinder(context).read(withQuery), ownName, alias);
     }
-    return name.getFirst().locateErrors(() -> new RelationBinder(context).bind(name));
+    RelationBinder relations = new RelationBinder(context);
+    BoundFrom table =
+        aliased(name.getFirst().locateErrors(() -> relations.bind(name)), ownName, alias);
+    return alias.isPresent()
+        ? table
+        : new BoundFrom(
+            table.plan(), table.names().inSchema(relations.schemaOf(name)), table.order());
   }
 
   private BoundQuery rowsOf(FromClauseItem.TableFunction function, FromClauseNamespace before) {
@@ -228,8 +234,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
 
   /**
    * The column that USING merges from both sides. Where possible it is one side's own column, so
-   * that the optimizer sees that side's layout. Where PostgreSQL would widen its type it is a copy,
-   * which still has the layout but which GROUP BY can tell from the original.
+   * that the optimizer sees that side's layout. Where PostgreSQL widens its type it is a cast of
+   * that column.
    */
   private VisibleColumn merged(JoinKind kind, List<VisibleColumn> pair, LogicalPlanBuilder plan) {
     String name = pair.getFirst().name();
@@ -249,14 +255,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     if (isWidest.test(side)) {
       return side.of(pair);
     }
-    Expr own = side.of(pair).value().value();
-    // A cast would hide the layout, and a narrower integer differs only in that it overflows
-    // sooner.
-    DataType common = either.value().type();
-    Expr value = common.isInteger() ? own : TypeCoercion.to(own, common);
-    Column copy = context.ids.fresh(name, value.type());
-    plan.extend(List.of(new Assignment(copy, value)));
-    return new VisibleColumn(Optional.empty(), name, BoundExpression.of(copy));
+    Expr widened = TypeCoercion.to(side.of(pair).value(), either.value().type());
+    return new VisibleColumn(Optional.empty(), name, BoundExpression.of(widened));
   }
 
   private static BoundExpression ofBoth(String function, List<VisibleColumn> pair) {

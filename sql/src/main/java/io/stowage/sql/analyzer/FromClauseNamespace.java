@@ -27,8 +27,16 @@ final class FromClauseNamespace {
     }
   }
 
-  /** A table, subquery or function under its name. */
-  record Source(SqlToken name, List<VisibleColumn> columns) {}
+  /** A table, subquery or function under its name. Only a table without an alias has a schema. */
+  record Source(SqlToken name, Optional<Schema> schema, List<VisibleColumn> columns) {}
+
+  /**
+   * The schema of a table in FROM.
+   *
+   * @param isCertain false if the text may know the table under another schema, as that of a view
+   *     does whose table has been moved
+   */
+  record Schema(String name, boolean isCertain) {}
 
   private final List<Source> sources;
   private final List<VisibleColumn> columns;
@@ -54,7 +62,7 @@ final class FromClauseNamespace {
                 i -> new VisibleColumn(source.map(SqlToken::value), names.get(i), values.get(i)))
             .toList();
     return new FromClauseNamespace(
-        source.stream().map(name -> new Source(name, columns)).toList(), columns);
+        source.stream().map(name -> new Source(name, Optional.empty(), columns)).toList(), columns);
   }
 
   List<VisibleColumn> columns() {
@@ -84,6 +92,12 @@ final class FromClauseNamespace {
     return new FromClauseNamespace(
         Stream.concat(sources.stream(), right.sources.stream()).toList(),
         Stream.concat(columns.stream(), right.columns.stream()).toList());
+  }
+
+  FromClauseNamespace inSchema(Schema schema) {
+    return new FromClauseNamespace(
+        sources.stream().map(s -> new Source(s.name(), Optional.of(schema), s.columns())).toList(),
+        columns);
   }
 
   FromClauseNamespace withVisibleColumns(List<VisibleColumn> other) {

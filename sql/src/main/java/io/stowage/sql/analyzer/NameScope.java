@@ -1,7 +1,8 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.analyzer.FromClauseNamespace.Schema;
+import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.typing.BoundExpression;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -67,8 +69,8 @@ record NameScope(
               .findFirst()
               .or(() -> clause.outputs().apply(first));
     } else {
-      SqlToken table = parts.get(parts.size() - 2);
-      NameScope owner = owner(table).orElseThrow(() -> noSuchTable(first, table));
+      List<SqlToken> table = parts.subList(0, parts.size() - 1);
+      NameScope owner = owner(table, first);
       found =
           FromClauseNamespace.find(owner.columnsOf(table), name, first)
               .map(c -> owner.read(c, first));
@@ -83,8 +85,7 @@ record NameScope(
     if (star.qualifier().isEmpty()) {
       return names.columns();
     }
-    SqlToken table = star.qualifier().getLast();
-    return owner(table).orElseThrow(() -> noSuchTable(star.token(), table)).columnsOf(table);
+    return owner(star.qualifier(), star.token()).columnsOf(star.qualifier());
   }
 
   /**
@@ -96,15 +97,35 @@ record NameScope(
     return column.value();
   }
 
-  private Optional<NameScope> owner(SqlToken table) {
-    return outwards().filter(scope -> scope.names.source(table.value()).isPresent()).findFirst();
+  /**
+   * The innermost scope that has a table. {@code staging.orders} passes over the {@code orders} of
+   * any other schema.
+   */
+  private NameScope owner(List<SqlToken> table, SqlToken at) {
+    String name = table.getLast().value();
+    Optional<NameScope> owner;
+    if (table.size() == 1) {
+      owner = innermostWith(name, _ -> true);
+    } else {
+      String written = table.get(table.size() - 2).value();
+      owner =
+          innermostWith(name, schema -> schema.map(Schema::name).equals(Optional.of(written)))
+              .or(() -> innermostWith(name, schema -> schema.filter(Schema::isCertain).isEmpty()));
+    }
+    return owner.orElseThrow(
+        () ->
+            at.error(
+                SqlState.UNDEFINED_TABLE,
+                "FROM has no table \"%s\"".formatted(CanonicalTableName.spelling(table))));
   }
 
-  private List<FromClauseNamespace.VisibleColumn> columnsOf(SqlToken table) {
-    return names.source(table.value()).orElseThrow().columns();
+  private Optional<NameScope> innermostWith(String table, Predicate<Optional<Schema>> fits) {
+    return outwards()
+        .filter(scope -> scope.names.source(table).filter(s -> fits.test(s.schema())).isPresent())
+        .findFirst();
   }
 
-  private static SqlTextException noSuchTable(SqlToken at, SqlToken table) {
-    return at.error(SqlState.UNDEFINED_TABLE, "FROM has no table \"%s\"".formatted(table.value()));
+  private List<FromClauseNamespace.VisibleColumn> columnsOf(List<SqlToken> table) {
+    return names.source(table.getLast().value()).orElseThrow().columns();
   }
 }

@@ -6,6 +6,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
@@ -20,6 +21,7 @@ import io.stowage.sql.planbuilder.WindowPlanner;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Binds the name of a table to a scan, and that of a view to the view's query. The optimizer thus
@@ -29,16 +31,32 @@ record RelationBinder(StatementBindingContext context) {
   private static final int MOST_NESTED_VIEWS = 64;
 
   BoundQuery bind(List<SqlToken> name) {
-    View enclosing = context.expanding.peek();
-    if (enclosing == null) {
-      return bind(CanonicalTableName.of(name));
+    return viewInput(name).map(this::asKnownTo).orElseGet(() -> bind(CanonicalTableName.of(name)));
+  }
+
+  /** The schema that may stand before this name where it qualifies a column. */
+  FromClauseNamespace.Schema schemaOf(List<SqlToken> name) {
+    if (name.size() > 1) {
+      return new FromClauseNamespace.Schema(name.get(name.size() - 2).value(), true);
     }
+    Optional<String> inView = viewInput(name).map(View.Input::relation);
+    String relation = inView.orElseGet(() -> CanonicalTableName.of(name));
+    // The tables of pg_catalog go by their bare names, as those of public do.
+    return new FromClauseNamespace.Schema(
+        ObjectNames.schemaOf(relation),
+        inView.isEmpty() && !name.getFirst().value().startsWith("pg_"));
+  }
+
+  /** What a name stands for in the view that is being bound; empty outside views. */
+  private Optional<View.Input> viewInput(List<SqlToken> name) {
     String written = CanonicalTableName.spelling(name);
-    return asKnownTo(
-        enclosing.inputs().stream()
-            .filter(input -> input.written().equals(written))
-            .findAny()
-            .orElseThrow());
+    return Optional.ofNullable(context.expanding.peek())
+        .map(
+            view ->
+                view.inputs().stream()
+                    .filter(input -> input.written().equals(written))
+                    .findAny()
+                    .orElseThrow());
   }
 
   private BoundQuery bind(String relation) {

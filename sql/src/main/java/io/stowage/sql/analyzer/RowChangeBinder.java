@@ -9,6 +9,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
@@ -78,6 +79,11 @@ final class RowChangeBinder {
     source = new FromClauseBinder(context, outer).bind(change.source());
     FromClauseNamespace targetNames =
         FromClauseNamespace.of(Optional.of(change.target()), target.names(), target.fields());
+    if (!change.targetIsAlias()) {
+      targetNames =
+          targetNames.inSchema(
+              new FromClauseNamespace.Schema(ObjectNames.schemaOf(table.name()), true));
+    }
     ClauseContext clause = ClauseContext.plain(change.verb().name());
     matchedScope = outer.nested(targetNames.joinedWith(source.names()), clause);
     unmatchedScope = outer.nested(source.names(), clause);

@@ -89,7 +89,13 @@ final class RowChangeAstBuilder {
     SqlToken name =
         target.label() == null ? tokens.last(target) : expressions.label(target.label());
     return new RowChangeSyntax(
-        verb, with, name, queries.from(source), expressions.optional(condition), clauses);
+        verb,
+        with,
+        name,
+        target.label() != null || target.name() != null,
+        queries.from(source),
+        expressions.optional(condition),
+        clauses);
   }
 
   private static List<WhenClause> always(Action action, List<SetClause> assignments) {

@@ -17,6 +17,7 @@ public record RowChangeSyntax(
     Verb verb,
     List<QueryExpression.WithQuery> with,
     SqlToken target,
+    boolean targetIsAlias,
     Optional<FromClauseItem> source,
     Optional<ExpressionSyntax> condition,
     List<WhenClause> clauses) {

@@ -1,0 +1,1 @@
+# What a second independent review of SQL's values tried and found

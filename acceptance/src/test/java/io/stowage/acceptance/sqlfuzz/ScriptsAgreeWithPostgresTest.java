@@ -70,6 +70,8 @@ class ScriptsAgreeWithPostgresTest {
     "real-uuid-bytea.sql, true",
     "aggregates.sql, false",
     "json.sql, false",
+    "names.sql, false",
+    "untyped.sql, false",
     "numeric.sql, false",
     "char.sql, false",
     "intervals.sql, false",

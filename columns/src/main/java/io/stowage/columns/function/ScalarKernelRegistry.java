@@ -155,6 +155,8 @@ public final class ScalarKernelRegistry {
       case JSON_FIELD -> findingText((in, i) -> JsonText.field(in.string(0, i), in.string(1, i)));
       case JSON_ELEMENT ->
           findingText((in, i) -> JsonText.element(in.string(0, i), in.longs(1)[i]));
+      case JSONB_ELEMENT ->
+          findingText((in, i) -> JsonText.elementOrScalar(in.string(0, i), in.longs(1)[i]));
       case JSON_PATH_STEP ->
           findingText((in, i) -> JsonText.step(in.string(0, i), in.string(1, i)));
       case JSON_TEXT -> findingText((in, i) -> JsonText.unquoted(in.string(0, i)));

@@ -98,6 +98,13 @@ public final class JsonText {
         : Optional.empty();
   }
 
+  /** In jsonb, a scalar is its own first and last element. */
+  public static Optional<String> elementOrScalar(String json, long index) {
+    String value = json.stripLeading();
+    return element(
+        value.startsWith("[") || value.startsWith("{") ? json : "[" + checked(json) + "]", index);
+  }
+
   /** One step of a path, which is an index if the text is an array, and otherwise a key. */
   public static Optional<String> step(String json, String step) {
     return json.stripLeading().startsWith("[") && step.matches("\\s*[+-]?\\d{1,10}")

@@ -179,6 +179,8 @@ public enum ScalarFunction {
    * A JSON text and an integer, from 0 or back from -1: the text of the array's element, or NULL.
    */
   JSON_ELEMENT,
+  /** As {@link #JSON_ELEMENT}, but a scalar counts as an array of itself. */
+  JSONB_ELEMENT,
   /** A JSON text and a TEXT, which is a key for an object and an index for an array. */
   JSON_PATH_STEP,
   /**

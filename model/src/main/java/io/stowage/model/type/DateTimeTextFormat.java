@@ -26,12 +26,12 @@ final class DateTimeTextFormat {
   private static final Pattern MOMENT =
       Pattern.compile(
           """
-          (?<year>\\d{4,9}) (?<mark>[-/]) (?<month>\\d\\d?) \\k<mark> (?<day>\\d\\d?)
+          (?<year>\\d{4,9}) (?<mark>[-/]) (?<month>\\d\\d?) \\k<mark> (?<day>\\d\\d?+) (?!\\k<mark>)
           (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
               (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) \\b )? )?
           (?: \\s* (?<early>BC|AD) )?
           (?: \\s* (?: (?<zone> Z | UTC | GMT | MSK | [A-Z]{2,3}T | [A-Z]+ / [A-Z_/-]+ )
-                     | (?<sign>[+-]) (?<hours>\\d\\d?) (?: :? (?<minutes>\\d\\d) (?: :? (?<seconds>\\d\\d) )? )?
+                     | (?<sign>[+-]) (?<hours>\\d\\d?) (?: :? (?<minutes>\\d\\d) (?: : (?<seconds>\\d\\d) )? )?
                      ) )?
           (?: \\s+ (?<late>BC|AD) )?
           """,
@@ -108,7 +108,7 @@ final class DateTimeTextFormat {
             COMPACT_DATE
                 .matcher(moment)
                 .replaceFirst(date -> centuryOf(date.group(1), moment) + "$1-$2-$3"));
-    if (!parts.matches()) {
+    if (!parts.matches() || (parts.group("early") != null && parts.group("late") != null)) {
       throw new StowageException(
           SqlState.INVALID_DATETIME_FORMAT,
           "invalid input syntax for type %s: \"%s\"".formatted(type, text));

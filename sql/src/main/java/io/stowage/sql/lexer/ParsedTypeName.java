@@ -17,6 +17,10 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length, bo
   /** What a DECIMAL without precision is where no value says otherwise. */
   public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 16);
 
+  /** A CHAR of any length. */
+  public static final ParsedTypeName ANY_CHAR =
+      new ParsedTypeName(DataType.TEXT, false, OptionalInt.empty(), true);
+
   private static final String KNOWN =
       "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, TEXT, BYTEA, UUID, DATE, TIMESTAMP and TIMESTAMPTZ";
 

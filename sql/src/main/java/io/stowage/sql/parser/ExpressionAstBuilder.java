@@ -77,6 +77,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the syntax trees of expressions. Special spellings of a function become plain calls. */
@@ -121,6 +122,25 @@ record ExpressionAstBuilder(
   List<SqlToken> parts(QualifiedNameContext name) {
     return Stream.concat(Stream.of(tokens.first(name)), name.label().stream().map(this::label))
         .toList();
+  }
+
+  /**
+   * Refuses an item of a select list that ends as {@code INTERVAL '3' days} does. To PostgreSQL
+   * that is three seconds, under the name "days".
+   */
+  void refuseUnitThatMayBeAlias(ExpressionContext item) {
+    ParseTree last = item;
+    while (last.getChildCount() > 0 && !(last instanceof IntervalContext)) {
+      last = last.getChild(last.getChildCount() - 1);
+    }
+    if (last instanceof IntervalContext interval
+        && tokens.at(interval.amount).kind() == SqlToken.Kind.STRING
+        && interval.timeUnit().size() == 1
+        && interval.timeUnit(0).intervalField() == null) {
+      throw tokens
+          .last(interval)
+          .unsupported("a unit that may also be an alias", "write it inside the quotes");
+    }
   }
 
   SqlToken label(LabelContext label) {
@@ -324,7 +344,12 @@ record ExpressionAstBuilder(
       case CastContext cast -> cast(first, of(cast.expression()), cast.type());
       case TypedStringContext typed -> {
         SqlToken string = tokens.last(typed);
-        yield cast(string, new ExpressionSyntax.Constant(string), typed.type());
+        ExpressionSyntax text = new ExpressionSyntax.Constant(string);
+        SqlToken type = tokens.last(typed.type());
+        // Only here is a CHAR without a length not a CHAR(1).
+        yield type.is("char") || type.is("character")
+            ? new ExpressionSyntax.Cast(string, text, Optional.of(ParsedTypeName.ANY_CHAR))
+            : cast(string, text, typed.type());
       }
       case IntervalContext interval ->
           new ExpressionSyntax.Cast(first, text(first, intervalText(interval)), Optional.empty());
@@ -426,6 +451,11 @@ record ExpressionAstBuilder(
   }
 
   private ExpressionSyntax cast(SqlToken at, ExpressionSyntax operand, TypeContext type) {
+    if (type.unit != null) {
+      throw tokens
+          .first(type.unit)
+          .unsupported("a unit in a cast to INTERVAL", "write n * INTERVAL '1 day'");
+    }
     if (tokens.last(type).is("json") || tokens.last(type).is("jsonb")) {
       return new Operation(at, "::" + tokens.last(type).value(), List.of(operand));
     }

@@ -190,6 +190,9 @@ final class QueryAstBuilder {
 
   private SelectItem item(SelectItemContext item) {
     if (item instanceof OneColumnContext one) {
+      if (one.label() == null && one.name() == null) {
+        expressions.refuseUnitThatMayBeAlias(one.expression());
+      }
       return new SelectItem.OneColumn(
           expressions.of(one.expression()),
           Optional.ofNullable(one.label())

@@ -134,6 +134,14 @@ final class CopyOptionsParser {
           .peek()
           .error(SqlState.INVALID_PARAMETER_VALUE, "COPY's delimiter and quote must differ");
     }
+    if (format == Format.TEXT && String.valueOf(delimiter).matches("[a-z0-9.\\\\]")) {
+      // After a backslash it would be read as something else.
+      throw tokens
+          .peek()
+          .error(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "COPY's delimiter cannot be \"%s\" in the text format".formatted(delimiter));
+    }
     SqlToken nullText = values.get("null");
     return new CopyOptions(
         format,

@@ -8,14 +8,21 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The arithmetic operators, on numbers and on time. */
 final class ArithmeticOperatorResolver {
+  private static final Pattern DATE = Pattern.compile("^\\s*\\d+[-/]\\d+[-/]\\d");
+
   private ArithmeticOperatorResolver() {}
 
   static void define(FunctionRegistry table) {
-    table.term("+", 1, 2, a -> a.size() == 1 ? a.decimalResult(a.number(0), Math::max) : add(a));
-    table.term("-", 1, 2, a -> a.size() == 1 ? negate(a) : subtract(a));
+    table.term(
+        "+",
+        1,
+        2,
+        a -> a.size() == 1 ? a.decimalResult(a.number(0), Math::max) : add(withIntervals(a)));
+    table.term("-", 1, 2, a -> a.size() == 1 ? negate(a) : subtract(withIntervals(a)));
     table.term("*", 2, 2, ArithmeticOperatorResolver::multiply);
     table.term("/", 2, 2, ArithmeticOperatorResolver::divide);
     table.term("%", 2, 2, a -> numbers(ScalarFunction.MODULO, a));
@@ -99,6 +106,26 @@ final class ArithmeticOperatorResolver {
             && factors.terms().stream().noneMatch(factor -> DecimalTypeRules.isWithin(factor, 3))
         ? BoundExpression.of(result)
         : OpenScaleDecimals.product(product, factors.terms());
+  }
+
+  /**
+   * A quoted string beside an INTERVAL is one too, as in PostgreSQL. One that begins as a date, and
+   * so is an error there, is left to be read as a TIMESTAMP.
+   */
+  private static FunctionArguments withIntervals(FunctionArguments a) {
+    if (a.terms().stream().noneMatch(BoundExpression.Interval.class::isInstance)) {
+      return a;
+    }
+    return new FunctionArguments(
+        a.function(),
+        a.terms().stream()
+            .map(
+                term ->
+                    term instanceof BoundExpression.Untyped untyped
+                            && untyped.text().filter(DATE.asPredicate().negate()).isPresent()
+                        ? IntervalArithmetic.require(term)
+                        : term)
+            .toList());
   }
 
   private static BoundExpression add(FunctionArguments a) {

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Declares the SQL functions on BYTEA. Some extend a function on TEXT of the same name. */
 final class ByteaFunctionSignatures {
@@ -53,14 +54,33 @@ final class ByteaFunctionSignatures {
         table,
         "md5",
         a -> FunctionCall.of(ScalarFunction.MD5, DataType.TEXT, a.requireSize(1, 1).bytea(0)));
-    overload(
-        table,
-        "||",
-        a ->
+    Function<FunctionArguments, BoundExpression> joinTexts = table.find("||").orElseThrow();
+    table.term("||", 2, FunctionRegistry.MANY, a -> join(a, joinTexts));
+  }
+
+  /** A chain of {@code ||} is read from the left. It joins bytes until it meets a text. */
+  private static BoundExpression join(
+      FunctionArguments a, Function<FunctionArguments, BoundExpression> joinTexts) {
+    int count =
+        (int)
+            a.terms().stream()
+                .takeWhile(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.BYTEA))
+                .count();
+    if (count < 2 || !(a.get(0).is(DataType.Kind.BYTEA) || a.get(1).is(DataType.Kind.BYTEA))) {
+      return joinTexts.apply(a);
+    }
+    BoundExpression bytes =
+        BoundExpression.of(
             new FunctionCall(
                 ScalarFunction.CONCAT,
-                IntStream.range(0, a.size()).mapToObj(a::bytea).toList(),
+                IntStream.range(0, count).mapToObj(a::bytea).toList(),
                 DataType.BYTEA));
+    return count == a.size()
+        ? bytes
+        : joinTexts.apply(
+            new FunctionArguments(
+                a.function(),
+                Stream.concat(Stream.of(bytes), a.terms().stream().skip(count)).toList()));
   }
 
   /** The body is used for calls with a BYTEA and without a TEXT. */

@@ -142,6 +142,8 @@ public final class ConditionalFunctionResolver {
       value =
           BoundExpression.of(TypeCoercion.to(number, DecimalTypeRules.typeOf(number)))
               .with(value.detail());
+    } else if (value instanceof BoundExpression.Untyped && JsonFunctionSignatures.isJsonb(other)) {
+      value = ScalarFunctionResolver.call("::jsonb", value);
     } else if (value instanceof BoundExpression.Untyped
         && other instanceof BoundExpression.Typed(Expr typed, _)) {
       value = BoundExpression.of(TypeCoercion.typedLike(value, typed.type()));

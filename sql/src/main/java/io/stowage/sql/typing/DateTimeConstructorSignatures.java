@@ -47,11 +47,7 @@ final class DateTimeConstructorSignatures {
         a -> a.size() == 1 ? fromEpoch(a) : TypeCoercion.to(fromText(a), DataType.TIMESTAMPTZ));
     table.expr("to_date", 2, 2, a -> TypeCoercion.to(fromText(a), DataType.DATE));
     table.term("date_bin", 3, 3, DateTimeConstructorSignatures::bin);
-    table.term(
-        "age",
-        2,
-        2,
-        a -> age(BoundExpression.of(a.timestamp(0)), BoundExpression.of(a.timestamp(1))));
+    table.term("age", 2, 2, DateTimeConstructorSignatures::age);
   }
 
   private static Expr fromFields(FunctionArguments a) {
@@ -140,12 +136,7 @@ final class DateTimeConstructorSignatures {
       throw new StowageException(
           SqlState.DATETIME_FIELD_OVERFLOW, "the stride of date_bin must be greater than zero");
     }
-    // PostgreSQL prefers a TIMESTAMPTZ unless a TIMESTAMP is given.
-    boolean isLocal = a.get(1).is(DataType.Kind.TIMESTAMP) || a.get(2).is(DataType.Kind.TIMESTAMP);
-    List<Expr> moments =
-        a.moments(1, 2).stream()
-            .map(moment -> isLocal ? moment : TypeCoercion.to(moment, DataType.TIMESTAMPTZ))
-            .toList();
+    List<Expr> moments = a.momentsPreferringZone(1, 2);
     BoundExpression moment = BoundExpression.of(moments.getFirst());
     BoundExpression distance = between(BoundExpression.of(moments.getLast()), moment);
     BoundExpression excess = call("%", call("+", call("%", distance, stride), stride), stride);
@@ -156,7 +147,10 @@ final class DateTimeConstructorSignatures {
    * The difference as whole months and a remainder. If a month has to be borrowed, its length is
    * that of the earlier timestamp's month.
    */
-  private static BoundExpression age(BoundExpression end, BoundExpression start) {
+  private static BoundExpression age(FunctionArguments a) {
+    List<Expr> times = a.clockTimes(0, 1);
+    BoundExpression end = BoundExpression.of(times.getFirst());
+    BoundExpression start = BoundExpression.of(times.getLast());
     BoundExpression early = call("least", start, end);
     BoundExpression late = call("greatest", start, end);
     BoundExpression firstMonth = call("date_trunc", text("month"), early);

@@ -51,10 +51,12 @@ final class DateTimeFieldFunctionSignatures {
   private static Expr toChar(FunctionArguments a) {
     String pattern = a.constantText(1);
     var _ = new TimestampFormatter(pattern);
+    // A DATE begins at 01:00 where the clocks skip midnight. Its other fields need no zone.
+    boolean showsTime = pattern.matches("(?is).*(HH|SSSS).*");
     return FunctionCall.of(
         ScalarFunction.TO_CHAR,
         DataType.TEXT,
-        a.timestamp(0),
+        showsTime ? a.clockTimes(0).getFirst() : a.timestamp(0),
         pattern.isEmpty() ? Literal.nullOf(DataType.TEXT) : Literal.text(pattern));
   }
 

@@ -6,6 +6,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
@@ -90,10 +91,32 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
 
   /** Some arguments as TIMESTAMPTZs if any of them is one, and otherwise as TIMESTAMPs. */
   List<Expr> moments(int... indexes) {
-    DataType type =
-        IntStream.of(indexes).anyMatch(index -> get(index).is(Kind.TIMESTAMPTZ))
-            ? DataType.TIMESTAMPTZ
-            : DataType.TIMESTAMP;
+    return as(
+        hasAny(Kind.TIMESTAMPTZ, indexes) ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP, indexes);
+  }
+
+  /**
+   * As {@link #moments}, for a function that has no form for DATEs. PostgreSQL then takes those,
+   * and quoted strings, as TIMESTAMPTZs unless a TIMESTAMP is given.
+   */
+  List<Expr> momentsPreferringZone(int... indexes) {
+    return hasAny(Kind.TIMESTAMP, indexes) ? moments(indexes) : as(DataType.TIMESTAMPTZ, indexes);
+  }
+
+  /** The same, as the TIMESTAMPs that the session's clocks show. */
+  List<Expr> clockTimes(int... indexes) {
+    boolean keepsTime =
+        SqlTimeZone.current().rules().isFixedOffset()
+            && IntStream.of(indexes).allMatch(index -> get(index).is(Kind.DATE));
+    return (keepsTime ? moments(indexes) : momentsPreferringZone(indexes))
+        .stream().map(moment -> TypeCoercion.to(moment, DataType.TIMESTAMP)).toList();
+  }
+
+  private boolean hasAny(Kind kind, int... indexes) {
+    return IntStream.of(indexes).anyMatch(index -> get(index).is(kind));
+  }
+
+  private List<Expr> as(DataType type, int... indexes) {
     return IntStream.of(indexes)
         .mapToObj(index -> TypeCoercion.to(fitting(index, type, TypeCoercion::isTime), type))
         .toList();

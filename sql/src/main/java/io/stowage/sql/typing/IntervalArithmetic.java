@@ -61,8 +61,12 @@ public final class IntervalArithmetic {
         && TypeCoercion.isNumber(cast.argument(0).type())
         && concat.argument(1) instanceof Literal(Value.Text(String unit), DataType _)
         && unit.matches(" *[a-zA-Z]+ *")) {
-      return of(
-          scaled(IntervalParser.parse("1" + unit), ScalarFunction.MULTIPLY, cast.argument(0)));
+      // The text of a REAL has fewer digits than the DOUBLE that it widens to.
+      Expr count =
+          cast.argument(0).type().equals(DataType.REAL)
+              ? TypeCoercion.to(cast, DataType.DOUBLE)
+              : cast.argument(0);
+      return of(scaled(IntervalParser.parse("1" + unit), ScalarFunction.MULTIPLY, count));
     }
     return Optional.empty();
   }
@@ -209,20 +213,33 @@ public final class IntervalArithmetic {
 
   static BoundExpression scaled(Interval interval, ScalarFunction function, Expr factor) {
     boolean whole = factor.type().scale() == 0 && !factor.type().isFloatingPoint();
-    UnaryOperator<Expr> scale = part -> ArithmeticOperatorResolver.numbers(function, part, factor);
     if (whole && function == ScalarFunction.MULTIPLY) {
-      return interval.map(part -> TypeCoercion.to(scale.apply(part), DataType.BIGINT));
+      return interval.map(part -> TypeCoercion.to(product(part, factor), DataType.BIGINT));
     }
-    // A fraction of a day becomes hours.
-    Expr days =
-        interval.hasDays()
-            ? TypeCoercion.to(
-                ScalarFunctionResolver.call(
-                    "trunc", BoundExpression.of(scale.apply(interval.days()))),
-                DataType.BIGINT)
-            : Interval.ZERO;
+    // These are PostgreSQL's steps in DOUBLEs, so that the last microsecond is the same too.
+    Expr real = TypeCoercion.to(factor, DataType.DOUBLE);
+    UnaryOperator<Expr> scale = part -> ArithmeticOperatorResolver.numbers(function, part, real);
+    Expr micros = micros(interval);
+    if (!interval.hasDays()) {
+      return Interval.ofMicros(TypeCoercion.to(scale.apply(micros), DataType.BIGINT));
+    }
+    Expr days = scale.apply(interval.days());
+    Expr fraction =
+        ArithmeticOperatorResolver.numbers(ScalarFunction.MODULO, days, Literal.bigint(1));
+    Expr microsOfFraction =
+        TypeCoercion.to(
+            product(product(fraction, Literal.bigint(DAY / SECOND)), Literal.bigint(SECOND)),
+            DataType.BIGINT);
+    Expr wholeDays =
+        TypeCoercion.to(
+            ScalarFunctionResolver.call("trunc", BoundExpression.of(days)), DataType.BIGINT);
+    Expr time =
+        TypeCoercion.to(sum(scale.apply(interval.time()), microsOfFraction), DataType.BIGINT);
+    // The fraction may have been rounded up to a whole day.
     return new Interval(
-        Interval.ZERO, TypeCoercion.to(scale.apply(micros(interval)), DataType.BIGINT), days);
+        Interval.ZERO,
+        sum(product(wholeDays, Literal.bigint(DAY)), time),
+        sum(wholeDays, ofDifference(microsOfFraction).days()));
   }
 
   private static Expr sum(Expr a, Expr b) {

@@ -105,7 +105,10 @@ final class JsonFunctionSignatures {
 
   private static Expr fieldOrElement(FunctionArguments a) {
     return a.get(1) instanceof BoundExpression.Typed(Expr index, _) && index.type().isInteger()
-        ? part(ScalarFunction.JSON_ELEMENT, a.text(0), index)
+        ? part(
+            isJsonb(a.get(0)) ? ScalarFunction.JSONB_ELEMENT : ScalarFunction.JSON_ELEMENT,
+            a.text(0),
+            index)
         : part(ScalarFunction.JSON_FIELD, a.text(0), a.text(1));
   }
 

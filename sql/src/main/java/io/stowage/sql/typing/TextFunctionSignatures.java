@@ -196,13 +196,19 @@ final class TextFunctionSignatures {
   }
 
   private static Expr substring(FunctionArguments a) {
-    if (a.size() == 3) {
-      return FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1), a.integer(2));
-    }
     boolean isPattern =
         a.function().equals("substring")
-            && a.get(1) instanceof BoundExpression.Untyped untyped
-            && untyped.text().isPresent();
+            && a.terms().stream()
+                .skip(1)
+                .allMatch(t -> t instanceof BoundExpression.Untyped u && u.text().isPresent());
+    if (a.size() == 3) {
+      if (isPattern) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "substring with a SIMILAR TO pattern is not supported; for a position and a length, write numbers or use substr");
+      }
+      return FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1), a.integer(2));
+    }
     return isPattern
         ? firstMatch(a, new RegexMatcher(a.constantText(1), "").hasGroups() ? 1 : 0)
         : FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1));

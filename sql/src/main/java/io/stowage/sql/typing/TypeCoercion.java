@@ -209,7 +209,14 @@ public final class TypeCoercion {
    */
   public static List<BoundExpression> inList(BoundExpression sought, List<BoundExpression> list) {
     List<BoundExpression> constants = list.stream().filter(BoundExpression::isConstant).toList();
-    if (constants.size() < 2 || !(sought instanceof BoundExpression.Typed(Expr value, _))) {
+    BoundExpression first =
+        sought instanceof BoundExpression.Untyped
+            ? constants.stream()
+                .filter(BoundExpression.Typed.class::isInstance)
+                .findFirst()
+                .orElse(sought)
+            : sought;
+    if (constants.size() < 2 || !(first instanceof BoundExpression.Typed(Expr value, _))) {
       return list;
     }
     Expr widest = value;
@@ -223,12 +230,13 @@ public final class TypeCoercion {
         .map(
             term ->
                 switch (term) {
-                  case BoundExpression.Untyped _ when type.kind() != value.type().kind() ->
+                  case BoundExpression.Untyped _
+                      when !sought.is(type.kind()) && type.kind() != Kind.TEXT ->
                       BoundExpression.of(typedLike(term, type));
                   case BoundExpression.Typed(Expr expr, _)
                       when term.isConstant()
-                          && type.equals(DataType.REAL)
-                          && isNumber(expr.type()) ->
+                          && (type.isFloatingPoint() || type.equals(DataType.TIMESTAMPTZ))
+                          && common(Literal.nullOf(type), expr).isPresent() ->
                       BoundExpression.of(to(expr, type));
                   case BoundExpression.Typed(_, TypeDetail detail)
                       when term.isConstant()

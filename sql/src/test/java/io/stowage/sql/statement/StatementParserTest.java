@@ -73,6 +73,13 @@ class StatementParserTest {
   }
 
   @Test
+  void theTextFormatRefusesADelimiterThatItCannotEscape() {
+    assertThatThrownBy(() -> options("(DELIMITER 'n')"))
+        .hasMessageContaining("delimiter cannot be \"n\"");
+    assertThat(options("(FORMAT csv, DELIMITER 'n')").delimiter()).isEqualTo('n');
+  }
+
+  @Test
   void readsTheShortStatements() {
     check("DROP TABLE IF EXISTS t", text -> new SqlStatement.DropTable(text, "t", true, false));
     check(

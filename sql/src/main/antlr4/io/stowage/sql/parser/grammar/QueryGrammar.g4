@@ -196,7 +196,7 @@ frameBound : 'current' 'row' | ('unbounded' | operand) side=('preceding' | 'foll
 
 // TypeName reads these tokens again, since column definitions need it too.
 type
-  : ('pg_catalog' '.')? (plainName ('precision' | 'varying')? | 'interval')
+  : ('pg_catalog' '.')? (plainName ('precision' | 'varying')? | 'interval' unit=intervalField?)
     ('(' NUMBER (',' NUMBER)? ')')? (('with' | 'without') 'time' 'zone')? (array='[' ']')?
   ;
 
@@ -224,8 +224,10 @@ plainName
   | 'delete' | 'insert' | 'matched' | 'merge' | 'nothing' | 'set' | 'update'
   ;
 
+// PostgreSQL knows only these after INTERVAL, and takes any other unit for an alias.
+intervalField : 'year' | 'month' | 'day' | 'hour' | 'minute' | 'second' ;
 timeUnit
-  : 'year' | 'month' | 'week' | 'day' | 'hour' | 'minute' | 'second' | 'millisecond' | 'microsecond'
+  : intervalField | 'week' | 'millisecond' | 'microsecond'
   | 'years' | 'months' | 'weeks' | 'days' | 'hours' | 'minutes' | 'seconds' | 'milliseconds'
   | 'microseconds'
   ;

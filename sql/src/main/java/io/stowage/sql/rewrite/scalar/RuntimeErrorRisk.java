@@ -81,6 +81,7 @@ public enum RuntimeErrorRisk {
           JSON_KEY,
           JSON_FIELD,
           JSON_ELEMENT,
+          JSONB_ELEMENT,
           JSON_PATH_STEP,
           JSON_TEXT,
           JSON_ARRAY_LENGTH ->

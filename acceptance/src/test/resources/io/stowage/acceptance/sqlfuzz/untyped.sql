@@ -1,0 +1,21 @@
+SELECT char 'abc' AS a, character 'abc' = 'abc' AS b, 'abc'::char AS c, char(2) 'abc' AS d;
+SELECT 'a' || 'b' || '\x41'::bytea, '\x41'::bytea || 'a' || 'b'::text, '\x41'::bytea || 'a' || 'b', 'a' || '\x41'::bytea;
+SELECT substring('abcdef' FROM '2' FOR 3), substr('abcdef', '2', '3'), substring('abcdef' FOR '2');
+SELECT (INTERVAL '1 day' + '20240101')::text, ('1 day' - INTERVAL '1 hour')::text, (INTERVAL '1 mon' - '1 day')::text;
+SELECT '1' IN ('01', 2), '1.0' IN ('1', 2.5), '1' IN ('01', '2');
+SELECT nullif('{"w":9}', '1'::jsonb);
+SELECT '"a"'::jsonb -> 0, '1.0'::jsonb ->> -1, 'null'::jsonb -> 0, '1'::jsonb -> 1, '{}'::jsonb -> 0, '"a"'::json -> 0, '1'::jsonb #> '{0}';
+SELECT '1, 2'::jsonb -> 0;
+SELECT '2024-07-01-05'::timestamptz;
+SELECT '2024-07-01-05'::date;
+SELECT '2024-07-01 BC AD'::date;
+SELECT '2024/07/01-05'::timestamptz, '2024-07-01 -05'::timestamptz, '2024-07-01+05'::timestamptz, '2024-07-01 10:00+02:30:15'::timestamptz;
+CREATE TABLE readings (id int, big bigint, share real, day date, at timestamp, tags text);
+INSERT INTO readings VALUES (1, 9223372036854775807, 0.1, '2018-11-04', '2018-11-04 01:00', '{"tags": "red"}'), (7, 1, 2.5, '2024-03-31', '2024-03-31 00:00', '{"tags": ["blue"]}');
+SELECT tags::jsonb -> 'tags' ->> 0, big IN (9223372036854775808, 0.5::float8) FROM readings ORDER BY id;
+SELECT (share || ' days')::interval::text, ((at - TIMESTAMP '2001-01-01') / id)::text, (INTERVAL '1 day -1 us' * (id + 0.5))::text FROM readings ORDER BY id;
+SELECT (INTERVAL '3 days 1 hour' / 710)::text, (INTERVAL '3 days' * (1 / 3.0))::text, (INTERVAL '49 days' * (1 / 49::float8))::text, (INTERVAL '-49 days' * (1 / 49::float8))::text;
+-- for each zone 'UTC' 'Asia/Tokyo' 'America/Sao_Paulo'
+SELECT age('2024-01-01 10:00+00', '2024-01-01 10:00')::text, age('2024-01-01 10:00+00', DATE '2024-01-01')::text, age('2024-01-01 10:00+00', TIMESTAMP '2024-01-01')::text;
+SELECT date_bin('1 hour', '2024-01-01 10:30+00', '2024-01-01'), date_bin('1 hour', '2024-01-01 10:30+00', DATE '2024-01-01');
+SELECT age(day, DATE '2018-01-01')::text, to_char(day, 'DD HH24'), at IN (TIMESTAMP '2018-11-04 00:00', TIMESTAMPTZ '2000-01-01') FROM readings ORDER BY id;

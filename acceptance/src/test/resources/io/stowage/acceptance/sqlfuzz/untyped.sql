@@ -15,6 +15,9 @@ INSERT INTO readings VALUES (1, 9223372036854775807, 0.1, '2018-11-04', '2018-11
 SELECT tags::jsonb -> 'tags' ->> 0, big IN (9223372036854775808, 0.5::float8) FROM readings ORDER BY id;
 SELECT (share || ' days')::interval::text, ((at - TIMESTAMP '2001-01-01') / id)::text, (INTERVAL '1 day -1 us' * (id + 0.5))::text FROM readings ORDER BY id;
 SELECT (INTERVAL '3 days 1 hour' / 710)::text, (INTERVAL '3 days' * (1 / 3.0))::text, (INTERVAL '49 days' * (1 / 49::float8))::text, (INTERVAL '-49 days' * (1 / 49::float8))::text;
+SELECT price ->> 'p' FROM (SELECT '{"p": 1.50}'::jsonb AS price FROM readings UNION SELECT '{"p":1.50}') q;
+SELECT '[2.0]'::jsonb FROM readings INTERSECT SELECT '[2]'::jsonb;
+SELECT '[2.0]'::jsonb FROM readings EXCEPT ALL SELECT '[2]'::jsonb;
 -- for each zone 'UTC' 'Asia/Tokyo' 'America/Sao_Paulo'
 SELECT age('2024-01-01 10:00+00', '2024-01-01 10:00')::text, age('2024-01-01 10:00+00', DATE '2024-01-01')::text, age('2024-01-01 10:00+00', TIMESTAMP '2024-01-01')::text;
 SELECT date_bin('1 hour', '2024-01-01 10:30+00', '2024-01-01'), date_bin('1 hour', '2024-01-01 10:30+00', DATE '2024-01-01');

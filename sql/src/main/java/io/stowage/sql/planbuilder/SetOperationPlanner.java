@@ -33,8 +33,7 @@ import java.util.stream.Stream;
  */
 public record SetOperationPlanner(ColumnIdAllocator ids) {
   public RelationPlan union(List<RelationPlan> inputs, boolean all) {
-    LogicalPlan united =
-        unionAll(all ? inputs : inputs.stream().map(SetOperationPlanner::comparable).toList());
+    LogicalPlan united = unionAll(inputs);
     List<BoundExpression> fields =
         fields(united.columns(), inputs.stream().map(RelationPlan::fields).toList());
     if (all) {
@@ -50,9 +49,7 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
   public RelationPlan intersectOrExcept(
       RelationPlan left, RelationPlan right, boolean wanted, boolean all) {
     LogicalPlan tagged =
-        unionAll(
-            List.of(
-                tagged(comparable(left), Literal.FALSE), tagged(comparable(right), Literal.TRUE)));
+        unionAll(List.of(tagged(left, Literal.FALSE), tagged(right, Literal.TRUE)));
     List<BoundExpression> fields =
         fields(
             tagged.columns().subList(0, left.fields().size()),
@@ -73,17 +70,19 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
 
   private static List<Column> keys(LogicalPlanBuilder plan, List<BoundExpression> fields) {
     return fields.stream()
-        .map(
-            field ->
-                PaddedText.holdsSpaces(field) ? IntervalArithmetic.groupable(field) : field.value())
+        .map(field -> variesWhenEqual(field) ? IntervalArithmetic.groupable(field) : field.value())
         .map(plan::column)
         .toList();
   }
 
-  /** Equal CHARs may differ in their spaces, and those of any row will do. */
+  /** Equal CHARs may differ in their spaces, and equal values of jsonb in their trailing zeros. */
+  private static boolean variesWhenEqual(BoundExpression field) {
+    return PaddedText.holdsSpaces(field) || field.detail() == TypeDetail.Simple.JSONB;
+  }
+
   private static List<BoundExpression> ofAnyRow(List<BoundExpression> fields, Accumulator rows) {
     return fields.stream()
-        .map(field -> PaddedText.holdsSpaces(field) ? field.map(rows::min) : field)
+        .map(field -> variesWhenEqual(field) ? field.map(rows::min) : field)
         .toList();
   }
 
@@ -129,20 +128,6 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
     ScalarFunction test = wanted ? ScalarFunction.LESS_OR_EQUAL : ScalarFunction.GREATER;
     return List.of(
         ConditionalFunctionResolver.not(isRight), FunctionCall.predicate(test, number, partners));
-  }
-
-  /** Equal values of jsonb may have different texts, and so are given one. */
-  private static RelationPlan comparable(RelationPlan side) {
-    return new RelationPlan(
-        side.plan(),
-        side.fields().stream()
-            .map(
-                field ->
-                    field.detail() == TypeDetail.Simple.JSONB
-                        ? BoundExpression.of(IntervalArithmetic.groupable(field))
-                            .with(field.detail())
-                        : field)
-            .toList());
   }
 
   private static RelationPlan tagged(RelationPlan side, Literal tag) {

@@ -186,7 +186,7 @@ public final class StatementPlanner {
     ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, job, snapshot.external());
     snapshot.requireWorker();
     return run(
-        copy, query, snapshot.plan(query, settings).writingTo(sink), (_, _) -> StatementRows.NONE);
+        copy, query, optimize(copy, query).writingTo(sink), (_, _) -> StatementRows.NONE);
   }
 
   private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery bound) {
@@ -202,7 +202,7 @@ public final class StatementPlanner {
     if (explain.analyze()) {
       return run(explain.statement(), query, (_, report) -> explained(explain, report.get(), ""));
     }
-    CheckedPlan checked = snapshot.plan(query, settings).checked();
+    CheckedPlan checked = optimize(explain.statement(), query).checked();
     return PlannedStatement.withKnownResult(
         Optional.empty(),
         AttemptResult.of(explained(explain, PlanReport.estimated(checked, snapshot.tables()), "")));
@@ -236,7 +236,13 @@ public final class StatementPlanner {
       BiFunction<ExecutedPlan, Supplier<PlanReport>, StatementRows> answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
-    return run(statement, query, snapshot.plan(query, settings), answer);
+    return run(statement, query, optimize(statement, query), answer);
+  }
+
+  private PlanWithReplanSettings optimize(SqlStatement.Planned statement, LogicalQuery query) {
+    return snapshot.plan(
+        query,
+        StoredOrderRule.appliesTo(statement, query) ? settings.withSecondLayouts(false) : settings);
   }
 
   private PlannedStatement run(

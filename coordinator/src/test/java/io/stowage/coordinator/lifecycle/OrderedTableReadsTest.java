@@ -1,0 +1,67 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A table made with ORDER BY leaves the cluster in that order, whatever second layouts it has. */
+class OrderedTableReadsTest extends ExternalFilesTestBase {
+  private static final int ROWS = 100_000;
+  private static final String IN_RANGES = "PARTITIONED BY RANGE (n) PARTITIONS 4";
+  private static final String IN_ONE_PARTITION = "UNPARTITIONED PARTITIONS 1";
+
+  @Test
+  void aFolderOfFilesIsInTheOrderOfTheTable() throws IOException {
+    makeScans("", "i * 2", "PARTITIONED BY HASH (code)");
+    run("COPY scans TO 'file://@/out/' (FORMAT csv)");
+
+    List<String> lines = new ArrayList<>();
+    for (String name : namesIn("out")) {
+      if (name.endsWith(".csv")) {
+        lines.addAll(Files.readAllLines(lake.resolve("out").resolve(name)));
+      }
+    }
+    assertInOrder(lines);
+  }
+
+  @Test
+  void aSingleFileIsInTheOrderOfTheTable() throws IOException {
+    makeScans(IN_RANGES, "n", IN_ONE_PARTITION);
+    run("COPY scans TO 'file://@/out.csv' (FORMAT csv)");
+
+    assertInOrder(Files.readAllLines(lake.resolve("out.csv")));
+  }
+
+  @Test
+  void aLimitTakesTheFirstRowsOfTheTableAndAnOrderByStillReadsTheLayout() {
+    makeScans(IN_RANGES, "n", IN_ONE_PARTITION);
+
+    assertThat(run("SELECT * FROM scans LIMIT 2 OFFSET 1")).isEqualTo("2|15838\n3|23757");
+    assertThat(run("EXPLAIN SELECT * FROM scans LIMIT 2")).doesNotContain("layout by_code");
+    for (String query : List.of("ORDER BY code", "ORDER BY code LIMIT 2", "WHERE code < 9")) {
+      assertThat(run("EXPLAIN SELECT * FROM scans " + query)).contains("layout by_code");
+    }
+  }
+
+  private void makeScans(String layout, String order, String secondLayout) {
+    run(
+        """
+        CREATE TABLE scans %s AS SELECT i AS n, i * 7919 %% 100003 AS code
+        FROM generate_series(1, %d) g(i) ORDER BY %s;
+        ALTER TABLE scans ADD LAYOUT by_code %s SORTED BY (code)
+        """
+            .formatted(layout, ROWS, order, secondLayout));
+  }
+
+  private static void assertInOrder(List<String> lines) {
+    assertThat(lines).hasSize(ROWS);
+    assertThat(IntStream.range(0, ROWS).filter(i -> !lines.get(i).startsWith((i + 1) + ",")).count())
+        .as("rows out of place")
+        .isZero();
+  }
+}

@@ -48,6 +48,11 @@ public abstract class ForwardingAttemptExecution implements AttemptExecution {
   }
 
   @Override
+  public CompletableFuture<Boolean> verify(DataFile file, WorkerId holder) {
+    return execution.verify(file, holder);
+  }
+
+  @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return execution.ping(worker);
   }

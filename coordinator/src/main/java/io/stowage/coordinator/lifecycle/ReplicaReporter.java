@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,8 +78,50 @@ final class ReplicaReporter implements AutoCloseable {
                 });
   }
 
+  /**
+   * Reports the replicas that tasks could not read. That of a table's file is given up only once
+   * another holder has read its own, since the fault may pass, and the others may be lost.
+   */
   void damaged(AttemptContext attemptContext) {
-    offer(new Report(List.of(), byWorker(attemptContext.damaged().stream(), attemptContext)));
+    Map<FileId, List<AttemptDataTracker.FileReplica>> unread =
+        attemptContext.damaged().stream()
+            .collect(
+                Collectors.groupingBy(
+                    AttemptDataTracker.FileReplica::file, TreeMap::new, Collectors.toList()));
+    if (unread.isEmpty()) {
+      return;
+    }
+    for (DataFile file : attemptContext.tableFiles().toList()) {
+      List<AttemptDataTracker.FileReplica> replicas = unread.remove(file.id());
+      if (replicas != null) {
+        var _ =
+            isIntactElsewhere(file, replicas, attemptContext)
+                .thenAccept(intact -> offerDamaged(intact ? replicas : List.of(), attemptContext));
+      }
+    }
+    offerDamaged(unread.values().stream().flatMap(List::stream).toList(), attemptContext);
+  }
+
+  private static CompletableFuture<Boolean> isIntactElsewhere(
+      DataFile file, List<AttemptDataTracker.FileReplica> damaged, AttemptContext attemptContext) {
+    CompletableFuture<Boolean> intact = CompletableFuture.completedFuture(false);
+    for (WorkerId holder : file.holders()) {
+      if (attemptContext.topologyAtStart().serves(holder)
+          && !damaged.contains(new AttemptDataTracker.FileReplica(file.id(), holder))) {
+        intact =
+            intact.thenCompose(
+                found ->
+                    found
+                        ? CompletableFuture.completedFuture(true)
+                        : attemptContext.execution().verify(file, holder));
+      }
+    }
+    return intact;
+  }
+
+  private void offerDamaged(
+      List<AttemptDataTracker.FileReplica> replicas, AttemptContext attemptContext) {
+    offer(new Report(List.of(), byWorker(replicas.stream(), attemptContext)));
   }
 
   private void offer(Report report) {

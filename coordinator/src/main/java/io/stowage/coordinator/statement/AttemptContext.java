@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The context in which one attempt runs its plans: its pinned inputs, and its session with the
@@ -94,27 +95,16 @@ public final class AttemptContext implements AutoCloseable {
     return topologyAtStart;
   }
 
-  /**
-   * The replicas that tasks found missing or damaged, and that can be replaced. If no holder could
-   * read a table's file, none may give it up: the fault may pass on some of them.
-   */
+  /** The replicas that tasks found missing or damaged. */
   public Set<AttemptDataTracker.FileReplica> damaged() {
-    if (damaged.isEmpty()) {
-      return Set.of();
-    }
-    Set<AttemptDataTracker.FileReplica> replaceable = new HashSet<>(damaged);
-    inputs.values().stream()
+    return Set.copyOf(damaged);
+  }
+
+  /** The inputs' own data files and deletion vectors, which nothing could build again. */
+  public Stream<DataFile> tableFiles() {
+    return inputs.values().stream()
         .flatMap(input -> input.files().stream())
-        .flatMap(DataFile::storedFiles)
-        .map(
-            file ->
-                file.holders().stream()
-                    .filter(topologyAtStart::serves)
-                    .map(holder -> new AttemptDataTracker.FileReplica(file.id(), holder))
-                    .toList())
-        .filter(damaged::containsAll)
-        .forEach(replicas -> replicas.forEach(replaceable::remove));
-    return replaceable;
+        .flatMap(DataFile::storedFiles);
   }
 
   TableManifest input(String table) {

@@ -144,7 +144,29 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     file.holders().forEach(holder -> cluster.engine().link(holder).store().delete(file.id()));
     assertThat(client.error("SELECT count(DISTINCT k) FROM t")).contains("file");
 
-    // Reports reach the catalog in order, so once this one has, so has any of the job above.
+    awaitEarlierReportsOfDamage();
+    assertThat(cluster.manifest("t").files().getFirst().holders()).containsAll(file.holders());
+  }
+
+  @Test
+  void noCopyIsGivenUpForThatOfAHolderWhichHasDiedUnnoticed() {
+    makeT("REPLICATED");
+    client.run("CREATE TABLE u REPLICATED AS SELECT * FROM t");
+    DataFile file = cluster.manifest("t").files().getFirst();
+    WorkerId dead = file.holders().getFirst();
+    file.holders().stream()
+        .skip(1)
+        .forEach(holder -> cluster.engine().link(holder).store().delete(file.id()));
+    cluster.engine().kill(dead);
+    assertThat(client.error("SELECT count(DISTINCT k) FROM t")).matches("(53000|XX001) .*");
+
+    cluster.engine().restart(dead);
+    awaitEarlierReportsOfDamage();
+    assertThat(cluster.manifest("t").files().getFirst().holders()).containsAll(file.holders());
+  }
+
+  /** Reports reach the catalog in order, so once one about table u has, so have earlier ones. */
+  private void awaitEarlierReportsOfDamage() {
     DataFile later = cluster.manifest("u").files().getFirst();
     later.holders().stream()
         .skip(1)
@@ -154,7 +176,6 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
           assertThat(client.run("SELECT count(DISTINCT k) FROM u")).isEqualTo("1000");
           return !cluster.manifest("u").files().getFirst().holders().containsAll(later.holders());
         });
-    assertThat(cluster.manifest("t").files().getFirst().holders()).containsAll(file.holders());
   }
 
   @Test

@@ -131,6 +131,14 @@ final class NativeAttemptExecution implements AttemptExecution {
   }
 
   @Override
+  public CompletableFuture<Boolean> verify(DataFile file, WorkerId holder) {
+    return workers
+        .link(holder)
+        .verify(List.of(file.forCopying().heldBy(List.of())))
+        .handle((damaged, failure) -> failure == null && damaged.isEmpty());
+  }
+
+  @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return workers.link(worker).renew(List.of()).handle((_, failure) -> failure == null);
   }

@@ -46,6 +46,9 @@ public interface AttemptExecution extends AutoCloseable {
   /** Has a worker that holds a file copy it to another; false if either fails. */
   CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to);
 
+  /** Whether a worker has read all of its replica of a file just now, and found it intact. */
+  CompletableFuture<Boolean> verify(DataFile file, WorkerId holder);
+
   /** Whether a worker answers. */
   CompletableFuture<Boolean> ping(WorkerId worker);
 

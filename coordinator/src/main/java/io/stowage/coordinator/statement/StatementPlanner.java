@@ -185,8 +185,7 @@ public final class StatementPlanner {
     List<Field> fields = ((LogicalWrite) query.root().operator()).fields();
     ExternalSink sink = CopyToLocationPlanner.sink(copy, fields, job, snapshot.external());
     snapshot.requireWorker();
-    return run(
-        copy, query, optimize(copy, query).writingTo(sink), (_, _) -> StatementRows.NONE);
+    return run(copy, query, optimize(copy, query).writingTo(sink), (_, _) -> StatementRows.NONE);
   }
 
   private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery bound) {

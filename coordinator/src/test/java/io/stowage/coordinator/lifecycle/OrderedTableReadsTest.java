@@ -60,7 +60,8 @@ class OrderedTableReadsTest extends ExternalFilesTestBase {
 
   private static void assertInOrder(List<String> lines) {
     assertThat(lines).hasSize(ROWS);
-    assertThat(IntStream.range(0, ROWS).filter(i -> !lines.get(i).startsWith((i + 1) + ",")).count())
+    assertThat(
+            IntStream.range(0, ROWS).filter(i -> !lines.get(i).startsWith((i + 1) + ",")).count())
         .as("rows out of place")
         .isZero();
   }

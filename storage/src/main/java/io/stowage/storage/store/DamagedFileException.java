@@ -28,6 +28,11 @@ public final class DamagedFileException extends StowageException {
     return new DamagedFileException(SqlState.DATA_CORRUPTED, file, "is corrupt: " + evidence, null);
   }
 
+  public static DamagedFileException hung(FileId file) {
+    return new DamagedFileException(
+        SqlState.IO_ERROR, file, "cannot be read: the disk does not answer", null);
+  }
+
   static DamagedFileException unreadable(FileId file, IOException cause) {
     return new DamagedFileException(SqlState.IO_ERROR, file, "cannot be read: " + cause, cause);
   }

@@ -31,10 +31,10 @@ import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.protocol.rpc.SentBytesCounter;
-import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.output.TaskOutputStore;
+import io.stowage.worker.replica.HungReadGuard;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicaReceiver;
 import io.stowage.worker.replica.ReplicaSender;
@@ -87,6 +87,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   /** Reading a large file on a virtual thread would hold up pings and heartbeats on one core. */
   private final TaskSlotPool verifier;
 
+  private final HungReadGuard hungReads;
   private final ReplicaSender sender;
   private final ReplicaReceiver replicaReceiver;
   private final StageExecutionServices services;
@@ -112,11 +113,16 @@ public final class Worker implements WorkerApi, AutoCloseable {
     store = LocalDataFileStore.in(spec.folder().resolve("files"));
     partitioningThreads = new TaskSlotPool(self + "-arrange", spec.cores());
     verifier = new TaskSlotPool(self + "-verify", 1);
+    hungReads = new HungReadGuard(store);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
     TaskSlotPool slots = new TaskSlotPool(self + "-task", spec.cores());
     sender =
         new ReplicaSender(
-            store, peers, transfers, () -> transfers.compressionPays() && !slots.hasQueue());
+            store,
+            hungReads,
+            peers,
+            transfers,
+            () -> transfers.compressionPays() && !slots.hasQueue());
     replicaReceiver = new ReplicaReceiver(store, clock);
     attempts =
         new WorkerAttemptRegistry(
@@ -289,17 +295,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
     return answer(
         () ->
             CompletableFuture.supplyAsync(
-                () -> files.stream().filter(this::isDamaged).map(DataFile::id).toList(),
+                () -> files.stream().filter(hungReads::isDamaged).map(DataFile::id).toList(),
                 verifier.of(0)));
-  }
-
-  private boolean isDamaged(DataFile file) {
-    try {
-      store.verify(file);
-      return false;
-    } catch (DamagedFileException _) {
-      return true;
-    }
   }
 
   @Override
@@ -344,6 +341,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
     services.slots().close();
     partitioningThreads.close();
     verifier.close();
+    hungReads.close();
     replicaReceiver.close();
   }
 

@@ -10,8 +10,8 @@ import io.stowage.protocol.link.TaskFaultException;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.rpc.FailureUnwrapper;
+import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
-import io.stowage.storage.store.ReplicaFileReader;
 import io.stowage.worker.transfer.LinkCompression;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Sends files to other workers in chunks. Small files share a chunk, so that the receiver syncs
@@ -36,6 +37,7 @@ public final class ReplicaSender implements AutoCloseable {
   private static final int TRANSFERS_PER_PEER = 8;
 
   private final LocalDataFileStore store;
+  private final HungReadGuard hungReads;
   private final WorkerApiProvider workers;
   private final TransferScheduler transfers;
   private final BooleanSupplier compress;
@@ -50,11 +52,13 @@ public final class ReplicaSender implements AutoCloseable {
   /** Chunks are compressed while {@code compress} says so. */
   public ReplicaSender(
       LocalDataFileStore store,
+      HungReadGuard hungReads,
       WorkerApiProvider workers,
       TransferScheduler transfers,
       BooleanSupplier compress) {
     this.compress = compress;
     this.store = store;
+    this.hungReads = hungReads;
     this.workers = workers;
     this.transfers = transfers;
   }
@@ -69,22 +73,35 @@ public final class ReplicaSender implements AutoCloseable {
    * after the current chunk.
    */
   public CompletableFuture<Double> send(List<DataFile> files, Route route) {
-    return send(files, route, () -> false);
+    return send(
+        files,
+        route,
+        () -> false,
+        sending ->
+            hungReads.run(
+                sending::run,
+                file -> {
+                  throw DamagedFileException.hung(file);
+                }));
   }
 
   /**
    * As {@link #send}, but gives a background copy up when the link is saturated. Repair makes it
-   * later.
+   * later. Files that have just been written are read without a guard, which saves a thread.
    */
   CompletableFuture<Double> sendOutput(List<DataFile> files, Route route) {
     return send(
         files,
         route,
-        () -> route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated());
+        () -> route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated(),
+        sending -> sending.run(new ReplicaReads(store)));
   }
 
   private CompletableFuture<Double> send(
-      List<DataFile> files, Route route, BooleanSupplier givenUp) {
+      List<DataFile> files,
+      Route route,
+      BooleanSupplier givenUp,
+      ToDoubleFunction<FileTransfer> run) {
     Semaphore turn = turns.computeIfAbsent(route, _ -> new Semaphore(TRANSFERS_PER_PEER, true));
     CompletableFuture<Double> result = new CompletableFuture<>();
     FileTransfer sending =
@@ -94,7 +111,7 @@ public final class ReplicaSender implements AutoCloseable {
             () -> {
               turn.acquireUninterruptibly();
               try {
-                return sending.run();
+                return run.applyAsDouble(sending);
               } finally {
                 turn.release();
               }
@@ -140,6 +157,11 @@ public final class ReplicaSender implements AutoCloseable {
     private long bytesDelivered;
     private long wireBytes;
 
+    /** What the next chunk can still take, and how far the present file has been read. */
+    private int room;
+
+    private long offset;
+
     FileTransfer(List<DataFile> files, Route route, BooleanSupplier cancelled) {
       this.files = files;
       this.to = route.to();
@@ -148,21 +170,11 @@ public final class ReplicaSender implements AutoCloseable {
       this.rank = transfers.rank(route.priority(), totalBytes);
     }
 
-    double run() {
-      int room = transfers.uploadBytes(rank.priority());
+    double run(ReplicaReads reads) {
+      room = transfers.uploadBytes(rank.priority());
       for (DataFile file : files) {
-        try (ReplicaFileReader source = store.send(file)) {
-          for (long offset = 0; source.hasNext(); ) {
-            FileTransferChunk.Part part = pack(file, offset, source.next(room));
-            parts.add(part);
-            offset += part.length();
-            room -= part.length();
-            if (room == 0 || parts.size() == PARTS_PER_CHUNK) {
-              deliver();
-              room = transfers.uploadBytes(rank.priority());
-            }
-          }
-        }
+        offset = 0;
+        reads.readAll(file, () -> room, bytes -> add(file, bytes));
       }
       if (!parts.isEmpty()) {
         deliver();
@@ -170,9 +182,16 @@ public final class ReplicaSender implements AutoCloseable {
       return (double) wireBytes / Math.max(1, totalBytes);
     }
 
-    private FileTransferChunk.Part pack(DataFile file, long offset, ByteBuffer bytes) {
+    private void add(DataFile file, ByteBuffer bytes) {
       ByteBuffer sent = compress.getAsBoolean() ? LinkCompression.compress(bytes) : bytes;
-      return new FileTransferChunk.Part(file, offset, bytes.remaining(), sent);
+      var part = new FileTransferChunk.Part(file, offset, bytes.remaining(), sent);
+      parts.add(part);
+      offset += part.length();
+      room -= part.length();
+      if (room == 0 || parts.size() == PARTS_PER_CHUNK) {
+        deliver();
+        room = transfers.uploadBytes(rank.priority());
+      }
     }
 
     private void deliver() {

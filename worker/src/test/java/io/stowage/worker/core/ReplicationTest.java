@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.dispatch.NativeEngine;
+import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.link.FileTransferChunk;
+import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.core.TestStageRunner.Ran;
 import java.lang.reflect.Proxy;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -20,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -61,6 +68,31 @@ class ReplicationTest {
   void stop() {
     engine.close();
     workers.values().forEach(Worker::close);
+  }
+
+  @Test
+  void aReplicaWhoseReadHangsIsDamagedAndHoldsUpNoOther() throws Exception {
+    var _ = stages.write(1000, 2, ALL.subList(1, 3), List.of());
+    List<DataFile> files = stages.execution().finishCopies().join();
+    FileId hung = files.getFirst().id();
+    Worker holder = worker(WRITER);
+    // Opening a named pipe waits for a writer.
+    Path pipe = holder.store().pathOf(hung);
+    Files.delete(pipe);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    try {
+      var damaged = holder.verify(files);
+      var fault = holder.copy(files, ALL.getLast(), TransferPriority.FOREGROUND);
+
+      assertThat(damaged.get(2, TimeUnit.MINUTES)).containsExactly(hung);
+      assertThat(fault.get(2, TimeUnit.MINUTES))
+          .get()
+          .isInstanceOfSatisfying(
+              TaskFault.BadReplica.class, bad -> assertThat(bad.file()).isEqualTo(hung));
+    } finally {
+      FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+    }
   }
 
   @Test

@@ -41,8 +41,15 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 212 | 120 | | |
 | 213 | 90 | ledger, swap, folder, file.parquet | aimed (2), kill, pause |
 
-Only seeds 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
+Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
+
+## The worker that froze in seed 306
+The cluster had been upgraded from 9b87dbd5, and was being rolled back. One second after a worker had started again **with the old build**, and 0.2 s after the next worker was killed,
+it fell silent for the remaining two minutes. Its process lived, but sent no heartbeat, did not report itself healthy and logged nothing. No answer was wrong.
+
+**The cause is not known, and the present build may share it.** No stacks were taken; the check now takes them. No class of the worker has a cycle of static initializers. Neither seed 355
+nor 132 further restarts under load, half of them of the old build, brought it back, so it has no script. A guess is that both carriers of its virtual threads were pinned while classes were first loaded.
 
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key
@@ -52,3 +59,7 @@ One's coordinator was cut off. The other two lost a worker, and at least one of 
   From seed 204 on, all its rows are kept.
 - **Added, and run only when named,** so that earlier seeds keep their choices: the workloads `ordered` (P2), `iceberg` (P81) and `sessions` (P7 for READ ONLY and isolation,
   P24, P83 for `run`), and the faults `drain` and `backup` (P59).
+- **Added from seed 305 on, and run only when named:** the workloads of `meaning.py`, `layouts.py` and `access.py`, `churn`, `imports` and those on S3; the faults of `disks.py`,
+  `add worker`, `amnesia`, `poison`, `rivals`, `stranger`, `bad store` and `rolling restart`; and `--upgrade-from`. Each new judgement has a forged record that it catches.
+- **Two false alarms were the check's own.** In seed 305 its auditor used a connection from before the last blackout, long after that; it now connects anew.
+  In seed 357 its operator cancelled the job of `poison`, which now belongs to `admin`, whose jobs the operator leaves alone. No judgement was changed for either.

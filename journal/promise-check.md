@@ -23,6 +23,26 @@
 | 3a6e0e2f | 211 | 11 | 7,633 | Held |
 | 3a6e0e2f | 212 | 19 | 4,285 | Held |
 | 74553a9e | 213 | 11 | 7,996 | Held |
+| be4e31f9 | 301 | 23 | 5,845 | **Broken**: P22 and P73, by [`outcome-overtaken-sending-told-unknown`](bugs/outcome-overtaken-sending-told-unknown.md), once |
+| be4e31f9 | 302 | 18 | 12,470 | **Broken**: as in 301, once |
+| be4e31f9 | 303 | 22 | 4,950 | **Broken**: P26, by [`outcome-lost-temporary-table-told-missing`](bugs/outcome-lost-temporary-table-told-missing.md), once |
+| be4e31f9 | 304 | 24 | 6,723 | Held |
+| b416c108 | 305 | 21 | 14,158 | **Broken**: as in 352, once, and P26 by [`sql-missing-schema-has-other-code`](bugs/sql-missing-schema-has-other-code.md), 47 times. Also a false alarm; see below. |
+| 0321aa3a | 306 | 21 | 11,238 | **Broken**: P49 and P60. [A worker froze](#the-worker-that-froze-in-seed-306), and the run ended there. |
+| 5117ec27 | 307 | 16 | 7,776 | Held |
+| ed2f3002 | 308 | 27 | 3,127 | Held |
+| 2a58ac51 | 309 | 42 | 9,034 | Held |
+| d1e0408b | 310 | 26 | 5,205 | Held |
+| be4e31f9 | 351 | 14 | 6,058 | **Broken**: as in 301, once |
+| be4e31f9 | 352 | 4 | 4,390 | **Broken**: P22, by [`outcome-twin-failure-told-unknown`](bugs/outcome-twin-failure-told-unknown.md), four times. Its verdict was stopped for being slow, and given from the record afterwards, with 10 seconds for `pages`. |
+| 5a8eb038 | 353 | 14 | 26,109 | Held |
+| b416c108 | 354 | 18 | 3,487 | Held |
+| fb6993fa | 355 | 58 | 9,783 | **Broken**: as in 352, once |
+| fb6993fa | 356 | 4 | 428 | Caught, as it must be: its workers ran with an `fsync` that did nothing, and the power cut lost every table |
+| fb6993fa | 357 | 16 | 6,159 | **Broken**: as in 301, three times. Also a false alarm; see below. |
+| d1e0408b | 358 | 15 | 6,448 | Held |
+| d1e0408b | 359 | 14 | 4,987 | Held |
+| d1e0408b | 360 | 13 | 4,172 | **Broken**: P43, by [`raft-worker-exits-at-stopped-catalog`](bugs/raft-worker-exits-at-stopped-catalog.md), three times |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -40,6 +60,22 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 211 | 130 | sessions, slow, orders | drain (2), backup, aimed, worker disk, kill |
 | 212 | 120 | | |
 | 213 | 90 | ledger, swap, folder, file.parquet | aimed (2), kill, pause |
+| 302 | 150 | sessions, iceberg, folder, file.parquet | drain, backup, aimed (3), kill, pause, worker disk |
+| 305 | | values, names, pages, reuse, foreign, revoked, intruder | |
+| 306 | 120 | orders, columns, days, swap, values | the default, after `--upgrade-from` 9b87dbd5 |
+| 307 | | ledger, folder, file.parquet, iceberg, swap | power cut (2), rack power cut, hung disk, full disk (2), dead disk, aimed |
+| 308 | | pages, heavy, ordered | one worker (2), two workers, add worker, worker disk, flicker, one way, damage |
+| 309 | 150 | orders, columns, swap, values | the default, after `--upgrade-from` 9b87dbd5 |
+| 351 | 120 | ledger, folder, file.parquet, iceberg, slow | power cut (2), rack power cut, hung disk, full disk, dead disk |
+| 352 | 40 | values, names, pages, reuse, foreign, revoked, intruder | none |
+| 353 | 200 | ledger, slow | amnesia, poison, rivals, stranger |
+| 354 | 120 | s3-folder, s3-file.parquet, churn, values | bad store (3), aimed, pause, kill |
+| 355 | 200 | orders, columns, swap, values | rolling restart |
+| 356 | 0 | swap | power cut |
+| 357 | 120 | deletes, imports | aimed, poison, kill, pause |
+| 358 | 150 | orders, columns, days, slow, ordered | add worker (3), hung disk, power cut, old disk, empty disk, damage, full disk |
+| 359 | 1 | swap | poison |
+| 360 | 130 | churn, values, names, iceberg, folder | hung disk, dead disk, rack power cut, aimed (2), amnesia, full disk |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

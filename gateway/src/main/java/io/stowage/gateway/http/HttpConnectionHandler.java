@@ -162,6 +162,7 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<FullHttpRe
                       .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
                       .addListener(
                           _ -> {
+                            response.whenGone().run();
                             answering = !keepAlive;
                             if (!keepAlive || inputEnded) {
                               disconnect();

@@ -2,6 +2,7 @@ package io.stowage.gateway.jobapi;
 
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.gateway.server.PostgresProtocolServer;
+import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.access.LoginAccount;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -70,6 +71,11 @@ public final class HttpJobRegistry {
     }
     byHandle.put(handle, new Entry(entry.job(), clock.instant()));
     return entry.job();
+  }
+
+  /** An account for one answer, which may outlive its job. */
+  SessionMemory openMemoryOf(UserIdentity user) {
+    return sqlServer.memory().open(user.name());
   }
 
   synchronized void discard(String handle) {

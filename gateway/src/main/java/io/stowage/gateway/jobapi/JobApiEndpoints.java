@@ -5,11 +5,13 @@ import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.gateway.login.HttpAuthenticator;
 import io.stowage.gateway.query.MessageMemoryEstimator;
+import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.access.LoginAccount;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -68,14 +70,32 @@ public final class JobApiEndpoints {
     HttpJob job = jobs.find(handle, account.user());
     switch (request.method() + " " + Objects.requireNonNullElse(path.group(2), "/")) {
       case "GET /rows" -> {
-        return WebResponse.json(200, job.page(number(request, "page")));
+        byte[] page = job.page(number(request, "page"));
+        return charged(job, page.length, () -> WebResponse.json(200, page));
       }
       case "GET /" -> {}
       case "POST /cancel" -> job.cancel();
       case "DELETE /" -> jobs.discard(handle);
       default -> throw noSuchOperation();
     }
-    return WebResponse.json(200, JobApiJson.job(handle, job.await(waitOf(request)), job.id()));
+    return describe(200, handle, job, job.await(waitOf(request)));
+  }
+
+  private WebResponse describe(int status, String handle, HttpJob job, HttpJobState state) {
+    return charged(
+        job, JobApiJson.bytesToDescribe(state), () -> WebResponse.json(status, JobApiJson.job(handle, state, job.id())));
+  }
+
+  /** A client can ask on many connections and read on none, so an answer counts until it is sent. */
+  private WebResponse charged(HttpJob job, long bytes, Supplier<WebResponse> answer) {
+    SessionMemory memory = jobs.openMemoryOf(job.owner());
+    try {
+      memory.reserve(memory.chargeFor(bytes));
+      return answer.get().andThen(memory::close);
+    } catch (RuntimeException e) {
+      memory.close();
+      throw e;
+    }
   }
 
   private WebResponse submit(WebRequest request, LoginAccount account) {
@@ -96,7 +116,13 @@ public final class JobApiEndpoints {
             submitted.parameters().size()
                 + submitted.settings().size()
                 + submitted.sql().chars().filter(letter -> letter == ';').count()));
-    return WebResponse.json(202, JobApiJson.job(handle, job.await(wait), job.id()));
+    HttpJobState state = job.await(wait);
+    try {
+      return describe(202, handle, job, state);
+    } catch (StowageException _) {
+      // The job has been accepted, so its client must get the handle, and ask again.
+      return describe(202, handle, job, new HttpJobState.Running());
+    }
   }
 
   private static boolean isPostTo(String path, WebRequest request) {

@@ -24,6 +24,12 @@ final class JobApiJson {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  /** JSON may spell a letter with six, and the text is copied once. */
+  private static final long BYTES_PER_LETTER = 12;
+
+  /** What a column's description has beside its name, in the same measure. */
+  private static final int COLUMN_LETTERS = 10;
+
   private JobApiJson() {}
 
   static JsonNode parse(String body) {
@@ -42,6 +48,13 @@ final class JobApiJson {
 
   static byte[] error(StowageException error) {
     return bytes(withError(MAPPER.createObjectNode(), error));
+  }
+
+  /** The memory that {@link #job} may need for a result's columns. All else is short. */
+  static long bytesToDescribe(HttpJobState state) {
+    return state instanceof HttpJobState.Ready(ResultRowStream rows)
+        ? rows.fields().stream().mapToLong(field -> BYTES_PER_LETTER * (COLUMN_LETTERS + field.name().length())).sum()
+        : 0;
   }
 
   static byte[] job(String handle, HttpJobState state, OptionalLong id) {

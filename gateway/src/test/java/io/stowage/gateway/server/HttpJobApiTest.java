@@ -18,11 +18,13 @@ import io.swagger.v3.parser.core.models.SwaggerParseResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,6 +95,28 @@ final class HttpJobApiTest {
   @ValueSource(strings = {"BEGIN", "COMMIT", "ROLLBACK", "SET search_path = s", "RESET ALL"})
   void whatWouldEndWithItsJobIsRefused(String sql) {
     assertThat(submit(sql).body().toString()).contains("failed", "0A000");
+  }
+
+  @Test
+  void answersCountUntilTheyHaveBeenSent() throws Exception {
+    backend.shiftingName = "\u0001".repeat(2_000_000);
+    String job = call("POST", "/api/jobs", ADMIN, "{\"sql\": \"SELECT n FROM shifting\"}").job();
+    for (boolean isUnread = false; !isUnread; ) {
+      try (Socket socket = new Socket()) {
+        socket.setReceiveBufferSize(1024);
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+        socket.getOutputStream().write(
+            "GET %s?wait=30 HTTP/1.1\r\nAuthorization: %s\r\n\r\n".formatted(job, ADMIN).getBytes(StandardCharsets.UTF_8));
+        // The answer to the submission may count for a moment longer.
+        isUnread = new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8).endsWith("200");
+        if (isUnread) {
+          assertThat(get(job).status()).isEqualTo(503);
+        }
+      }
+    }
+    while (get(job).status() != 200) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

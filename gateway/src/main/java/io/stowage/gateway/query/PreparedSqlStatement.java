@@ -1,5 +1,8 @@
 package io.stowage.gateway.query;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.gateway.type.PgBinaryFormat;
 import io.stowage.gateway.wire.BackendMessageWriter;
@@ -40,10 +43,8 @@ final class PreparedSqlStatement {
    */
   private Optional<List<PgType>> parameterTypes = Optional.empty();
 
-  private record AnnouncedColumn(String name, int oid) {}
-
-  /** The result's columns as they were last described to the client. */
-  private Optional<List<AnnouncedColumn>> announced = Optional.empty();
+  /** A hash of the result's columns as they were last described. Their names may take megabytes. */
+  private Optional<HashCode> announced = Optional.empty();
 
   PreparedSqlStatement(SqlStatement statement, List<Optional<PgType>> declared) {
     this.statement = statement;
@@ -236,9 +237,11 @@ final class PreparedSqlStatement {
     }
   }
 
-  private static List<AnnouncedColumn> announcementOf(List<ResultColumn> columns) {
-    return columns.stream()
-        .map(column -> new AnnouncedColumn(column.name(), column.type().oid()))
-        .toList();
+  private static HashCode announcementOf(List<ResultColumn> columns) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (ResultColumn column : columns) {
+      hasher.putInt(column.type().oid()).putInt(column.name().length()).putUnencodedChars(column.name());
+    }
+    return hasher.hash();
   }
 }

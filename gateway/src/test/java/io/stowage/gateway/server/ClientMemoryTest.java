@@ -63,6 +63,13 @@ final class ClientMemoryTest {
   }
 
   @Test
+  void theParametersOfAPrepareCount() throws IOException {
+    String prepare = "PREPARE %s AS SELECT $20000 FROM echo";
+    assertThat(ask(client, message('Q', prepare.formatted("a")))).isEqualTo("C Z:I");
+    assertThat(ask(client, message('Q', prepare.formatted("b")))).isEqualTo(REFUSED);
+  }
+
+  @Test
   void statementsCountByTheirWordsAndTheLargestStillGetsInAlone() throws IOException {
     String list = "SELECT n FROM shifting WHERE n IN (" + "1,".repeat(12_000) + "1)";
     assertThat(ask(client, message('Q', list))).isEqualTo("T D C Z:I");

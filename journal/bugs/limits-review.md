@@ -7,6 +7,11 @@ an INSERT of 120,000 rows. None of those was refused.
 **Only read.** The places for lookups, and the permit for large reads of system tables. The limits on HTTP and on a session's memory were not reviewed,
 and the plans of TPC-H were not compared.
 
+**HTTP and sessions, attacked later** with a coordinator of 500 MB. It outlived 1,000 failed jobs of 250 KB, with and without keys, long settings, 3,200 abandoned
+logins with large bodies, 400 prepared statements of 1,600 long columns, and 60 running queries of a table of 6 MB. It was killed by [unread
+answers](limits-unread-http-answers.md), [prepared parameters](limits-prepared-parameters.md) and [cursors](limits-cursors-keep-their-tables.md), which are fixed.
+Not tried: hundreds of sessions that each leave the result of a simple query over a very large table unread.
+
 **Changed tests.** None is less strict, and no guarantee is weaker.
 
 **Found and fixed.**

@@ -124,6 +124,11 @@ final class QueryResultStreamer implements ResultRowStream {
   }
 
   @Override
+  public long inputBytes() {
+    return attemptContext.inputBytes();
+  }
+
+  @Override
   public long heldBytes() {
     return heldBytes;
   }

@@ -38,6 +38,11 @@ public interface ResultRowStream extends AutoCloseable {
     return 0;
   }
 
+  /** About the bytes of the tables' metadata that it keeps, to compute lost rows again. */
+  default long inputBytes() {
+    return 0;
+  }
+
   /** Gives up the rows that have not been read. Safe from any thread, and more than once. */
   @Override
   void close();

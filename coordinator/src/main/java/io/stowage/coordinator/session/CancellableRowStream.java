@@ -69,6 +69,12 @@ final class CancellableRowStream implements ResultRowStream {
   }
 
   @Override
+  public long inputBytes() {
+    ResultRowStream open = rows;
+    return open == null ? 0 : open.inputBytes();
+  }
+
+  @Override
   public long heldBytes() {
     ResultRowStream open = rows;
     return open == null ? 0 : open.heldBytes();

@@ -2,6 +2,7 @@ package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.table.MetadataSize;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
@@ -105,6 +106,13 @@ public final class AttemptContext implements AutoCloseable {
     return inputs.values().stream()
         .flatMap(input -> input.files().stream())
         .flatMap(DataFile::storedFiles);
+  }
+
+  /** The heap that the pinned tables take. A definition is read twice, for planning and at Begin. */
+  public long inputBytes() {
+    return inputs.values().stream()
+        .mapToLong(input -> 2 * MetadataSize.of(input.table()) + input.allFiles().mapToLong(MetadataSize::of).sum())
+        .sum();
   }
 
   TableManifest input(String table) {

@@ -174,6 +174,7 @@ final class ConnectionObjects {
     }
     portals.makeAvailable(declare.name());
     StatementPortal portal = portalFor(detached(declare.query()), parameters);
+    portal.keep();
     if (declare.withHold()) {
       portal.hold();
     }

@@ -28,6 +28,11 @@ public final class MessageMemoryEstimator {
     return rows.bufferBytes() + memory.chargeFor(rows.heldBytes());
   }
 
+  /** Likewise, for one that stays open beside any number of others, as a cursor does. */
+  public static long ofKept(ResultRowStream rows, SessionMemory memory) {
+    return rows.bufferBytes() + memory.chargeFor(rows.heldBytes() + rows.inputBytes());
+  }
+
   /**
    * The {@code parts} are statements or parameters. They must be counted apart from the bytes:
    * {@code SELECT $65535} is short, and has 65,535.

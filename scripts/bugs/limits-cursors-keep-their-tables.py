@@ -1,0 +1,25 @@
+"""Crash: a few dozen cursors over a table with a large definition fill a coordinator's heap.
+
+Promise: docs/security.md: what a user's sessions hold is limited.
+Shown: a table has a DEFAULT of 6 MB. One session declares cursors over it, and a coordinator of 500 MB exited at the 34th.
+Cause: an open result keeps its tables' definitions and lists of files, to compute lost rows again. Only its pages were charged.
+Fix: charge them too, for results that stay open beside others.
+"""
+from _overload import dead
+from harness import cluster, expect, main
+
+
+def reproduce():
+    with cluster(workers=2, coordinator_memory='500m') as c:
+        nodes = c.nodes('coordinator')
+        c.session().run("CREATE USER mal PASSWORD 'pw-mal-123'")
+        mal, text = c.session(0, 'mal', 'pw-mal-123'), '\u20ac' * 2_000_000
+        mal.run(f"CREATE TABLE t (k int, u text DEFAULT '{text}')", "INSERT INTO t VALUES (1, '')")
+        for i in range(60):
+            if error := mal.outcome(f'DECLARE c{i} CURSOR WITH HOLD FOR SELECT k FROM t'):
+                break
+        expect('some cursors are accepted, and then one is refused', i > 0 and str(error).startswith('53000'), f'cursor {i}: {error}')
+        expect('the coordinator outlives them', not dead(nodes), 'it died')
+
+
+main(reproduce)

@@ -10,8 +10,8 @@ again and again, and the searches ran side by side. It was slow because its keys
 **Fix.** The searches for compactions and for repairs each run one at a time, so a repeat finds the result cached. Files are grouped by partition and
 then by subpartition, those that are alone are passed over, and `FileId` spreads its hash codes.
 
-**Test.** `LargeManifestTest.theFilesOfALargeTableHaveDifferentHashCodes` covers the hash codes only. The rest was checked by hand, by loading,
-reading and changing a table of a million files.
+**Test.** `LargeManifestTest.theFilesOfALargeTableHaveDifferentHashCodes` covers the hash codes only. The rest is checked by `scripts/large-table`, which loads,
+reads, changes and scrubs a table of a million files ([figures](../../docs/catalog.md#size)).
 
 **Commits.** A commit also listed all the files of its table, several times, while the catalog answered nobody. With 1,050,000 files a small DELETE took
 25 s, and the catalog was silent for over 20 seconds. INSERT, DELETE, UPDATE, MERGE, compaction, changes of columns, refreshes of layouts and COMMIT now work

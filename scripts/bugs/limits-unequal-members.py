@@ -9,20 +9,25 @@ import os
 from unittest import mock
 
 from _overload import dead
-from _raft import kill, start
+from _raft import kill, start, wait_for
 from harness import cluster, expect, expect_equal, main
 
 
 def reproduce():
     with cluster(catalogs=3, workers=2) as c:
-        kill(c, 'catalog-0', 'catalog-1')
-        with mock.patch.dict(os.environ, _JAVA_OPTIONS='-Xmx3g'):
-            start(c, 'catalog-0', 'catalog-1')
+        admin = c.session()
+
+        def restart(name, **environment):
+            kill(c, name)
+            admin.run(f"CREATE USER {name.replace('-', '_')} PASSWORD 'pw-mal-123'")
+            with mock.patch.dict(os.environ, **environment):
+                start(c, name)
+            assert wait_for(lambda: admin.outcome("SELECT count(*) FROM system.nodes WHERE role = 'catalog' AND state = 'up'") == [(3,)], 120)
+        restart('catalog-0', _JAVA_OPTIONS='-Xmx3g')
+        restart('catalog-1', _JAVA_OPTIONS='-Xmx3g')
         # If it leads, it now stops doing so.
-        kill(c, 'catalog-2')
-        c.session().run("CREATE USER mal PASSWORD 'pw-mal-123'")
-        start(c, 'catalog-2')
-        nodes, mal, text = c.nodes('catalog'), c.session(0, 'mal', 'pw-mal-123'), '\u20ac' * 1_000_000
+        restart('catalog-2')
+        nodes, mal, text = c.nodes('catalog'), c.session(0, 'catalog_0', 'pw-mal-123'), '\u20ac' * 1_000_000
         for i in range(200):
             error = mal.outcome(f"CREATE TABLE w{i} (u text DEFAULT '{i}{text}')")
             if error or dead(nodes):

@@ -108,10 +108,15 @@ public final class AttemptContext implements AutoCloseable {
         .flatMap(DataFile::storedFiles);
   }
 
-  /** The heap that the pinned tables take. A definition is read twice, for planning and at Begin. */
+  /**
+   * The heap that the pinned tables take. A definition is read twice, for planning and at Begin.
+   */
   public long inputBytes() {
     return inputs.values().stream()
-        .mapToLong(input -> 2 * MetadataSize.of(input.table()) + input.allFiles().mapToLong(MetadataSize::of).sum())
+        .mapToLong(
+            input ->
+                2 * MetadataSize.of(input.table())
+                    + input.allFiles().mapToLong(MetadataSize::of).sum())
         .sum();
   }
 

@@ -83,10 +83,14 @@ public final class JobApiEndpoints {
 
   private WebResponse describe(int status, String handle, HttpJob job, HttpJobState state) {
     return charged(
-        job, JobApiJson.bytesToDescribe(state), () -> WebResponse.json(status, JobApiJson.job(handle, state, job.id())));
+        job,
+        JobApiJson.bytesToDescribe(state),
+        () -> WebResponse.json(status, JobApiJson.job(handle, state, job.id())));
   }
 
-  /** A client can ask on many connections and read on none, so an answer counts until it is sent. */
+  /**
+   * A client can ask on many connections and read on none, so an answer counts until it is sent.
+   */
   private WebResponse charged(HttpJob job, long bytes, Supplier<WebResponse> answer) {
     SessionMemory memory = jobs.openMemoryOf(job.owner());
     try {

@@ -53,7 +53,9 @@ final class JobApiJson {
   /** The memory that {@link #job} may need for a result's columns. All else is short. */
   static long bytesToDescribe(HttpJobState state) {
     return state instanceof HttpJobState.Ready(ResultRowStream rows)
-        ? rows.fields().stream().mapToLong(field -> BYTES_PER_LETTER * (COLUMN_LETTERS + field.name().length())).sum()
+        ? rows.fields().stream()
+            .mapToLong(field -> BYTES_PER_LETTER * (COLUMN_LETTERS + field.name().length()))
+            .sum()
         : 0;
   }
 

@@ -161,7 +161,9 @@ final class ConnectionObjects {
 
     var _ = prepared.parameterTypes(prepared.describe(client.session(), true));
     statements.put(
-        prepare.name(), prepared, MessageMemoryEstimator.of(prepare.statement(), List.of())
+        prepare.name(),
+        prepared,
+        MessageMemoryEstimator.of(prepare.statement(), List.of())
             + MessageMemoryEstimator.of(prepare.name().length(), prepared.parameterCount()));
   }
 

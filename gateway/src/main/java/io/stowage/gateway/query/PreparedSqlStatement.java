@@ -240,7 +240,10 @@ final class PreparedSqlStatement {
   private static HashCode announcementOf(List<ResultColumn> columns) {
     Hasher hasher = Hashing.sha256().newHasher();
     for (ResultColumn column : columns) {
-      hasher.putInt(column.type().oid()).putInt(column.name().length()).putUnencodedChars(column.name());
+      hasher
+          .putInt(column.type().oid())
+          .putInt(column.name().length())
+          .putUnencodedChars(column.name());
     }
     return hasher.hash();
   }

@@ -160,7 +160,10 @@ final class StatementPortal implements AutoCloseable {
 
   private void reserveFor(ResultRowStream rows) {
     try {
-      long bytes = named ? MessageMemoryEstimator.ofKept(rows, client.memory()) : MessageMemoryEstimator.of(rows, client.memory());
+      long bytes =
+          named
+              ? MessageMemoryEstimator.ofKept(rows, client.memory())
+              : MessageMemoryEstimator.of(rows, client.memory());
       client.memory().reserve(bytes);
       resultBytes = bytes;
     } catch (StowageException e) {

@@ -105,10 +105,16 @@ final class HttpJobApiTest {
       try (Socket socket = new Socket()) {
         socket.setReceiveBufferSize(1024);
         socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
-        socket.getOutputStream().write(
-            "GET %s?wait=30 HTTP/1.1\r\nAuthorization: %s\r\n\r\n".formatted(job, ADMIN).getBytes(StandardCharsets.UTF_8));
+        socket
+            .getOutputStream()
+            .write(
+                "GET %s?wait=30 HTTP/1.1\r\nAuthorization: %s\r\n\r\n"
+                    .formatted(job, ADMIN)
+                    .getBytes(StandardCharsets.UTF_8));
         // The answer to the submission may count for a moment longer.
-        isUnread = new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8).endsWith("200");
+        isUnread =
+            new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8)
+                .endsWith("200");
         if (isUnread) {
           assertThat(get(job).status()).isEqualTo(503);
         }

@@ -1,5 +1,6 @@
 package io.stowage.optimizer;
 
+import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
@@ -77,7 +78,7 @@ final class OptimizerSearchPass {
                 settings.hiddenBounds().stream()
                     .filter(table -> !settings.closedTables().contains(table))
                     .collect(Collectors.toSet()),
-                draft.declaredSlices()));
+                draft.declaredSlices(), draft.root().operator() instanceof LogicalWrite));
   }
 
   /**

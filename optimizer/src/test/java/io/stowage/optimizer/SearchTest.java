@@ -177,7 +177,7 @@ final class SearchTest {
           new ImplementationRules(
               memo,
               new ImplementationRulePolicy(
-                  true, true, Set.of(), Optional.empty(), true, Set.of(), Optional.empty()));
+                  true, true, Set.of(), Optional.empty(), true, Set.of(), Optional.empty(), false));
     }
 
     double cost() {

@@ -1,5 +1,7 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.MaterializedScan;
@@ -20,6 +22,7 @@ import java.util.Set;
  *     learn their bounds from it. None of her filters reaches a table that she reads through a view
  *     that hides rows.
  * @param declared the slices that the job's write declares
+ * @param writes whether the job writes a table, which keeps the bounds that are sampled for it
  */
 public record ImplementationRulePolicy(
     boolean reuse,
@@ -28,7 +31,8 @@ public record ImplementationRulePolicy(
     Optional<Scheme> bounds,
     boolean inheritBounds,
     Set<String> unpruned,
-    Optional<Scheme> declared) {
+    Optional<Scheme> declared,
+ boolean writes) {
 
   /** The scheme itself, unless it is open and has had its bounds chosen. */
   Scheme closed(Scheme scheme) {
@@ -44,6 +48,16 @@ public record ImplementationRulePolicy(
         || scheme.isOpen()
         || declared.equals(Optional.of(scheme))
         || bounds.equals(Optional.of(scheme));
+  }
+
+  /**
+   * Whether the rows that an operator is asked for must be sampled after it has left some out. The
+   * keys of those would otherwise become bounds of the new table, which all its readers may see.
+   */
+  boolean samplesOutputOf(OptimizationGoal goal) {
+    return writes
+        && goal.distribution() instanceof RequiredDistribution.Routed routed
+        && routed.scheme().isOpen();
   }
 
   boolean mayBroadcast(MemoGroup build) {

@@ -66,6 +66,10 @@ public final class ImplementationRules implements AlternativeGenerator {
         && !goal.group().offers().replicated()) {
       return List.of();
     }
+    if (policy.samplesOutputOf(goal)
+        && (expression.operator() instanceof Filter || expression.operator() instanceof Join)) {
+      return List.of();
+    }
     return switch (expression.operator()) {
       case Scan scan -> both(scans.table(goal, scan), secondLayouts.inPlace(goal));
       case MaterializedScan scan -> scans.materialized(goal, scan);

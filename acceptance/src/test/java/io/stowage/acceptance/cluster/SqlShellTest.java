@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -100,6 +101,8 @@ final class SqlShellTest {
         .content()
         .contains("FROM shipments \\nWHERE weight_in_kilos = 4711;")
         .doesNotContain("hidden");
+    assertThat(Files.getPosixFilePermissions(home.resolve(".stowage_history")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.stowage.cli.shell;
 
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.google.common.base.Splitter;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.progress.JobProgressBar;
@@ -77,14 +78,24 @@ public final class InteractiveSqlShell {
                 }
               }
             })
-        .variable(
-            LineReader.HISTORY_FILE,
-            Path.of(
-                Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home")),
-                ".stowage_history"))
+        .variable(LineReader.HISTORY_FILE, historyFile())
         .variable(LineReader.SECONDARY_PROMPT_PATTERN, "    ...> ")
         .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
         .build();
+  }
+
+  /** Statements hold values of rows, so only their sender may read them. */
+  private static Path historyFile() {
+    Path file =
+        Path.of(
+            Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home")),
+            ".stowage_history");
+    try {
+      OwnerOnlyFiles.keptFile(file);
+    } catch (IOException _) {
+      // The shell works without a history, as when there is no home folder.
+    }
+    return file;
   }
 
   private static String read(LineReader reader) {

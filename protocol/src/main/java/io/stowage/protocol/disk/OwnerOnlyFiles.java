@@ -35,6 +35,15 @@ public final class OwnerOnlyFiles {
     return folder;
   }
 
+  /** Creates a file that only its owner can read, or closes the one that is there. */
+  public static void keptFile(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      Files.createFile(file, PosixFilePermissions.asFileAttribute(FILE));
+    } else if (Files.isRegularFile(file)) {
+      Files.setPosixFilePermissions(file, FILE);
+    }
+  }
+
   /** Creates an empty file in place of any other, which somebody else may have open. */
   public static Path newFile(Path file) throws IOException {
     Files.deleteIfExists(file);

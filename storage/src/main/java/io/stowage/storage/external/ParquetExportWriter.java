@@ -27,12 +27,9 @@ public final class ParquetExportWriter implements AutoCloseable {
     this.unfinished = path.resolveSibling("." + path.getFileName() + ".unfinished");
     this.writer = ParquetWriter.plain(fields, this::append);
     try {
-      this.channel =
-          FileChannel.open(
-              unfinished,
-              StandardOpenOption.CREATE,
-              StandardOpenOption.TRUNCATE_EXISTING,
-              StandardOpenOption.WRITE);
+      // In a shared folder, somebody else may have put a link or a file of her own under this name.
+      Files.deleteIfExists(unfinished);
+      this.channel = FileChannel.open(unfinished, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     } catch (IOException e) {
       throw DiskErrors.of("create " + path, e);
     }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import java.util.function.Function;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -175,13 +176,27 @@ public record NamespaceReader(Namespace names) {
     var plain = new NameResolution(Map.of(), usable.stream().findFirst());
     Map<String, String> schemas = new HashMap<>();
     for (String name : query.names()) {
-      searched.stream()
-          .filter(schema -> names.kindOf(ObjectNames.of(schema, name)).isPresent())
+      List<String> having =
+          searched.stream()
+              .filter(schema -> names.kindOf(ObjectNames.of(schema, name)).isPresent())
+              .distinct()
+              .toList();
+      if (having.size() > 1 && mayBePlanted(query.user(), ObjectNames.of(having.getFirst(), name))) {
+        schemas.put(name, NameResolution.DISPUTED);
+        continue;
+      }
+      having.stream()
           .findFirst()
           .filter(schema -> !ObjectNames.of(schema, name).equals(plain.existing(name)))
           .ifPresent(schema -> schemas.put(name, schema));
     }
     return new NameResolution(schemas, plain.currentSchema());
+  }
+
+  /** Whether anybody could have made it: another user took its name, and that of its schema unless that is public. */
+  private boolean mayBePlanted(UserIdentity user, String name) {
+    return Stream.concat(Stream.of(name), ObjectNames.requiredSchema(name).stream())
+        .allMatch(object -> accessControl().claimantAgainst(user.name(), names.keyOf(object)).isPresent());
   }
 
   public List<SchemaObject> schemaObjectsAfter(String after) {

@@ -101,6 +101,20 @@ class TakenNamesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void herTableDoesNotHideOneThatComesLaterInTheSearchPath() {
+    admin.run("CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT); CREATE TABLE rates (k INT)");
+    eve.run("CREATE TABLE run (amount INT); CREATE SCHEMA staging; CREATE TABLE staging.rates (k INT)");
+    admin.run("SET search_path = staging, public, pay");
+    assertThat(List.of("INSERT INTO run VALUES (777)", "TABLE rates"))
+        .allSatisfy(sql -> assertThat(admin.error(sql)).startsWith("42501").contains("hides"));
+    admin.run("INSERT INTO pay.run VALUES (777); TABLE public.run");
+
+    admin.run("ALTER SCHEMA staging OWNER TO eve; TABLE rates");
+    admin.run("SET search_path = pay, public");
+    assertThat(admin.run("TABLE run")).isEqualTo("777");
+  }
+
+  @Test
   void herSchemaIsNotAnotherUsersOwn() {
     client.run("CREATE TABLE rates AS SELECT 10 AS cents; SET search_path = \"$user\", public");
     eve.run(

@@ -19,6 +19,12 @@ public record NameResolution(Map<String, String> schemas, Optional<String> curre
   public static final NameResolution PUBLIC =
       new NameResolution(Map.of(), Optional.of(ObjectNames.PUBLIC_SCHEMA));
 
+  /**
+   * Stands in place of a schema for a name whose first object on the path may have been put there to
+   * receive what is meant for a later one. Only a use without a schema fails.
+   */
+  public static final String DISPUTED = "";
+
   public NameResolution {
     schemas = Collections.unmodifiableMap(new TreeMap<>(schemas));
   }
@@ -28,6 +34,12 @@ public record NameResolution(Map<String, String> schemas, Optional<String> curre
    * such as {@code pg_class}, keep their names on any path.
    */
   public String existing(String localName) {
+    if (DISPUTED.equals(schemas.get(localName))) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "another user's \"%s\" hides one that comes later in the search path; write the schema of the one that you mean"
+              .formatted(localName));
+    }
     String otherwise =
         localName.startsWith("pg_")
             ? ObjectNames.PUBLIC_SCHEMA

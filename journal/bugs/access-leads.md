@@ -10,8 +10,14 @@
 | `catalog_user` appears in errors | Confirmed, and [fixed](access-catalog-user-in-errors.md) |
 | W15: a session on loopback can be taken over | [Fixed with TLS](access-tls-command-relayed.md), and [without](access-loopback-session-relayed.md) |
 
-What is left, as read from the code and not tried:
-- The reader of a view sees her job's `scanned_rows`, and so roughly how large the hidden table is.
-- A hard link in a location is a file like any other. Linux's `fs.protected_hardlinks` is what keeps a user from making one to a file that she cannot read.
-- A user with INSERT on a table can keep its files after a DROP, for as long as her transaction stays open. They no longer count against the owner's limit.
-- A portal that a driver has suspended is still read after DROP USER, as a running query finishes. Only FETCH is refused.
+The others were cleared by reading:
+- **`scanned_rows` through a view** tells its reader how many rows the view's own query reads. None of her conditions enters a view that hides rows, so the figure answers no question of hers.
+  PostgreSQL shows every table's `reltuples` to everybody.
+- **Hard links.** With `fs.protected_hardlinks`, which was on here, an account can link only files that it owns, or may read and write. Without it a node cannot tell: once the other name is gone, as after
+  a rotation of the secrets, the link is a file like any other. A node's folder cannot be entered, so only a secrets file outside it is at risk. docs/security.md asks for the setting.
+- **Files kept by an open transaction.** After a DROP or a REVOKE, every use of the table in that transaction is a conflict, so they give her no rows. They cost disk, as those of any running job do.
+- **A suspended portal** after DROP USER or REVOKE returns the rest of a result that was complete before its first row was sent, and that she could have taken at once. It is a running query that finishes, as in PostgreSQL.
+  It starts no job, and a new Bind is refused.
+- **A key's fingerprint of a password** [is fixed](access-key-password-salt.md).
+- **Guesses from many loopback addresses.** A local process can use any of 127.0.0.0/8, and gets four guesses a second from each. One queue for them all would let it lock out every other local client, which is
+  `access-http-login-lockout`. Each is logged.

@@ -14,7 +14,12 @@
 
 **Only read.** `PathHandle`; `system.view_inputs`, which adds only names that the user sees anyway; and the messages of errors added since 9b87dbd5, in which no value of another user's was found.
 
-**Not tried.** The rights at COMMIT, the quotas, the limits on grants and definitions, and the modes of files, beyond their own tests; hard links; a suspended portal after DROP USER; files kept by an open transaction.
+**A later review** sent some 90 statements as a user without rights, as one who may only write, and as a former superuser: to `pg_catalog`, the system tables, PREPARE, cursors, stored joins, and
+UPDATE, DELETE and MERGE that name a column in roundabout ways. All held, and so did the modes of a cluster's files after a backup and a rotation. It read `PathHandle`, `FileSystemObjectStore`, Iceberg's files, the job API,
+the advisor, the checks at COMMIT and the limiter of logins, and found no way in. It found [sampled bounds](access-bounds-sampled-before-filter.md), [those of a stored join](access-stored-join-lends-bounds.md),
+[the search path](access-name-planted-in-search-path.md) and [two files of the commands](access-files-of-commands.md). [The leads](access-leads.md) have the rest.
+
+**Not tried.** The quotas, and the limits on grants and definitions, beyond their own tests.
 
 **EXPLAIN through a view** stays refused for a reader without SELECT on its inputs. No command or listed client sends it, and a plan without its counts and constants would be a new feature.
 

@@ -1,10 +1,10 @@
 package io.stowage.optimizer;
 
-import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataSize;
@@ -78,7 +78,8 @@ final class OptimizerSearchPass {
                 settings.hiddenBounds().stream()
                     .filter(table -> !settings.closedTables().contains(table))
                     .collect(Collectors.toSet()),
-                draft.declaredSlices(), draft.root().operator() instanceof LogicalWrite));
+                draft.declaredSlices(),
+                draft.root().operator() instanceof LogicalWrite));
   }
 
   /**

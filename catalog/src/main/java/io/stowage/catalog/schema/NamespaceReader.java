@@ -1,6 +1,5 @@
 package io.stowage.catalog.schema;
 
-import java.util.function.Function;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -181,7 +180,8 @@ public record NamespaceReader(Namespace names) {
               .filter(schema -> names.kindOf(ObjectNames.of(schema, name)).isPresent())
               .distinct()
               .toList();
-      if (having.size() > 1 && mayBePlanted(query.user(), ObjectNames.of(having.getFirst(), name))) {
+      if (having.size() > 1
+          && mayBePlanted(query.user(), ObjectNames.of(having.getFirst(), name))) {
         schemas.put(name, NameResolution.DISPUTED);
         continue;
       }
@@ -193,10 +193,15 @@ public record NamespaceReader(Namespace names) {
     return new NameResolution(schemas, plain.currentSchema());
   }
 
-  /** Whether anybody could have made it: another user took its name, and that of its schema unless that is public. */
+  /**
+   * Whether anybody could have made it: another user took its name, and that of its schema unless
+   * that is public.
+   */
   private boolean mayBePlanted(UserIdentity user, String name) {
     return Stream.concat(Stream.of(name), ObjectNames.requiredSchema(name).stream())
-        .allMatch(object -> accessControl().claimantAgainst(user.name(), names.keyOf(object)).isPresent());
+        .allMatch(
+            object ->
+                accessControl().claimantAgainst(user.name(), names.keyOf(object)).isPresent());
   }
 
   public List<SchemaObject> schemaObjectsAfter(String after) {

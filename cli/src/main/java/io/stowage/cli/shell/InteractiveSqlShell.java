@@ -1,10 +1,10 @@
 package io.stowage.cli.shell;
 
-import io.stowage.protocol.disk.OwnerOnlyFiles;
 import com.google.common.base.Splitter;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.progress.JobProgressBar;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

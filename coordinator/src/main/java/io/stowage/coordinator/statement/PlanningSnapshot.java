@@ -101,7 +101,21 @@ public record PlanningSnapshot(
         external,
         read.views(),
         read.closed(),
-        read.hiddenBounds());
+        hiddenBounds(read));
+  }
+
+  /** A stored join may be divided at values of its partner, which may be closed. */
+  private static List<String> hiddenBounds(ReadTablesReply read) {
+    Stream<String> withJoins =
+        read.tables().stream()
+            .filter(_ -> !read.closed().isEmpty())
+            .filter(
+                table ->
+                    table.secondLayouts().stream()
+                        .anyMatch(
+                            second -> second.isJoin() && second.layout().ranges().isPresent()))
+            .map(Table::name);
+    return Stream.concat(read.hiddenBounds().stream(), withJoins).toList();
   }
 
   public StatementBinder binder() {

@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.access.BuiltInUsers;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -241,6 +242,49 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
 
     eve.run("SET broadcast = off; SELECT * FROM part JOIN sliced USING (pin)");
     assertThat(eve.lastJob("shuffled_bytes")).isEqualTo("0");
+  }
+
+  @Test
+  void aStoredJoinWithAClosedTableLendsNoBounds() {
+    client.run(
+        """
+        CREATE TABLE people PARTITIONED BY HASH (id) AS TABLE staff;
+        CREATE TABLE visits PARTITIONED BY HASH (n) AS SELECT i AS n, 1 + i % 3000 AS person FROM generate_series(1, 9000) g(i);
+        ALTER TABLE visits ADD LAYOUT by_pin (n, person, people.pin) JOIN people ON person = id PARTITIONED BY RANGE (pin) PARTITIONS 4;
+        CREATE VIEW pins AS SELECT pin, count(*) AS n FROM visits JOIN people ON person = id GROUP BY pin HAVING min(n) IN (1, 3);
+        GRANT SELECT ON pins, visits TO eve""");
+    eve.run("SET broadcast = off; CREATE TABLE copied AS TABLE pins");
+    assertThat(eve.run("SELECT layout FROM system.tables")).doesNotContain("secret");
+  }
+
+  @Test
+  void sampledBoundsAreNoKeysOfRowsThatTheQueryLeavesOut() {
+    client.run("CREATE TABLE people PARTITIONED BY HASH (id) AS TABLE staff; SET broadcast = off");
+    eve.run("SET broadcast = off");
+    List<String> leaks = new ArrayList<>();
+    for (String query :
+        List.of(
+            "SELECT pin FROM people GROUP BY pin HAVING min(id) IN (2, 4)",
+            "SELECT pin FROM (SELECT pin, max(id) OVER (PARTITION BY pin) AS m FROM people) p WHERE m IN (2, 4)",
+            "SELECT a.pin FROM people a JOIN people b ON a.pin = b.pin AND a.id + b.id IN (4, 8)",
+            "SELECT pin FROM people EXCEPT SELECT pin FROM people WHERE id NOT IN (2, 4)",
+            "SELECT pin FROM people ORDER BY pin LIMIT 2")) {
+      client.run("CREATE OR REPLACE VIEW pins AS %s; GRANT SELECT ON pins TO eve".formatted(query));
+      for (String form :
+          List.of(
+              "CREATE TABLE x PARTITIONED BY RANGE (pin) PARTITIONS 4 AS TABLE pins",
+              "CREATE TABLE x AS SELECT * FROM pins ORDER BY pin",
+              "CREATE TABLE x (pin TEXT) PARTITIONED BY RANGE (pin) PARTITIONS 4; INSERT INTO x TABLE pins")) {
+        for (SessionTestClient maker : List.of(eve, client)) {
+          maker.run(form + "; GRANT SELECT ON x TO PUBLIC");
+          if (eve.run("SELECT layout FROM system.tables").contains("secret")) {
+            leaks.add("%s: %s over %s".formatted(maker.run("SELECT current_user"), form, query));
+          }
+          maker.run("DROP TABLE x");
+        }
+      }
+    }
+    assertThat(leaks).isEmpty();
   }
 
   @Test

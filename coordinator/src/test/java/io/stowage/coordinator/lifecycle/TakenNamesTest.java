@@ -103,7 +103,8 @@ class TakenNamesTest extends InMemoryClusterTestBase {
   @Test
   void herTableDoesNotHideOneThatComesLaterInTheSearchPath() {
     admin.run("CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT); CREATE TABLE rates (k INT)");
-    eve.run("CREATE TABLE run (amount INT); CREATE SCHEMA staging; CREATE TABLE staging.rates (k INT)");
+    eve.run(
+        "CREATE TABLE run (amount INT); CREATE SCHEMA staging; CREATE TABLE staging.rates (k INT)");
     admin.run("SET search_path = staging, public, pay");
     assertThat(List.of("INSERT INTO run VALUES (777)", "TABLE rates"))
         .allSatisfy(sql -> assertThat(admin.error(sql)).startsWith("42501").contains("hides"));

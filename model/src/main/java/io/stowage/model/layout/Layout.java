@@ -52,4 +52,12 @@ public record Layout(
             .toList(),
         subpartitioning.map(by -> by.renumbered(position)));
   }
+
+  /** Its partitioning, if that is by range. */
+  public Optional<TablePartitioning.Partitioned> ranges() {
+    return partitioning instanceof TablePartitioning.Partitioned partitioned
+            && partitioned.scheme().routing() instanceof Routing.Range
+        ? Optional.of(partitioned)
+        : Optional.empty();
+  }
 }

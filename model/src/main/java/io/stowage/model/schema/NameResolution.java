@@ -20,8 +20,8 @@ public record NameResolution(Map<String, String> schemas, Optional<String> curre
       new NameResolution(Map.of(), Optional.of(ObjectNames.PUBLIC_SCHEMA));
 
   /**
-   * Stands in place of a schema for a name whose first object on the path may have been put there to
-   * receive what is meant for a later one. Only a use without a schema fails.
+   * Stands in place of a schema for a name whose first object on the path may have been put there
+   * to receive what is meant for a later one. Only a use without a schema fails.
    */
   public static final String DISPUTED = "";
 

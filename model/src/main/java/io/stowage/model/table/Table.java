@@ -3,7 +3,6 @@ package io.stowage.model.table;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
 import java.util.List;
 import java.util.Optional;
@@ -109,12 +108,7 @@ public record Table(
   /** Those of its layouts, the second ones included, that are partitioned by range. */
   public Stream<TablePartitioning.Partitioned> rangeLayouts() {
     return Stream.concat(Stream.of(layout), secondLayouts.stream().map(SecondLayout::layout))
-        .flatMap(
-            each ->
-                each.partitioning() instanceof TablePartitioning.Partitioned partitioned
-                        && partitioned.scheme().routing() instanceof Routing.Range
-                    ? Stream.of(partitioned)
-                    : Stream.empty());
+        .flatMap(each -> each.ranges().stream());
   }
 
   public Optional<SecondLayout> findSecondLayout(String layoutName) {

@@ -1,11 +1,11 @@
 package io.stowage.optimizer.rule;
 
-import io.stowage.optimizer.property.RequiredDistribution;
-import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.search.OptimizationGoal;
 import java.util.Optional;
 import java.util.Set;
 
@@ -32,7 +32,7 @@ public record ImplementationRulePolicy(
     boolean inheritBounds,
     Set<String> unpruned,
     Optional<Scheme> declared,
- boolean writes) {
+    boolean writes) {
 
   /** The scheme itself, unless it is open and has had its bounds chosen. */
   Scheme closed(Scheme scheme) {

@@ -29,7 +29,8 @@ public final class ParquetExportWriter implements AutoCloseable {
     try {
       // In a shared folder, somebody else may have put a link or a file of her own under this name.
       Files.deleteIfExists(unfinished);
-      this.channel = FileChannel.open(unfinished, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      this.channel =
+          FileChannel.open(unfinished, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     } catch (IOException e) {
       throw DiskErrors.of("create " + path, e);
     }

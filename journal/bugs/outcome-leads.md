@@ -6,6 +6,5 @@
 - **W6.** A transaction's COPY rows [are compared](outcome-key-drops-other-write.md). A key is found wherever it stands in a message. One that comes in a later
   message cannot be known earlier, so a repeat's statements before it run, and may fail.
 - **W7.** [Fixed](outcome-lost-job-uses-key.md) as far as the key goes. A query's rows are still not kept, so its repeat gets an error that says so.
-- **W8.** Not changed, and [open](outcome-rolled-back-write-stays-done.md). A write in a transaction is `done` in `system.jobs` when its client is told so, as P27 asks, and the row of the COMMIT, which has the key,
-  says whether it was published. The history cannot be rewritten after a rollback, and a column that ties the rows together would be a new feature.
+- **W8.** [Fixed](outcome-rolled-back-write-stays-done.md).
 - **W14.** [Modes](outcome-modes-ignored.md), [keyed messages](outcome-keyed-transaction-split.md) and [batches](outcome-batch-half-published.md) are fixed.

@@ -10,7 +10,7 @@ fixes for renames, races of views and splits, and the HTTP API, beyond running t
 **Found and fixed.** [A query before its key](outcome-query-before-key.md), [errors in a repeat](outcome-repeat-stopped-by-error.md),
 [an overtaken sending](outcome-overtaken-sending.md), [Flush before Sync](outcome-flush-makes-a-batch.md) and [older views](outcome-older-view-reads-null.md).
 
-**Partly fixed or open.** [DROP USER](outcome-drop-user-splits-message.md), [resolved names](outcome-key-ignores-resolved-names.md), [a late key](outcome-late-key.md) and
+**Left open then; each entry says what has been fixed since.** [DROP USER](outcome-drop-user-splits-message.md), [resolved names](outcome-key-ignores-resolved-names.md), [a late key](outcome-late-key.md) and
 [asyncpg's Describe](outcome-repeat-cannot-be-described.md).
 
 **Costs that were confirmed, and left.**
@@ -18,7 +18,6 @@ fixes for renames, races of views and splits, and the HTTP API, beyond running t
   It cannot be run again, since its client has seen its count of rows. Such clients should use autocommit.
 - A client that chooses its writes by what it is told, such as an error after a savepoint or a count of rows, may choose others in a repeat, and then gets 22023.
 - REPEATABLE READ and SERIALIZABLE are refused. The tests of the listed clients and the dbt transcript pass with their defaults. `pg_dump`, which is not listed, would ask for the former.
-- W8 is no wrong answer: the row of a private write says what its client was told, and the row of the COMMIT says what was published.
 
 **Changed tests.** All are as strict as before.
 - The two of `TransactionsTest`, and those of `SqlStatementExecutionTest` and `IcebergWriteTest`, asserted that a keyed first write is published at once, or that a keyed

@@ -1,12 +1,14 @@
-# system.jobs says `done` of a write that was rolled back
+# system.jobs said `done` of a write that was rolled back
 
 **Scripts.** `outcome-rolled-back-write-stays-done`
 
 **How it showed.** After BEGIN, INSERT and ROLLBACK the table had no such row, and the INSERT was `done`, like one that had been committed. This is W8 of [the promises](../../docs/promises.md).
 
-**Cause.** A write's row is final when its statement returns, and nothing ties it to the end of its transaction.
+**Cause.** A write's row is final when its statement returns, and nothing tied it to the end of its transaction.
 
-**Fix.** None; the bug is open. A change was [considered and not made](outcome-leads.md): P27 asks that the row be complete when its statement returns, and agree with what the client was told.
-The row of the COMMIT says whether anything was published.
+**Fix.** The catalog remembers which jobs are private writes (`PrivateWriteLog`). If their workspace is closed without being published, for whatever reason, they are shown as `cancelled`, with the error
+"its transaction was rolled back". While the transaction is open they are `done`, as their client was told (P27).
 
-**Test.** The script, which is expected to fail.
+**Test.** `TransactionsTest.aWriteThatIsRolledBackIsNoLongerDone`.
+
+**Cost.** `ImageHeader.private_writes` is new in cluster version 5. It has up to 500,000 entries, as many as the history, which would take some 40 MB of a member's heap. Writes that were rolled back before that version stay `done`.

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import java.util.function.LongConsumer;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
@@ -20,6 +21,7 @@ public final class WorkspaceRegistry {
 
   private final CatalogObjects objects;
   private final Predicate<CoordinatorId> isAlive;
+  private final LongConsumer onClose;
   private final CatalogMemoryLimit memory;
   private final Map<Long, Workspace> byNumber = new TreeMap<>();
   private final Map<String, Workspace> byToken = new HashMap<>();
@@ -27,7 +29,8 @@ public final class WorkspaceRegistry {
   public WorkspaceRegistry(
       List<Workspace.WorkspaceImage> stored,
       CatalogObjects objects,
-      Predicate<CoordinatorId> isAlive) {
+      Predicate<CoordinatorId> isAlive, LongConsumer onClose) {
+ this.onClose = onClose;
     this.objects = objects;
     this.isAlive = isAlive;
     memory =
@@ -86,6 +89,7 @@ public final class WorkspaceRegistry {
   long close(Workspace workspace) {
     byNumber.remove(workspace.number);
     byToken.remove(workspace.token);
+ onClose.accept(workspace.number);
     objects
         .keysStartingWith(StorageKeys.inWorkspace(workspace.number, ""))
         .forEach(objects::remove);

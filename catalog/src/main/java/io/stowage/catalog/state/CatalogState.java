@@ -131,14 +131,15 @@ public final class CatalogState {
             image.head.owners(),
             image.head.grants(),
             key -> tables.table(key).isPresent() || definitions.has(key));
+    var privateWrites = new PrivateWriteLog(image.head.privateWrites());
     workspaces =
         new WorkspaceRegistry(
             image.schemas.workspaces(),
             new CatalogObjects(
                 tables, definitions, accessControl, sequence::next, nodes::clusterVersion),
-            nodes::isAlive);
+            nodes::isAlive, privateWrites::noteClosed);
     accessControl.locations().restore(image.head.locations());
-    jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history);
+    jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history, privateWrites);
     stagedFiles = new StagedFileStore(image.stagedFiles);
     jobs =
         new JobCommandProcessor(
@@ -162,6 +163,7 @@ public final class CatalogState {
             sequence.epoch(),
             sequence.gaps(),
             jobStore.lastId(),
+            jobStore.privateWrites().image(),
             nodes.image(),
             replicas.image(),
             garbageHints.image(),
@@ -389,7 +391,7 @@ public final class CatalogState {
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
       case CatalogQuery.FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> user) ->
           alike(layout, user.orElse(UserIdentity.ADMIN));
-      case CatalogQuery.ReadJob(long id) -> jobStore.find(id);
+      case CatalogQuery.ReadJob(long id) -> jobStore.show(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);
       case CatalogQuery.ReadTopology(long known) ->

@@ -165,6 +165,9 @@ final class JobCommandProcessor {
           new JobCatalogCommand.Refuse(run.submission(), JobFailure.LOST_TRANSACTION), now);
     }
     SubmitReply reply = admitAndStart(newJob, now);
+    if (reply instanceof SubmitReply.Recorded own && own.job().state() == JobState.DONE) {
+      run.submission().transaction().ifPresent(jobStore.privateWrites()::notePublished);
+    }
     committer.close();
     return reply;
   }
@@ -238,6 +241,9 @@ final class JobCommandProcessor {
     editorFor(job)
         .onKeys(accessCommand, command -> executor.requireAllowed(command, job))
         .ifPresent(command -> executor.execute(command, job));
+    if (!accessCommand.objects().isEmpty()) {
+      noteIfPrivate(job);
+    }
   }
 
   /** Does all the work of a job that needs no workers and ends it, unless it has ended already. */
@@ -678,7 +684,19 @@ final class JobCommandProcessor {
       return job;
     }
     job.liveAttempt().ifPresent(this::close);
+    if (state == JobState.DONE && job.target().isPresent() && !job.submission().writesOutside()) {
+      noteIfPrivate(job);
+    }
     return jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
+  }
+
+  private void noteIfPrivate(JobRecord write) {
+    write
+        .submission()
+        .transaction()
+        .filter(_ -> nodes.clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION)
+        .filter(_ -> !new TransactionCommitter(workspaces.namespaceOf(write.submission())).isLost())
+        .ifPresent(transaction -> jobStore.privateWrites().add(write.id(), transaction));
   }
 
   private void open(JobAttempt attempt) {

@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import com.google.common.collect.Streams;
+import io.stowage.catalog.job.JobFilter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -51,10 +53,12 @@ final class JobRecordStore {
   private final Multiset<Long> unfinishedKeysByUser = HashMultiset.create();
   private final JobHistory history;
   private final IdempotencyKeyStore keys;
+  private final PrivateWriteLog privateWrites;
   private long lastId;
   private long unfinishedChars;
 
-  JobRecordStore(long lastId, List<JobRecord> unfinishedJobs, JobHistoryImage image) {
+  JobRecordStore(long lastId, List<JobRecord> unfinishedJobs, JobHistoryImage image, PrivateWriteLog privateWrites) {
+ this.privateWrites = privateWrites;
     this.lastId = lastId;
     history = new JobHistory(image);
     keys = new IdempotencyKeyStore(image);
@@ -63,6 +67,10 @@ final class JobRecordStore {
 
   long lastId() {
     return lastId;
+  }
+
+  PrivateWriteLog privateWrites() {
+    return privateWrites;
   }
 
   JobHistoryImage historyImage() {
@@ -104,6 +112,12 @@ final class JobRecordStore {
     return () -> ended.find(id);
   }
 
+  /** Likewise, as {@code system.jobs} shows it. */
+  Supplier<Optional<JobRecord>> show(long id) {
+    Supplier<Optional<JobRecord>> found = find(id);
+    return () -> found.get().map(privateWrites::amend);
+  }
+
   Supplier<Map<Long, Optional<JobRecord>>> endedAmong(List<Long> ids) {
     List<Long> over = ids.stream().filter(id -> !unfinished.containsKey(id)).distinct().toList();
     JobHistory.View ended = history.view();
@@ -118,11 +132,24 @@ final class JobRecordStore {
     JobHistory.View ended = history.view();
     Comparator<JobRecord> byId = Comparator.comparingLong(JobRecord::id);
     return () ->
-        Stream.concat(running.stream(), ended.select(query.filter(), limit, query.newestFirst()))
+        Streams.concat(running.stream(), ended.select(query.filter(), limit, query.newestFirst()), rolledBack(ended, query).limit(limit))
+.map(privateWrites::amend)
             .map(job -> job.abridgedTo(query.withText() ? JobSubmission.SHOWN_CHARS : 0))
             .sorted(query.newestFirst() ? byId.reversed() : byId)
             .limit(limit)
             .toList();
+  }
+
+  /** The history has these jobs as done, and so misses them when it is asked for cancelled ones. */
+  private Stream<JobRecord> rolledBack(JobHistory.View ended, CatalogQuery.ListJobs query) {
+    JobFilter filter = query.filter();
+    if (!filter.states().contains(JobState.CANCELLED) || filter.states().contains(JobState.DONE)) {
+      return Stream.empty();
+    }
+    return privateWrites
+        .rolledBack(filter.ids(), query.newestFirst())
+        .map(id -> new JobFilter(new JobFilter.Range(id, id), filter.submitted(), filter.keys(), filter.users(), filter.targets(), List.of()))
+        .flatMap(one -> ended.select(one, 1, true));
   }
 
   /** Returns the job that was recorded when this same submission was sent before, if any. */

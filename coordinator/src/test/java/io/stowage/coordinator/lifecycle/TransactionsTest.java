@@ -266,6 +266,33 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(admin.error("DROP USER eve")).startsWith("2BP01");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "lose the coordinator", "conflict"})
+  void aWriteThatIsRolledBackIsNoLongerDone(String end) {
+    client.run("BEGIN; INSERT INTO t VALUES (0, 0); COMMIT");
+    String first = client.lastJob("id");
+    client.run("BEGIN; DELETE FROM t; SELECT 1; GRANT SELECT ON t TO PUBLIC; COMMENT ON TABLE t IS ''");
+    switch (end) {
+      case "ROLLBACK" -> client.run(end);
+      case "conflict" -> {
+        other.run("TRUNCATE t");
+        assertThat(client.error("COMMIT")).startsWith("40001");
+      }
+      default ->
+          cluster
+              .catalog()
+              .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    }
+    String verbs =
+        "SELECT left(sql_text, 6) FROM system.jobs WHERE id BETWEEN %1$s - 1 AND %1$s + 4 AND state = '%2$s' ORDER BY id";
+    assertThat(other.run(verbs.formatted(first, "done")).lines())
+        .containsExactly("INSERT", "COMMIT", "SELECT");
+    assertThat(other.run(verbs.formatted(first, "cancelled")).lines())
+        .containsExactly("DELETE", "GRANT ", "COMMEN");
+    assertThat(other.run("SELECT error FROM system.jobs WHERE id = 1 + " + first))
+        .contains("rolled back");
+  }
+
   @Test
   void aMessageCanReplaceAUser() {
     SessionTestClient admin = cluster.first().connect("bob");

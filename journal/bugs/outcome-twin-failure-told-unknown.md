@@ -1,11 +1,13 @@
-# Of two sendings of a keyed transaction that fail at the same moment, one gets 40003 and not the key's outcome
+# Of two sendings that failed at the same moment, one was told that the other "is still running"
 
 **Scripts.** `outcome-twin-failure-told-unknown`
 
-**How it showed.** The promise check's seed 352, four times, with no fault. One sending got 22003, 23502 or 42501. The other got 40003, "job N, which has this key, is still running". P22 promises that it waits.
+**How it showed.** In the promise check with seed 352, and without any fault: 40003 in place of the key's error.
 
-**Cause.** Read from the code: a failure is recorded under its key as a job that begins and then ends, and `KeyOutcomes.outcomeOf` does not wait for a holder that it finds in between.
+**Cause.** A failure was recorded under its key by two commands, Submit and Abort, and the other sending came between them.
 
-**Fix.** None yet; the bug is open.
+**Fix.** One command, `RecordFailure`, does both. So a coordinator that dies between the two no longer leaves a job for another to take over, either.
 
-**Test.** The script, which is expected to fail.
+**Test.** `KeyOutcomesTest.theFailureOfATransactionIsNeverSeenHalfRecorded`.
+
+**Cost.** The command is new in cluster version 5.

@@ -1,5 +1,6 @@
 package io.stowage.catalog.job;
 
+import io.stowage.model.error.SqlState;
 import java.util.Locale;
 
 /** The states of {@code system.jobs}. */
@@ -10,6 +11,16 @@ public enum JobState {
   FAILED,
   REFUSED,
   CANCELLED;
+
+  /**
+   * A refusal frees the job's key for another try, so every lack of resources counts as a refusal.
+   */
+  public static JobState after(SqlState error) {
+    if (error == SqlState.INSUFFICIENT_RESOURCES) {
+      return REFUSED;
+    }
+    return error == SqlState.QUERY_CANCELED ? CANCELLED : FAILED;
+  }
 
   /** The state to end in if output may exist. A refusal would free the key for a second run. */
   public JobState withOutputInDoubt() {

@@ -41,6 +41,9 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   /** Records a job as refused, in one log entry, unless its key already has a job. */
   record Refuse(JobSubmission submission, JobFailure reason) implements NewJob {}
 
+  /** Likewise as failed or cancelled, so that no other sending finds its key's job unfinished. */
+  record RecordFailure(JobSubmission submission, JobFailure failure) implements NewJob {}
+
   /**
    * Records a job, executes its access command and ends it as done or failed, all in one log entry.
    */

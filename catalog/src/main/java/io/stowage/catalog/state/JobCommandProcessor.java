@@ -221,6 +221,10 @@ final class JobCommandProcessor {
                                   workspaces.namespaceOf(submission), submission.principal())
                               .execute(command),
                       now);
+              case JobCatalogCommand.RecordFailure(JobSubmission _, JobFailure failure) ->
+                  new SubmitReply.Recorded(
+                      end(job, JobState.after(failure.state()), Optional.of(failure), JobMetrics.NONE, now),
+                      Optional.empty());
               case JobCatalogCommand.Refuse(JobSubmission _, JobFailure reason) ->
                   new SubmitReply.Recorded(
                       end(job, JobState.REFUSED, Optional.of(reason), JobMetrics.NONE, now),

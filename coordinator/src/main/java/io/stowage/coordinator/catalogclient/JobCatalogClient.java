@@ -277,7 +277,7 @@ public final class JobCatalogClient {
    */
   public JobRecord abort(StowageException reason, JobMetrics jobMetrics) {
     JobFailure failure = JobFailure.of(reason);
-    JobState state = stateAfter(reason.state());
+    JobState state = JobState.after(reason.state());
     return unsettled.isPresent()
         ? abort(state.withOutputInDoubt(), failure.withOutputInDoubt(), jobMetrics)
         : abort(state, failure, jobMetrics);
@@ -287,6 +287,12 @@ public final class JobCatalogClient {
     if (state == JobState.REFUSED && !sent) {
       return jobWithOutcome(
               send(own -> new JobCatalogCommand.Refuse(own, failure), batchedRequests::record))
+          .orElseThrow();
+    }
+    if (!sent
+        && jobMetrics.equals(JobMetrics.NONE)
+        && clusterView.topology().clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION) {
+      return jobWithOutcome(send(own -> new JobCatalogCommand.RecordFailure(own, failure), catalog::call))
           .orElseThrow();
     }
     return submit()
@@ -331,16 +337,6 @@ public final class JobCatalogClient {
       }
       return latest;
     }
-  }
-
-  /**
-   * A refusal frees the job's key for another try, so every lack of resources counts as a refusal.
-   */
-  private static JobState stateAfter(SqlState error) {
-    if (error == SqlState.INSUFFICIENT_RESOURCES) {
-      return JobState.REFUSED;
-    }
-    return error == SqlState.QUERY_CANCELED ? JobState.CANCELLED : JobState.FAILED;
   }
 
   private SubmitReply send(

@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.reply.CopyInSink;
@@ -457,5 +458,17 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.error("COMMIT")).startsWith("40003");
     assertThat(other.run("SET job_key = 'unused'; INSERT INTO t VALUES (1)"))
         .isEqualTo("INSERT 0 1");
+  }
+
+  @Test
+  void theFailureOfATransactionIsNeverSeenHalfRecorded() {
+    String work = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
+    List<String> told = new ArrayList<>();
+    other.run(work);
+    client.run(work);
+    // RELEASE is no job, so the only Abort would be the key's.
+    cluster.first().before(JobCatalogCommand.Abort.class, () -> told.add(other.error("RELEASE p")));
+    told.add(client.error("RELEASE p"));
+    assertThat(told).allMatch(error -> error.startsWith("3B001"));
   }
 }

@@ -1,11 +1,14 @@
-# The later of two sendings of a keyed transaction gets 40003 and not the first outcome, if it staged its rows in a temporary table
+# An overtaken sending got 40003 although it had dropped its staging table
 
 **Scripts.** `outcome-overtaken-sending-told-unknown`
 
-**How it showed.** The promise check's seeds 301 and 351, with no fault. Both sendings create a temporary table, insert from it and drop it. P22 and P73 promise the first outcome.
+**How it showed.** In the promise check with seeds 301 and 351. Two sendings each created a temporary table, inserted from it and dropped it. The later COMMIT got 40003, and not the first outcome.
 
-**Cause.** The fix of [`outcome-overtaken-sending`](outcome-overtaken-sending.md). `requireNotOvertaken` fails every overtaken sending that has written a temporary table, also if none is left.
+**Cause.** [The fix for overtaken sendings](outcome-overtaken-sending.md) asked whether a temporary table had been written, and not whether any such write was left.
 
-**Fix.** None yet; the bug is open.
+**Fix.** A temporary table that the transaction has created and dropped no longer counts.
 
-**Test.** The script, which is expected to fail.
+**Attempt.** A sending that keeps its temporary tables still gets 40003 once. Publishing only those was considered and rejected: a statement that ran after the other's COMMIT has seen the rows of both
+sendings, and may have copied them into such a table.
+
+**Test.** `KeyOutcomesTest.aSendingThatIsOvertakenGetsTheOutcomeIfItHasDroppedItsStagingTable`.

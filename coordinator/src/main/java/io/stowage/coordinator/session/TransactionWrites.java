@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import java.util.HashMap;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
@@ -71,8 +72,10 @@ final class TransactionWrites {
   /** Whether the client of a repeat has gone on to another key without ending it. */
   private boolean isAbandoned;
 
-  private boolean hasTemporaryWrites;
   private boolean hasOtherWrites;
+
+  /** The temporary objects that a rollback would affect, and whether each is new. */
+  private final Map<String, Boolean> changedTemporaries = new HashMap<>();
 
   TransactionWrites(
       KeyOutcomes outcomes,
@@ -206,7 +209,7 @@ final class TransactionWrites {
       if (workspace.number() != 0) {
         workspace.closeBy(
             () -> fingerprint.commit(settings.withKey(key), withContext, this::runCommit));
-        if (hasTemporaryWrites && isKeyedFromStart && isCommittedByAnother(settings.scope())) {
+        if (!changedTemporaries.isEmpty() && isKeyedFromStart && isCommittedByAnother(settings.scope())) {
           throw overtaken();
         }
       }
@@ -220,7 +223,7 @@ final class TransactionWrites {
       throw forgiven.filter(_ -> SubmissionFingerprint.isMismatch(e)).orElse(e);
     }
     requireNotOvertaken();
-    if (hasTemporaryWrites && !hasOtherWrites) {
+    if (!changedTemporaries.isEmpty() && !hasOtherWrites) {
       try {
         workspace.closeBy(
             () ->
@@ -248,7 +251,7 @@ final class TransactionWrites {
 
   /** Its workspace then has writes that must be kept and writes that must not. */
   private void requireNotOvertaken() {
-    if (first.isPresent() && hasOtherWrites && isKeyedFromStart) {
+    if (first.isPresent() && !changedTemporaries.isEmpty() && hasOtherWrites && isKeyedFromStart) {
       throw overtaken();
     }
   }
@@ -283,6 +286,7 @@ final class TransactionWrites {
 
   /** An earlier sending that is committed meanwhile would show its rows beside this one's. */
   private StatementReply read(StatementRequest request) {
+    dropNeedlessWorkspace();
     requireNotOvertaken();
     boolean seesOwnWrites = hasOtherWrites;
     try {
@@ -333,15 +337,33 @@ final class TransactionWrites {
     }
     try {
       workspace.open();
-      hasTemporaryWrites |= isTemporary;
       hasOtherWrites |= !isTemporary;
-      return changes.runPrivately(() -> job.apply(enlisted(request)));
+      StatementReply reply = changes.runPrivately(() -> job.apply(enlisted(request)));
+      noteTemporaryChanges(request.statement());
+      return reply;
     } catch (StowageException e) {
       // What an earlier sending has committed, perhaps just now, may have made this statement fail.
       if (e.state().leavesOutcomeUnknown() || (first.isEmpty() && !becomesRepeat())) {
         throw e;
       }
       return SkippedWrite.replyTo(request);
+    }
+  }
+
+  /** A staging table that has been created and dropped again leaves nothing to keep. */
+  private void noteTemporaryChanges(SqlStatement statement) {
+    boolean isNew =
+        switch (statement) {
+          case SqlStatement.CreateTable create -> create.ifExists() == SqlStatement.IfExists.FAIL;
+          case SqlStatement.CreateTableAs create -> create.ifExists() == SqlStatement.IfExists.FAIL;
+          default -> false;
+        };
+    for (String name : statement.changes()) {
+      if (statement instanceof SqlStatement.DropTable && changedTemporaries.getOrDefault(name, false)) {
+        changedTemporaries.remove(name);
+      } else if (ObjectNames.isTemporary(name)) {
+        changedTemporaries.putIfAbsent(name, isNew);
+      }
     }
   }
 
@@ -356,11 +378,15 @@ final class TransactionWrites {
     }
     first = key.flatMap(outcomes::committed);
     isKeyLookedUp = true;
-    if (first.isPresent() && !hasTemporaryWrites) {
+    dropNeedlessWorkspace();
+    return first.isPresent();
+  }
+
+  private void dropNeedlessWorkspace() {
+    if (first.isPresent() && changedTemporaries.isEmpty()) {
       workspace.close();
       hasOtherWrites = false;
     }
-    return first.isPresent();
   }
 
   private void useKey(Optional<String> other) {

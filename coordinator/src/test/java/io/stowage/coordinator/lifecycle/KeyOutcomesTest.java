@@ -471,4 +471,14 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     told.add(client.error("RELEASE p"));
     assertThat(told).allMatch(error -> error.startsWith("3B001"));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "TABLE source; COMMIT"})
+  void aSendingThatIsOvertakenGetsTheOutcomeIfItHasDroppedItsStagingTable(String rest) {
+    String start =
+        KEY + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1; INSERT INTO t TABLE stage; DROP TABLE stage; ";
+    other.run(start);
+    client.run(start + rest);
+    assertThat(other.run(rest + "; TABLE t")).isEqualTo("1");
+  }
 }

@@ -1,11 +1,11 @@
-# A write to a temporary table is told that the table does not exist, if its coordinator is declared dead meanwhile
+# A job whose temporary table was lost with its coordinator was told that the table does not exist
 
 **Scripts.** `outcome-lost-temporary-table-told-missing`
 
-**How it showed.** The promise check's seed 303. After a pause of its coordinator, an INSERT got 42P01 for `pg_temp.lb`. P26 forbids that, and the documents promise 57P01.
+**How it showed.** In the promise check with seed 303: 42P01 for a valid statement that was under way when its coordinator was declared dead.
 
-**Cause.** Read from the code: only `NamespaceReader.resolve` asks `hasLostTemporaryTables`. A job whose names were resolved before that finds its table missing.
+**Cause.** Only the resolution of names asked whether the session's temporary tables had been lost. A job that was planned again found its table missing.
 
-**Fix.** None yet; the bug is open.
+**Fix.** The catalog asks the same when it hands out a temporary table for planning. The job fails with 58030, since it is known to have published nothing, and with the reason. The session's next statements get 57P01.
 
-**Test.** The script, which is expected to fail.
+**Test.** `KeyOutcomesTest.aJobThatLosesItsTemporaryTableIsNotToldThatItNeverExisted`.

@@ -64,6 +64,9 @@ public record NamespaceReader(Namespace names) {
     Deque<View> toExpand = new ArrayDeque<>();
     BiConsumer<UserIdentity, RequiredPrivilege> add =
         (reader, need) -> {
+          if (ObjectNames.isTemporary(need.table())) {
+            requireTemporaryTables();
+          }
           require(reader, need);
           found.add(need.table());
           if (need.right() == RequiredPrivilege.Right.SELECT && expanded.add(need.table())) {
@@ -156,13 +159,17 @@ public record NamespaceReader(Namespace names) {
                         .isPresent());
   }
 
-  public NameResolution resolve(CatalogQuery.ResolveNames query) {
+  private void requireTemporaryTables() {
     if (names.hasLostTemporaryTables()) {
-      // Otherwise a name that meant a temporary table would now mean a published one.
       throw new StowageException(
           SqlState.ADMIN_SHUTDOWN,
           "this session's temporary tables were dropped when its coordinator was declared dead; connect again");
     }
+  }
+
+  public NameResolution resolve(CatalogQuery.ResolveNames query) {
+    // Otherwise a name that meant a temporary table would now mean a published one.
+    requireTemporaryTables();
     List<String> usable =
         query.searchPath().stream()
             .flatMap(entry -> schemaFor(query.user(), entry).stream())

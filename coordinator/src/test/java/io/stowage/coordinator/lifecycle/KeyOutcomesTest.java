@@ -481,4 +481,19 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     client.run(start + rest);
     assertThat(other.run(rest + "; TABLE t")).isEqualTo("1");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO stage TABLE source", "INSERT INTO t TABLE stage"})
+  void aJobThatLosesItsTemporaryTableIsNotToldThatItNeverExisted(String write) {
+    client.run("CREATE TEMP TABLE stage AS SELECT 1 AS k");
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Submit.class,
+            () ->
+                cluster
+                    .catalog()
+                    .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self())));
+    assertThat(client.error(write)).doesNotStartWith("42").contains("declared dead");
+  }
 }

@@ -347,7 +347,13 @@ public final class ClientSession implements AutoCloseable {
       SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
     switch (statement) {
       case SqlStatement.SetSetting set -> settings.set(set.name(), set.value(), set.local());
-      case SqlStatement.ResetSetting reset -> settings.reset(reset.name(), reset.local());
+      case SqlStatement.ResetSetting reset -> {
+        if (reset.name().isEmpty() && transaction.isOneJob()) {
+          // A key names the whole transaction, though no job may have taken it yet.
+          transaction.takeKeyIfNone();
+        }
+        settings.reset(reset.name(), reset.local());
+      }
       case SqlStatement.Begin begin -> transaction.begin(begin.modes());
       case SqlStatement.Commit _ -> {
         if (transaction.hasFailed()) {

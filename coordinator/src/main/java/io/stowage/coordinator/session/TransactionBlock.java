@@ -359,7 +359,7 @@ final class TransactionBlock {
         .isPresent();
   }
 
-  private void takeKeyIfNone() {
+  void takeKeyIfNone() {
     if (writes.key().isEmpty()) {
       settings.takeKey().ifPresent(writes::adopt);
     }

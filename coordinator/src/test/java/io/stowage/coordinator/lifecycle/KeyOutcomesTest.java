@@ -496,4 +496,15 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
                     .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self())));
     assertThat(client.error(write)).doesNotStartWith("42").contains("declared dead");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        KEY + "BEGIN; RESET ALL; INSERT INTO t VALUES (1); COMMIT",
+        "BEGIN; INSERT INTO t VALUES (1); " + KEY + "RESET ALL; COMMIT"
+      })
+  void resetAllDoesNotTakeTheKeyFromItsTransaction(String work) {
+    client.run(work);
+    assertThat(other.run(work + "; TABLE t")).isEqualTo("1");
+  }
 }

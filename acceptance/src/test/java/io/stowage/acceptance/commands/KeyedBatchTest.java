@@ -50,6 +50,16 @@ final class KeyedBatchTest {
     assertThat(cluster.column("TABLE t")).containsExactly("1", "1", "2");
   }
 
+  @Test
+  void anExecuteIsKnownByItsArgumentsAsTheyAreWritten() throws SQLException {
+    cluster.execute("CREATE TABLE log (at timestamptz)");
+    String batch = "PREPARE p AS INSERT INTO log VALUES ($1); " + KEY + "; EXECUTE p(%s)";
+    assertThat(send(batch.formatted("now()"))).isEqualTo("success");
+    assertThat(send(batch.formatted("now()"))).isEqualTo("success");
+    assertThat(send(batch.formatted("'2024-01-01'"))).isEqualTo("22023");
+    assertThat(cluster.column("TABLE log")).hasSize(1);
+  }
+
   /** The driver splits the text, and sends one Sync at its end. */
   private String send(String batch) {
     String url =

@@ -92,8 +92,7 @@ public final class JobSubmissionCodec {
             () ->
                 fingerprint(
                     request.statement().text(),
-                    request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
-                    input,
+                    request.context().flatMap(KeyContext::arguments).map(text -> List.of("=" + text)).orElseGet(() -> request.parameters().stream().map(JobSubmissionCodec::encode).toList()), input,
                     request.context()));
   }
 

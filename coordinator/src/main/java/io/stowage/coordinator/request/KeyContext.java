@@ -1,5 +1,6 @@
 package io.stowage.coordinator.request;
 
+import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.stowage.catalog.job.NameMeaning;
 import io.stowage.catalog.job.SubmissionFingerprint;
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
  * What a job key stands for besides the text and data of a statement, or of a whole transaction.
  *
  * @param digest the {@code context} of a {@link SubmissionFingerprint}
+ * @param arguments those of an EXECUTE as they were written, which stand for their values
  * @param searched the schemas on its search paths
  * @param meanings of its unqualified names, where that is not public
  * @param made the objects that it creates or renames others to, and the schemas that it changes
@@ -23,6 +25,7 @@ import java.util.stream.Collectors;
  */
 public record KeyContext(
     String digest,
+ Optional<String> arguments,
     Set<String> searched,
     Set<NameMeaning> meanings,
     Set<String> made,
@@ -33,7 +36,7 @@ public record KeyContext(
   /** That of a transaction with these writes. */
   public static KeyContext of(String digest, Set<KeyContext> writes) {
     var all =
-        new KeyContext(digest, new HashSet<>(), new HashSet<>(), new HashSet<>(), new TreeMap<>());
+        new KeyContext(digest, Optional.empty(), new HashSet<>(), new HashSet<>(), new HashSet<>(), new TreeMap<>());
     for (KeyContext write : writes) {
       all.searched.addAll(write.searched);
       all.meanings.addAll(write.meanings);

@@ -327,16 +327,16 @@ public final class ClientSession implements AutoCloseable {
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
   public StatementReply execute(SqlStatement statement, List<ParameterValue> parameters) {
-    return execute(statement, parameters, List.of());
+    return execute(statement, parameters, ParameterOrigin.DIRECT);
   }
 
-  /** Likewise, where the client has encoded its values for types that were inferred. */
+  /** Likewise, for a prepared statement. */
   public StatementReply execute(
-      SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
+      SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     keyed = Optional.empty();
     try {
       transaction.requireAccepted(statement);
-      return timeZone().apply(() -> dispatch(statement, parameters, describedTypes));
+      return timeZone().apply(() -> dispatch(statement, parameters, origin));
     } catch (StowageException e) {
       // A key that waits for the next job is not used up by an error of anything else.
       throw keyed.isPresent() ? settle(e) : failTransaction(e);
@@ -344,7 +344,7 @@ public final class ClientSession implements AutoCloseable {
   }
 
   private StatementReply dispatch(
-      SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
+      SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     switch (statement) {
       case SqlStatement.SetSetting set -> settings.set(set.name(), set.value(), set.local());
       case SqlStatement.ResetSetting reset -> {
@@ -404,7 +404,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
         transaction.prepareFor(statement);
-        return transaction.run(requestFor(statement, parameters, describedTypes));
+        return transaction.run(requestFor(statement, parameters, origin));
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
@@ -453,7 +453,7 @@ public final class ClientSession implements AutoCloseable {
   }
 
   private StatementRequest requestFor(
-      SqlStatement statement, List<ParameterValue> parameters, List<PgType> describedTypes) {
+      SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     Duration parsed = parsing;
     parsing = Duration.ZERO;
     try {
@@ -465,7 +465,7 @@ public final class ClientSession implements AutoCloseable {
           transaction.keysCoverContext() && (transaction.hasKey() || transaction.isOpen())
               ? Optional.of(
                   new KeyContexts(statement, resolved, settings.searchPath())
-                      .context(transaction.isOpen(), describedTypes))
+                      .context(transaction.isOpen(), origin))
               : Optional.empty();
       return new StatementRequest(
           resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),

@@ -27,9 +27,10 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
   /** No real schema has this name, so resolving into it shows which names had none. */
   private static final String UNQUALIFIED = "\0";
 
-  KeyContext context(boolean inTransaction, List<PgType> describedTypes) {
+  KeyContext context(boolean inTransaction, ParameterOrigin origin) {
+ List<PgType> describedTypes = origin.describedTypes();
     return new KeyContext(
-        digest(inTransaction),
+        digest(inTransaction), origin.arguments(),
         Set.copyOf(ObjectNames.withOwnSchema(path, resolved.settings().user().name())),
         meanings(),
         made(),

@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.coordinator.session.ParameterOrigin;
 import java.util.ArrayList;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
@@ -423,7 +424,7 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
           client.run(KEY + start);
           List<PgType> types = session.describe(insert, List.of(Optional.empty())).parameters();
           var _ =
-              session.execute(insert, List.of(new ParameterValue.Untyped(Optional.of("1"))), types);
+              session.execute(insert, List.of(new ParameterValue.Untyped(Optional.of("1"))), new ParameterOrigin(types, Optional.empty()));
           client.run(end);
           return types;
         };

@@ -1,5 +1,8 @@
 package io.stowage.gateway.query;
 
+import io.stowage.coordinator.session.ParameterOrigin;
+import io.stowage.sql.statement.LazilyParsedQuery;
+import java.util.stream.Collectors;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
@@ -96,7 +99,7 @@ final class ConnectionObjects {
       throw new StowageException(
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
-    StatementReply reply = session.execute(statement, parameters, sent.describedTypes());
+    StatementReply reply = session.execute(statement, parameters, new ParameterOrigin(sent.describedTypes(), Optional.empty()));
     if (wasInTransaction && !session.inTransaction()) {
       portals.removeIf(portal -> !portal.equals(running) && !portal.outlivesTransaction());
     }
@@ -107,7 +110,7 @@ final class ConnectionObjects {
           return session.execute(
               prepared.statement(),
               prepared.parameters(execute.arguments(), session),
-              prepared.describedTypes());
+              new ParameterOrigin(prepared.describedTypes(), execute.arguments().map(ConnectionObjects::wordsOf)));
         }
         case ConnectionCommand.Fetch fetch -> {
           return fetch(statement, fetch);
@@ -133,6 +136,12 @@ final class ConnectionObjects {
       }
     }
     return reply;
+  }
+
+  private static String wordsOf(LazilyParsedQuery arguments) {
+    return arguments.tokens().stream()
+        .map(token -> token.kind() + ":" + token.value())
+        .collect(Collectors.joining("\0"));
   }
 
   private void closePortalsBut(StatementPortal running) {

@@ -25,3 +25,14 @@ fixes for renames, races of views and splits, and the HTTP API, beyond running t
 - `StatementParserTest` checks more than it did. `SessionTestClient` settles errors where the gateway does.
 - `LayoutReuseTest` and `SecondLayoutClusterTest` publish the same statements one by one, as they did before, with the same checks.
 - The promise check's form `driver` rightly takes the COMMIT for the step that publishes.
+
+## A later attack on what this review had not examined
+**Attacked on a real cluster.** Fifteen races of two sessions over renamed, swapped, dropped and recreated tables, columns, views and schemas; keyed repeats through the HTTP API with dropped tables, other parameters,
+refused settings, timeouts and READ ONLY; prepared statements over changed tables and paths; and settings around savepoints and RESET ALL. No fault was injected.
+
+**Found and fixed.** [RESET ALL](outcome-reset-all-drops-key.md), [`EXECUTE p(now())`](outcome-execute-of-now-told-other-job.md) and [a view of a dropped table's namesake](outcome-view-reads-namesake.md).
+
+**Seen, and left.**
+- `set_config('search_path', 'SALES', false)` does not fold the name to lower case, as PostgreSQL does, so the schema is not found.
+- A key that no job has taken outlasts an empty transaction, and names the session's next job.
+- Only read: an HTTP job that is refused for lack of memory gets 53000 before its key is looked at, even if that has been committed. Sent again under the key, it gets its outcome.

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -124,6 +125,20 @@ record CatalogTransaction(
                 .filter(ancestor -> ancestor.reshapedAt() != 0)
                 .ifPresent(ancestor -> reshaped.put(name, ancestor)));
     return reshaped;
+  }
+
+  /** The names of the published objects that it has dropped, whatever has those names now. */
+  List<String> droppedObjects() {
+    Set<String> kept =
+        workspace.drafts.values().stream()
+            .flatMap(draft -> draft.ancestor().stream())
+            .map(Ancestor::name)
+            .collect(Collectors.toSet());
+    return workspace.drafts.values().stream()
+        .filter(draft -> objects.findsAllConflicts() && draft.replaced().isPresent())
+        .map(Draft::name)
+        .filter(name -> !kept.contains(name) && !ObjectNames.isTemporary(name))
+        .toList();
   }
 
   private Optional<Ancestor> reshapedAncestorOf(String name) {

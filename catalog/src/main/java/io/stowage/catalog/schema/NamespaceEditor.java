@@ -193,7 +193,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
 
   void drop(String name) {
     names.objects().remove(names.keyForChange(name));
-    names.transaction().ifPresent(own -> own.noteDrop(name));
+    names
+        .transaction()
+        .ifPresentOrElse(own -> own.noteDrop(name), () -> names.othersViews().forget(name));
   }
 
   /** Throws unless the catalog has room for the longer names, and for a transaction's copies. */

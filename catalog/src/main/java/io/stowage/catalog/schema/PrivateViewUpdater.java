@@ -1,13 +1,17 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Sets;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Makes other sessions' private views follow a change of names that has just been published. Those
@@ -17,14 +21,28 @@ record PrivateViewUpdater(
     CatalogObjects objects, WorkspaceRegistry workspaces, SessionScope changer) {
   /** {@code reshaped} is by present names. All change at once, since two may have been swapped. */
   void follow(Map<String, Ancestor> reshaped) {
+    Map<String, String> presentNames = new HashMap<>();
+    reshaped.forEach((name, ancestor) -> presentNames.put(ancestor.name(), name));
+    changeInputs(
+        presentNames.keySet(),
+        input -> {
+          String name = Objects.requireNonNull(presentNames.get(input.relation()));
+          return Objects.requireNonNull(reshaped.get(name)).follow(input, name);
+        });
+  }
+
+  /** Its columns are gone for good, even if another object is given its name. */
+  void forget(String dropped) {
+    changeInputs(Set.of(dropped), input -> input.followed(dropped, _ -> Optional.empty()));
+  }
+
+  private void changeInputs(Set<String> relations, UnaryOperator<View.Input> change) {
     if (!objects.findsAllConflicts()) {
       return;
     }
-    Map<String, String> presentNames = new HashMap<>();
-    reshaped.forEach((name, ancestor) -> presentNames.put(ancestor.name(), name));
-    presentNames.keySet().removeIf(ObjectNames::isTemporary);
+    Set<String> published = Sets.filter(relations, name -> !ObjectNames.isTemporary(name));
     List<String> keys =
-        presentNames.keySet().stream()
+        published.stream()
             .flatMap(objects.definitions()::readersOf)
             .filter(StorageKeys::isPrivate)
             .distinct()
@@ -43,13 +61,10 @@ record PrivateViewUpdater(
               .view(key)
               .orElseThrow()
               .withInputs(
-                  input -> {
-                    String name =
-                        own.contains(input.relation()) ? null : presentNames.get(input.relation());
-                    return name == null
-                        ? input
-                        : Objects.requireNonNull(reshaped.get(name)).follow(input, name);
-                  }));
+                  input ->
+                      published.contains(input.relation()) && !own.contains(input.relation())
+                          ? change.apply(input)
+                          : input));
     }
   }
 }

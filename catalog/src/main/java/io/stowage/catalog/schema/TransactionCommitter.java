@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Publishes all that a session's transaction has written, or nothing. */
@@ -69,24 +70,37 @@ public record TransactionCommitter(Namespace names) {
       }
     }
     Map<String, Ancestor> reshaped = transaction.reshapedObjects();
-    reshaped.values().forEach(this::requireNoLaterView);
+    reshaped
+        .values()
+        .forEach(old -> requireNoView(old.name(), view -> view.version() > old.reshapedAt()));
+    List<String> dropped = transaction.droppedObjects();
+    for (String name : dropped) {
+      requireNoView(
+          name,
+          view ->
+              !dropped.contains(view.name()) && view.version() > transaction.workspace().number);
+    }
     transaction.publish(changed);
+    dropped.forEach(names.othersViews()::forget);
     names.othersViews().follow(reshaped);
   }
 
-  /** Such a view was published too late to follow the transaction's changes of names. */
-  private void requireNoLaterView(Ancestor ancestor) {
+  /**
+   * Such a view was published too late to follow the transaction's changes of names, or to stop its
+   * DROP.
+   */
+  private void requireNoView(String name, Predicate<View> isLater) {
     CatalogObjects objects = names.objects();
     Optional<String> later =
         objects
             .definitions()
-            .readersOf(ancestor.name())
+            .readersOf(name)
             .filter(key -> !StorageKeys.isPrivate(key))
-            .filter(key -> objects.view(key).orElseThrow().version() > ancestor.reshapedAt())
+            .filter(key -> isLater.test(objects.view(key).orElseThrow()))
             .min(Comparator.naturalOrder());
     if (later.isPresent()) {
       throw CatalogTransaction.conflict(
-          "another session made \"%s\" depend on \"%s\"".formatted(later.get(), ancestor.name()));
+          "another session made \"%s\" depend on \"%s\"".formatted(later.get(), name));
     }
   }
 

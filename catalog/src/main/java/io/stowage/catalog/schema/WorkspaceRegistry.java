@@ -1,6 +1,5 @@
 package io.stowage.catalog.schema;
 
-import java.util.function.LongConsumer;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Stores the open workspaces. A workspace lives no longer than its coordinator's incarnation. */
@@ -29,8 +29,9 @@ public final class WorkspaceRegistry {
   public WorkspaceRegistry(
       List<Workspace.WorkspaceImage> stored,
       CatalogObjects objects,
-      Predicate<CoordinatorId> isAlive, LongConsumer onClose) {
- this.onClose = onClose;
+      Predicate<CoordinatorId> isAlive,
+      LongConsumer onClose) {
+    this.onClose = onClose;
     this.objects = objects;
     this.isAlive = isAlive;
     memory =
@@ -89,7 +90,7 @@ public final class WorkspaceRegistry {
   long close(Workspace workspace) {
     byNumber.remove(workspace.number);
     byToken.remove(workspace.token);
- onClose.accept(workspace.number);
+    onClose.accept(workspace.number);
     objects
         .keysStartingWith(StorageKeys.inWorkspace(workspace.number, ""))
         .forEach(objects::remove);

@@ -137,9 +137,11 @@ public final class CatalogState {
             image.schemas.workspaces(),
             new CatalogObjects(
                 tables, definitions, accessControl, sequence::next, nodes::clusterVersion),
-            nodes::isAlive, privateWrites::noteClosed);
+            nodes::isAlive,
+            privateWrites::noteClosed);
     accessControl.locations().restore(image.head.locations());
-    jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history, privateWrites);
+    jobStore =
+        new JobRecordStore(image.head.lastJob(), image.unfinished, image.history, privateWrites);
     stagedFiles = new StagedFileStore(image.stagedFiles);
     jobs =
         new JobCommandProcessor(

@@ -223,7 +223,12 @@ final class JobCommandProcessor {
                       now);
               case JobCatalogCommand.RecordFailure(JobSubmission _, JobFailure failure) ->
                   new SubmitReply.Recorded(
-                      end(job, JobState.after(failure.state()), Optional.of(failure), JobMetrics.NONE, now),
+                      end(
+                          job,
+                          JobState.after(failure.state()),
+                          Optional.of(failure),
+                          JobMetrics.NONE,
+                          now),
                       Optional.empty());
               case JobCatalogCommand.Refuse(JobSubmission _, JobFailure reason) ->
                   new SubmitReply.Recorded(

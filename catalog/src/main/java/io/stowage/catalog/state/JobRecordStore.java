@@ -1,13 +1,13 @@
 package io.stowage.catalog.state;
 
-import com.google.common.collect.Streams;
-import io.stowage.catalog.job.JobFilter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.history.JobHistory;
 import io.stowage.catalog.history.JobHistoryImage;
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
@@ -57,8 +57,12 @@ final class JobRecordStore {
   private long lastId;
   private long unfinishedChars;
 
-  JobRecordStore(long lastId, List<JobRecord> unfinishedJobs, JobHistoryImage image, PrivateWriteLog privateWrites) {
- this.privateWrites = privateWrites;
+  JobRecordStore(
+      long lastId,
+      List<JobRecord> unfinishedJobs,
+      JobHistoryImage image,
+      PrivateWriteLog privateWrites) {
+    this.privateWrites = privateWrites;
     this.lastId = lastId;
     history = new JobHistory(image);
     keys = new IdempotencyKeyStore(image);
@@ -132,8 +136,11 @@ final class JobRecordStore {
     JobHistory.View ended = history.view();
     Comparator<JobRecord> byId = Comparator.comparingLong(JobRecord::id);
     return () ->
-        Streams.concat(running.stream(), ended.select(query.filter(), limit, query.newestFirst()), rolledBack(ended, query).limit(limit))
-.map(privateWrites::amend)
+        Streams.concat(
+                running.stream(),
+                ended.select(query.filter(), limit, query.newestFirst()),
+                rolledBack(ended, query).limit(limit))
+            .map(privateWrites::amend)
             .map(job -> job.abridgedTo(query.withText() ? JobSubmission.SHOWN_CHARS : 0))
             .sorted(query.newestFirst() ? byId.reversed() : byId)
             .limit(limit)
@@ -148,7 +155,15 @@ final class JobRecordStore {
     }
     return privateWrites
         .rolledBack(filter.ids(), query.newestFirst())
-        .map(id -> new JobFilter(new JobFilter.Range(id, id), filter.submitted(), filter.keys(), filter.users(), filter.targets(), List.of()))
+        .map(
+            id ->
+                new JobFilter(
+                    new JobFilter.Range(id, id),
+                    filter.submitted(),
+                    filter.keys(),
+                    filter.users(),
+                    filter.targets(),
+                    List.of()))
         .flatMap(one -> ended.select(one, 1, true));
   }
 

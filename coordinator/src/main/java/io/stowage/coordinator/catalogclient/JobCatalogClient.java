@@ -292,7 +292,8 @@ public final class JobCatalogClient {
     if (!sent
         && jobMetrics.equals(JobMetrics.NONE)
         && clusterView.topology().clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION) {
-      return jobWithOutcome(send(own -> new JobCatalogCommand.RecordFailure(own, failure), catalog::call))
+      return jobWithOutcome(
+              send(own -> new JobCatalogCommand.RecordFailure(own, failure), catalog::call))
           .orElseThrow();
     }
     return submit()

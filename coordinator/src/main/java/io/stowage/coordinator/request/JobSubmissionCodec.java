@@ -92,7 +92,16 @@ public final class JobSubmissionCodec {
             () ->
                 fingerprint(
                     request.statement().text(),
-                    request.context().flatMap(KeyContext::arguments).map(text -> List.of("=" + text)).orElseGet(() -> request.parameters().stream().map(JobSubmissionCodec::encode).toList()), input,
+                    request
+                        .context()
+                        .flatMap(KeyContext::arguments)
+                        .map(text -> List.of("=" + text))
+                        .orElseGet(
+                            () ->
+                                request.parameters().stream()
+                                    .map(JobSubmissionCodec::encode)
+                                    .toList()),
+                    input,
                     request.context()));
   }
 

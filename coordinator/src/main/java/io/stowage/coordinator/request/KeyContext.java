@@ -1,6 +1,5 @@
 package io.stowage.coordinator.request;
 
-import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.stowage.catalog.job.NameMeaning;
 import io.stowage.catalog.job.SubmissionFingerprint;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  */
 public record KeyContext(
     String digest,
- Optional<String> arguments,
+    Optional<String> arguments,
     Set<String> searched,
     Set<NameMeaning> meanings,
     Set<String> made,
@@ -36,7 +36,13 @@ public record KeyContext(
   /** That of a transaction with these writes. */
   public static KeyContext of(String digest, Set<KeyContext> writes) {
     var all =
-        new KeyContext(digest, Optional.empty(), new HashSet<>(), new HashSet<>(), new HashSet<>(), new TreeMap<>());
+        new KeyContext(
+            digest,
+            Optional.empty(),
+            new HashSet<>(),
+            new HashSet<>(),
+            new HashSet<>(),
+            new TreeMap<>());
     for (KeyContext write : writes) {
       all.searched.addAll(write.searched);
       all.meanings.addAll(write.meanings);

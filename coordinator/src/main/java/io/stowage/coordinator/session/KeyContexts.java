@@ -28,9 +28,10 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
   private static final String UNQUALIFIED = "\0";
 
   KeyContext context(boolean inTransaction, ParameterOrigin origin) {
- List<PgType> describedTypes = origin.describedTypes();
+    List<PgType> describedTypes = origin.describedTypes();
     return new KeyContext(
-        digest(inTransaction), origin.arguments(),
+        digest(inTransaction),
+        origin.arguments(),
         Set.copyOf(ObjectNames.withOwnSchema(path, resolved.settings().user().name())),
         meanings(),
         made(),

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.session;
 
-import java.util.HashMap;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
@@ -16,6 +15,7 @@ import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,7 +209,9 @@ final class TransactionWrites {
       if (workspace.number() != 0) {
         workspace.closeBy(
             () -> fingerprint.commit(settings.withKey(key), withContext, this::runCommit));
-        if (!changedTemporaries.isEmpty() && isKeyedFromStart && isCommittedByAnother(settings.scope())) {
+        if (!changedTemporaries.isEmpty()
+            && isKeyedFromStart
+            && isCommittedByAnother(settings.scope())) {
           throw overtaken();
         }
       }
@@ -359,7 +361,8 @@ final class TransactionWrites {
           default -> false;
         };
     for (String name : statement.changes()) {
-      if (statement instanceof SqlStatement.DropTable && changedTemporaries.getOrDefault(name, false)) {
+      if (statement instanceof SqlStatement.DropTable
+          && changedTemporaries.getOrDefault(name, false)) {
         changedTemporaries.remove(name);
       } else if (ObjectNames.isTemporary(name)) {
         changedTemporaries.putIfAbsent(name, isNew);

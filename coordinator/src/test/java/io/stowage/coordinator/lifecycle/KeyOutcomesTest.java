@@ -2,18 +2,18 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.coordinator.session.ParameterOrigin;
-import java.util.ArrayList;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.session.ParameterOrigin;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -424,7 +424,10 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
           client.run(KEY + start);
           List<PgType> types = session.describe(insert, List.of(Optional.empty())).parameters();
           var _ =
-              session.execute(insert, List.of(new ParameterValue.Untyped(Optional.of("1"))), new ParameterOrigin(types, Optional.empty()));
+              session.execute(
+                  insert,
+                  List.of(new ParameterValue.Untyped(Optional.of("1"))),
+                  new ParameterOrigin(types, Optional.empty()));
           client.run(end);
           return types;
         };
@@ -477,7 +480,8 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   @ValueSource(strings = {"COMMIT", "TABLE source; COMMIT"})
   void aSendingThatIsOvertakenGetsTheOutcomeIfItHasDroppedItsStagingTable(String rest) {
     String start =
-        KEY + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1; INSERT INTO t TABLE stage; DROP TABLE stage; ";
+        KEY
+            + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1; INSERT INTO t TABLE stage; DROP TABLE stage; ";
     other.run(start);
     client.run(start + rest);
     assertThat(other.run(rest + "; TABLE t")).isEqualTo("1");
@@ -494,7 +498,9 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
             () ->
                 cluster
                     .catalog()
-                    .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self())));
+                    .call(
+                        new MembershipCatalogCommand.DeclareCoordinatorDead(
+                            cluster.first().view.self())));
     assertThat(client.error(write)).doesNotStartWith("42").contains("declared dead");
   }
 

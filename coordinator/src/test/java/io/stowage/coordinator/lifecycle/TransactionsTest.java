@@ -271,7 +271,8 @@ class TransactionsTest extends InMemoryClusterTestBase {
   void aWriteThatIsRolledBackIsNoLongerDone(String end) {
     client.run("BEGIN; INSERT INTO t VALUES (0, 0); COMMIT");
     String first = client.lastJob("id");
-    client.run("BEGIN; DELETE FROM t; SELECT 1; GRANT SELECT ON t TO PUBLIC; COMMENT ON TABLE t IS ''");
+    client.run(
+        "BEGIN; DELETE FROM t; SELECT 1; GRANT SELECT ON t TO PUBLIC; COMMENT ON TABLE t IS ''");
     switch (end) {
       case "ROLLBACK" -> client.run(end);
       case "conflict" -> {
@@ -281,7 +282,8 @@ class TransactionsTest extends InMemoryClusterTestBase {
       default ->
           cluster
               .catalog()
-              .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+              .call(
+                  new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
     }
     String verbs =
         "SELECT left(sql_text, 6) FROM system.jobs WHERE id BETWEEN %1$s - 1 AND %1$s + 4 AND state = '%2$s' ORDER BY id";

@@ -16,6 +16,8 @@ class ViewRacesTest extends InMemoryClusterTestBase {
   private static final String REUSE =
       "ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 5 AS gross";
 
+  private static final String RECREATE = "DROP TABLE t; CREATE TABLE t AS SELECT 5 AS gross";
+
   private SessionTestClient other;
 
   @BeforeEach
@@ -41,6 +43,17 @@ class ViewRacesTest extends InMemoryClusterTestBase {
     assertThat(client.run("COMMIT; TABLE v")).isEqualTo("100");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {RECREATE, "BEGIN; " + RECREATE + "; COMMIT"})
+  void privateViewsDoNotReadAnotherTableThatTakesTheNameOfTheirs(String change) {
+    SessionTestClient temporary = cluster.connect();
+    temporary.run("CREATE TEMPORARY " + VIEW);
+    client.run("BEGIN; CREATE " + VIEW);
+    other.run(change);
+    assertThat(temporary.error("TABLE v")).startsWith("42");
+    assertThat(client.error("COMMIT")).startsWith("40001");
+  }
+
   @Test
   void aViewIsNotPublishedAfterItsColumnWasDropped() {
     client.run("BEGIN; CREATE " + VIEW);
@@ -49,7 +62,7 @@ class ViewRacesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {SWAP, REUSE, "ALTER TABLE t DROP gross"})
+  @ValueSource(strings = {SWAP, REUSE, RECREATE, "ALTER TABLE t DROP gross"})
   void aChangeOfNamesIsNotPublishedUnderAViewThatMissedIt(String change) {
     other.run("BEGIN; CREATE " + VIEW);
     client.run("BEGIN; " + change);

@@ -1,11 +1,9 @@
 package io.stowage.gateway.query;
 
-import io.stowage.coordinator.session.ParameterOrigin;
-import io.stowage.sql.statement.LazilyParsedQuery;
-import java.util.stream.Collectors;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.session.ParameterOrigin;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -13,10 +11,12 @@ import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.ConnectionCommand;
+import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * A connection's prepared statements and portals, and the SQL statements that work on them. As in
@@ -99,7 +99,9 @@ final class ConnectionObjects {
       throw new StowageException(
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
-    StatementReply reply = session.execute(statement, parameters, new ParameterOrigin(sent.describedTypes(), Optional.empty()));
+    StatementReply reply =
+        session.execute(
+            statement, parameters, new ParameterOrigin(sent.describedTypes(), Optional.empty()));
     if (wasInTransaction && !session.inTransaction()) {
       portals.removeIf(portal -> !portal.equals(running) && !portal.outlivesTransaction());
     }
@@ -110,7 +112,8 @@ final class ConnectionObjects {
           return session.execute(
               prepared.statement(),
               prepared.parameters(execute.arguments(), session),
-              new ParameterOrigin(prepared.describedTypes(), execute.arguments().map(ConnectionObjects::wordsOf)));
+              new ParameterOrigin(
+                  prepared.describedTypes(), execute.arguments().map(ConnectionObjects::wordsOf)));
         }
         case ConnectionCommand.Fetch fetch -> {
           return fetch(statement, fetch);

@@ -52,7 +52,8 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
 
   /**
    * The cluster version from which a job key stands for a statement's settings too, the catalog
-   * says who holds a key and which writes were rolled back, and a transaction that was lost leaves its key free.
+   * says who holds a key and which writes were rolled back, and a transaction that was lost leaves
+   * its key free.
    */
   public static final int KEY_OUTCOMES_VERSION = 5;
 

@@ -1,0 +1,15 @@
+# A view read another table, which had been given the name of its dropped input
+
+**Scripts.** None; an attack on races of views found it.
+
+**How it showed.** One session had a temporary view of `t`, or one in an open transaction. Another dropped `t` and created or renamed a table in its place. The view then gave that table's rows, and its COMMIT succeeded.
+Likewise a transaction that dropped and created `t` was committed under a view that had been published meanwhile, even if the new table lacked the view's columns. The documents promise an error or 40001.
+
+**Cause.** COMMIT asked only whether something had the input's name.
+
+**Fix.** A DROP that is published marks the columns of that input as dropped in other sessions' private views. A COMMIT fails if it drops an object on which a view has been published since the transaction began.
+A private view that uses no column of its input, as with `count(*)`, still reads the new table.
+
+**Test.** `ViewRacesTest.privateViewsDoNotReadAnotherTableThatTakesTheNameOfTheirs`, and a new case of `aChangeOfNamesIsNotPublishedUnderAViewThatMissedIt`.
+
+**Cost.** From cluster version 5, the catalog applies DROP and COMMIT this way.

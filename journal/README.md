@@ -475,7 +475,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Not started
 - The Spark engine.
-- On the code as fixed: 100,000 queries of the SQL fuzzer, the long `bench faults`, 10,000 simulated seeds, all planted bugs, `scripts/large-catalog` at full size,
+- On the code as fixed: 100,000 queries of the SQL fuzzer, the long `bench faults`, 10,000 simulated seeds, all planted bugs,
   and a comparison of TPC-H's and TPC-DS's plans with those of 9b87dbd5. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
 - The `*-review` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
 

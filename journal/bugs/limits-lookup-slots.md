@@ -14,5 +14,6 @@ Three users together could still take all twelve, on the coordinator and on the 
 who have none, and a worker runs up to 96 such queries.
 
 **Test.** `HostileClientTest.aFewUsersCannotTakeAllPlacesForLookups` and `TaskSlotPoolTest.aSideQueryRunsWhileOthersHaveTasksThatDoNotEnd`.
+Both were made stricter for the second fix: the first also runs with five users, and the second with 44 long queries in place of 8.
 
 **Cost.** One user's fifth query of system tables waits for one of the first four. Several long ones take processor time from a worker's jobs.

@@ -2,7 +2,7 @@
 
 **Scripts.** `limits-unequal-members`
 
-**How it showed.** With one large member and two small ones, ordinary CREATE TABLEs were accepted until the small ones ran out of heap, and again at each restart.
+**How it showed.** With a leader of 3 GB, tables were accepted until a follower of 400 MB ran out of heap, at the 102nd.
 
 **Cause.** The capacity in each log entry, and the limit on a request, came from the leader's own heap.
 

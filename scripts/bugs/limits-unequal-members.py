@@ -9,7 +9,7 @@ import os
 from unittest import mock
 
 from _overload import dead
-from _raft import kill, start, wait_for
+from _raft import kill, leader, make_leader, start, wait_for
 from harness import cluster, expect, expect_equal, main
 
 
@@ -25,8 +25,8 @@ def reproduce():
             assert wait_for(lambda: admin.outcome("SELECT count(*) FROM system.nodes WHERE role = 'catalog' AND state = 'up'") == [(3,)], 120)
         restart('catalog-0', _JAVA_OPTIONS='-Xmx3g')
         restart('catalog-1', _JAVA_OPTIONS='-Xmx3g')
-        # If it leads, it now stops doing so.
-        restart('catalog-2')
+        if wait_for(lambda: leader(c), 20) == 'catalog-2':
+            make_leader(c, 'catalog-0', lambda: admin.outcome('DROP TABLE IF EXISTS nothing'))
         nodes, mal, text = c.nodes('catalog'), c.session(0, 'catalog_0', 'pw-mal-123'), '\u20ac' * 1_000_000
         for i in range(200):
             error = mal.outcome(f"CREATE TABLE w{i} (u text DEFAULT '{i}{text}')")

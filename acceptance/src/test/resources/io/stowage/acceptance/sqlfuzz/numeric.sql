@@ -108,3 +108,10 @@ SELECT sqrt(10000.01) = 100.0000500000000, sqrt(20000.0) = 141.4213562373095, sq
 SELECT sqrt(-a) FROM squares;
 SELECT 2.0 ^ 64 = 18446744073709551617, 2::numeric ^ 100 - 1 = 1267650600228229401496703205375, 1e40::text, -1e-40 || '';
 SELECT round(stddev(a), 1), round(ln(2.0), 3) * 9007199254740993, round(exp(0.0), 2), round(variance(a)), trunc(ln(10.0), 2) FROM squares;
+CREATE TABLE logged (x numeric(14,4));
+INSERT INTO logged SELECT (i * i * i * 0.0001)::numeric(14,4) AS x FROM generate_series(1, 300) i UNION ALL SELECT 1 + i * 0.0007 FROM generate_series(-200, 200) i;
+SELECT round(ln(x), 21), round(log(x), 21), round(log(2, x), 21), round(log(1.0001, x), 21), round(log(1e30, x), 21) FROM logged ORDER BY x;
+SELECT ln(2.0), log(100.0), 9007199254740993 + ln(1.0), round(ln(1e37), 20), (-1.0) ^ 9007199254740993 = -1;
+SELECT ln(x - x) FROM logged;
+SELECT log(1, x) FROM logged;
+SELECT round(weight::numeric, 2) FROM weights GROUP BY weight::numeric ORDER BY 1;

@@ -10,6 +10,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.type.DataType;
 import java.math.BigDecimal;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -105,6 +106,16 @@ final class NumericKernels {
       DecimalArithmetic first = exacts(call, in, 0);
       DecimalArithmetic last = exacts(call, in, call.arguments().size() - 1);
       return DoubleVector.generate(in.rows(), i -> function.applyAsDouble(first.at(i), last.at(i)));
+    };
+  }
+
+  /** As {@link #ofDecimals}, with a DECIMAL for a result. */
+  static ScalarKernel exactlyOfDecimals(FunctionCall call, BinaryOperator<BigDecimal> function) {
+    return in -> {
+      DecimalArithmetic first = exacts(call, in, 0);
+      DecimalArithmetic last = exacts(call, in, call.arguments().size() - 1);
+      return DecimalArithmetic.generate(
+          in.rows(), call.type(), i -> function.apply(first.at(i), last.at(i)));
     };
   }
 

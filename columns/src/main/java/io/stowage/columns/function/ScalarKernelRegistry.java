@@ -64,10 +64,16 @@ public final class ScalarKernelRegistry {
                   new DecimalArithmetic(in.vector(0), call.argument(0).type().scale())
                       .sqrt(in.rows() == 0 ? 0 : (int) in.longs(1)[0], call.type())
               : real(CheckedDoubleMath::sqrt);
-      case LOG -> NumericKernels.ofDecimals(call, DecimalPowers::log);
+      case LOG ->
+          call.type().isFloatingPoint()
+              ? NumericKernels.ofDecimals(call, DecimalPowers::log)
+              : NumericKernels.exactlyOfDecimals(call, DecimalPowers::exactLog);
       case CBRT -> real(StrictMath::cbrt);
       case EXP -> real(CheckedDoubleMath::exp);
-      case LN -> real(CheckedDoubleMath::ln);
+      case LN ->
+          takesDecimals(call)
+              ? NumericKernels.exactlyOfDecimals(call, (x, _) -> DecimalPowers.exactLn(x))
+              : real(CheckedDoubleMath::ln);
       case LOG10 -> real(CheckedDoubleMath::log10);
       case SIN -> real(x -> StrictMath.sin(CheckedDoubleMath.angle(x)));
       case COS -> real(x -> StrictMath.cos(CheckedDoubleMath.angle(x)));

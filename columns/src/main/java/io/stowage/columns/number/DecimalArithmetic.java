@@ -219,7 +219,7 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
    * Computes row by row in BigDecimal, for operations whose intermediate values do not fit 128
    * bits.
    */
-  static Vector generate(int size, DataType type, IntFunction<BigDecimal> valueOfRow) {
+  public static Vector generate(int size, DataType type, IntFunction<BigDecimal> valueOfRow) {
     Int128VectorBuilder builder = new Int128VectorBuilder(size);
     for (int i = 0; i < size; i++) {
       BigInteger value =

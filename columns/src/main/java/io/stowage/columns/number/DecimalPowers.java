@@ -6,22 +6,31 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 
 /**
- * Powers, roots and logarithms of DECIMALs. Only a root is a DECIMAL too. The others are DOUBLEs,
- * but their arguments are not rounded first where that would show: log(10, 1000) is 3.
+ * Powers, roots and logarithms of DECIMALs. Where the result is a DOUBLE, the arguments are not
+ * rounded first where that would show: log(10, 1000) is 3.
  */
 public final class DecimalPowers {
   private static final MathContext AMPLE = new MathContext(80);
   private static final int LARGEST_EXACT_EXPONENT = 100_000;
+  private static final MathContext PRECISE = new MathContext(40);
+  private static final BigDecimal LN_OF_TEN = preciseLn(BigDecimal.TEN);
+
+  /** The places of a logarithm from 0.1 to 10. */
+  public static final int LOG_PLACES = 16;
 
   private DecimalPowers() {}
 
   public static double power(BigDecimal base, BigDecimal exponent) {
     // This also raises the errors.
     double roughly = CheckedDoubleMath.power(base.doubleValue(), exponent.doubleValue());
-    boolean isWhole =
-        exponent.stripTrailingZeros().scale() <= 0
-            && Math.abs(exponent.doubleValue()) <= LARGEST_EXACT_EXPONENT;
-    return isWhole ? base.pow(exponent.intValue(), AMPLE).doubleValue() : roughly;
+    if (exponent.stripTrailingZeros().scale() > 0) {
+      return roughly;
+    }
+    if (Math.abs(exponent.doubleValue()) <= LARGEST_EXACT_EXPONENT) {
+      return base.pow(exponent.intValue(), AMPLE).doubleValue();
+    }
+    // As a DOUBLE, every huge exponent is even.
+    return exponent.toBigInteger().testBit(0) ? Math.copySign(roughly, base.signum()) : roughly;
   }
 
   /** Rounded to so many places, which are at least the number's own. */
@@ -32,6 +41,43 @@ public final class DecimalPowers {
     }
     BigInteger root = number.movePointRight(2 * (places + 1)).toBigInteger().sqrt();
     return new BigDecimal(root, places + 1).setScale(places, RoundingMode.HALF_UP);
+  }
+
+  /** With PostgreSQL's digits. */
+  public static BigDecimal exactLn(BigDecimal number) {
+    return preciseLn(number).setScale(LOG_PLACES - magnitudeOfLn(number), RoundingMode.HALF_UP);
+  }
+
+  /** With PostgreSQL's digits. */
+  public static BigDecimal exactLog(BigDecimal base, BigDecimal number) {
+    BigDecimal divisor = base.compareTo(BigDecimal.TEN) == 0 ? LN_OF_TEN : preciseLn(base);
+    BigDecimal dividend = preciseLn(number);
+    if (divisor.signum() == 0) {
+      throw NumericRangeChecks.divisionByZero();
+    }
+    int places = LOG_PLACES - magnitudeOfLn(number) + magnitudeOfLn(base);
+    return dividend.divide(divisor, places, RoundingMode.HALF_UP);
+  }
+
+  /** About the power of ten of a logarithm's first digit. PostgreSQL keeps 16 places beyond it. */
+  private static int magnitudeOfLn(BigDecimal number) {
+    BigDecimal excess = number.subtract(BigDecimal.ONE).abs();
+    if (excess.compareTo(new BigDecimal("0.1")) > 0) {
+      return (int) Math.log10(Math.abs(ln(number)));
+    }
+    return excess.signum() == 0 ? 0 : excess.precision() - excess.scale() - 1;
+  }
+
+  /** A step of Newton's method doubles the digits of the DOUBLE: ln x is y + x / exp(y) - 1. */
+  private static BigDecimal preciseLn(BigDecimal number) {
+    BigDecimal guess = new BigDecimal(ln(number), MathContext.DECIMAL64);
+    // exp(y) is the 1024th power of a short series.
+    BigDecimal part = guess.divide(BigDecimal.valueOf(1024));
+    BigDecimal series = BigDecimal.ONE;
+    for (int term = 20; term > 0; term--) {
+      series = series.multiply(part).divide(BigDecimal.valueOf(term), PRECISE).add(BigDecimal.ONE);
+    }
+    return guess.add(number.divide(series.pow(1024, PRECISE), PRECISE)).subtract(BigDecimal.ONE);
   }
 
   public static double log(BigDecimal base, BigDecimal number) {

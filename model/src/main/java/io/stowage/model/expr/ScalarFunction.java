@@ -60,12 +60,15 @@ public enum ScalarFunction {
   ROUND,
   /** As {@link #ROUND}. */
   TRUNC,
-  /** A base and a number, both DECIMALs: a DOUBLE, which is exact for a whole power of the base. */
+  /**
+   * A base and a number, both DECIMALs: a DECIMAL, or a DOUBLE that is exact for a whole power of
+   * the base.
+   */
   LOG,
   /**
    * From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. POWER also takes DECIMALs, and then rounds
    * only its result. SQRT also takes a DECIMAL and the places that it shows, a constant, and then
-   * returns a DECIMAL.
+   * returns a DECIMAL, as LN does for one.
    */
   POWER,
   SQRT,

@@ -3,6 +3,7 @@ package io.stowage.sql.typing;
 import static io.stowage.model.type.DataType.DOUBLE;
 
 import io.stowage.columns.number.DecimalArithmetic;
+import io.stowage.columns.number.DecimalPowers;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -17,22 +18,34 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Declares the SQL functions for rounding, powers, logarithms and trigonometry. */
 final class MathFunctionSignatures {
+  private static final int MOST_PLACES_FOR_EXACT_LOG = 4;
+
   private MathFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
     EnumSet.range(ScalarFunction.SQRT, ScalarFunction.ATAN)
         .forEach(f -> table.plain(f, "D", DOUBLE));
-    for (ScalarFunction function :
-        List.of(ScalarFunction.EXP, ScalarFunction.LN, ScalarFunction.LOG10)) {
-      table.term(
-          FunctionRegistry.nameOf(function),
-          1,
-          1,
-          a -> a.approximateResult(FunctionCall.of(function, DOUBLE, a.real(0))));
-    }
+    table.term("exp", 1, 1, a -> approximate(ScalarFunction.EXP, a));
+    table.term(
+        "ln",
+        1,
+        1,
+        a ->
+            a.areNumeric() && hasExactLog(a)
+                ? exactLog(ScalarFunction.LN, a)
+                : approximate(ScalarFunction.LN, a));
+    table.term(
+        "log10",
+        1,
+        1,
+        a ->
+            a.areNumeric() && hasExactLog(a)
+                ? ScalarFunctionResolver.call("log", BoundExpression.whole(10), a.get(0))
+                : approximate(ScalarFunction.LOG10, a));
     table.term("sqrt", 1, 1, MathFunctionSignatures::sqrt);
     table.term("power", 2, 2, MathFunctionSignatures::power);
     table.plain(ScalarFunction.ATAN2, "DD", DOUBLE);
@@ -58,9 +71,31 @@ final class MathFunctionSignatures {
     table.expr("trunc", 1, 2, a -> round(ScalarFunction.TRUNC, a));
   }
 
+  private static BoundExpression approximate(ScalarFunction function, FunctionArguments a) {
+    return a.approximateResult(FunctionCall.of(function, DOUBLE, a.real(0)));
+  }
+
+  /**
+   * Each place of an argument adds one to its logarithm, and many leave no room for sums of those.
+   */
+  private static boolean hasExactLog(FunctionArguments a) {
+    return a.areExact()
+        && a.terms().stream()
+            .allMatch(term -> term.value().type().scale() <= MOST_PLACES_FOR_EXACT_LOG);
+  }
+
+  private static BoundExpression exactLog(ScalarFunction function, FunctionArguments a) {
+    List<Expr> numbers = IntStream.range(0, a.size()).mapToObj(a::decimal).toList();
+    // A base can add one place, and one as near to 1 as 1.0001 makes a logarithm of six digits.
+    int places = DecimalPowers.LOG_PLACES + numbers.getLast().type().scale() + a.size() - 1;
+    return new BoundExpression.Typed(
+        new FunctionCall(function, numbers, DataType.decimal(places + 7, places)),
+        new TypeDetail.OpenScale(DecimalPowers.LOG_PLACES, true));
+  }
+
   private static BoundExpression sqrt(FunctionArguments a) {
     if (!a.get(0).is(Kind.DECIMAL)) {
-      return a.approximateResult(FunctionCall.of(ScalarFunction.SQRT, DOUBLE, a.real(0)));
+      return approximate(ScalarFunction.SQRT, a);
     }
     int shown = TypeDetail.fewestPlaces(a.get(0));
     return new BoundExpression.Typed(
@@ -114,6 +149,9 @@ final class MathFunctionSignatures {
   private static BoundExpression log(FunctionArguments a) {
     if (a.size() == 1) {
       return ScalarFunctionResolver.call("log10", a.get(0));
+    }
+    if (hasExactLog(a)) {
+      return exactLog(ScalarFunction.LOG, a);
     }
     Expr result =
         a.areExact()

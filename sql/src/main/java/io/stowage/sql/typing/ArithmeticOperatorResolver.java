@@ -179,7 +179,13 @@ final class ArithmeticOperatorResolver {
   private static BoundExpression multiply(FunctionArguments a) {
     for (int side = 0; side < 2; side++) {
       if (a.get(side) instanceof BoundExpression.Interval interval) {
-        return IntervalArithmetic.scaled(interval, ScalarFunction.MULTIPLY, a.number(1 - side));
+        // Months take no fraction, but a NUMERIC without a scale may well hold whole numbers.
+        boolean mustBeWhole =
+            interval.hasMonths() && a.get(1 - side).detail().equals(TypeDetail.OpenScale.PLAIN);
+        return IntervalArithmetic.scaled(
+            interval,
+            ScalarFunction.MULTIPLY,
+            mustBeWhole ? a.integer(1 - side) : a.number(1 - side));
       }
     }
     return numbers(ScalarFunction.MULTIPLY, a);

@@ -56,17 +56,16 @@ public final class IntervalArithmetic {
     if (text instanceof FunctionCall concat
         && concat.function() == ScalarFunction.CONCAT
         && concat.arguments().size() == 2
-        && concat.argument(0) instanceof FunctionCall cast
-        && cast.function() == ScalarFunction.CAST
-        && TypeCoercion.isNumber(cast.argument(0).type())
         && concat.argument(1) instanceof Literal(Value.Text(String unit), DataType _)
         && unit.matches(" *[a-zA-Z]+ *")) {
       // The text of a REAL has fewer digits than the DOUBLE that it widens to.
-      Expr count =
-          cast.argument(0).type().equals(DataType.REAL)
-              ? TypeCoercion.to(cast, DataType.DOUBLE)
-              : cast.argument(0);
-      return of(scaled(IntervalParser.parse("1" + unit), ScalarFunction.MULTIPLY, count));
+      return OpenScaleDecimals.numberIn(concat.argument(0))
+          .map(
+              count ->
+                  count.is(DataType.Kind.REAL)
+                      ? BoundExpression.of(TypeCoercion.to(concat.argument(0), DataType.DOUBLE))
+                      : count)
+          .flatMap(count -> of(ScalarFunctionResolver.call("*", IntervalParser.parse("1" + unit), count)));
     }
     return Optional.empty();
   }

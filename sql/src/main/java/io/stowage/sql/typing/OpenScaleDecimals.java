@@ -1,5 +1,7 @@
 package io.stowage.sql.typing;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -102,6 +104,24 @@ public final class OpenScaleDecimals {
                 call(ScalarFunction.RIGHT, text, LiteralTyping.integer(spare)),
                 Literal.text("0")));
     return fewest > 0 ? trimmed : call(ScalarFunction.RTRIM, trimmed, Literal.text("."));
+  }
+
+  /** The number of which this is the text, whether a plain cast or {@link #text} made that. */
+  static Optional<BoundExpression> numberIn(Expr text) {
+    Expr inner = text;
+    while (inner instanceof FunctionCall call && call.function() != ScalarFunction.CAST) {
+      inner = call.argument(0);
+    }
+    if (!(inner instanceof FunctionCall cast) || !TypeCoercion.isNumber(cast.argument(0).type())) {
+      return Optional.empty();
+    }
+    BoundExpression number = BoundExpression.of(cast.argument(0));
+    return cast.equals(text)
+        ? Optional.of(number)
+        : IntStream.range(0, cast.argument(0).type().scale())
+            .mapToObj(places -> number.with(new TypeDetail.OpenScale(places, false)))
+            .filter(open -> text(open).equals(text))
+            .findFirst();
   }
 
   private static Expr call(ScalarFunction function, Expr text, Expr argument) {

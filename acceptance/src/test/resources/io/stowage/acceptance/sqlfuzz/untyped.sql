@@ -18,7 +18,17 @@ SELECT (INTERVAL '3 days 1 hour' / 710)::text, (INTERVAL '3 days' * (1 / 3.0))::
 SELECT price ->> 'p' FROM (SELECT '{"p": 1.50}'::jsonb AS price FROM readings UNION SELECT '{"p":1.50}') q;
 SELECT '[2.0]'::jsonb FROM readings INTERSECT SELECT '[2]'::jsonb;
 SELECT '[2.0]'::jsonb FROM readings EXCEPT ALL SELECT '[2]'::jsonb;
+CREATE TABLE terms AS SELECT id, day, id * 1.5 AS hours, extract(day FROM day) AS days FROM readings;
+SELECT day + (hours || ' hours')::interval AS a, day + (days || ' days')::interval AS b, day + (days || ' months')::interval AS c, day + days * INTERVAL '1 year' AS d FROM terms ORDER BY id;
+SELECT '1.50'::jsonb AS price FROM readings GROUP BY ROLLUP (1) ORDER BY grouping('1.50'::jsonb);
+SELECT a::text, b::text FROM (SELECT id * INTERVAL '1 day' AS a, id * INTERVAL '1 day' AS b FROM readings GROUP BY a, ROLLUP (b)) q ORDER BY 1, 2;
+SELECT a::text, b::text FROM (SELECT id * INTERVAL '1 day' AS a, id * INTERVAL '1 day 1 hour' AS b FROM readings GROUP BY CUBE (a, b)) q ORDER BY 1, 2;
+SELECT a::text, b::text FROM (SELECT (id * 1.50)::text::jsonb AS a, (id * 1.50)::text::jsonb AS b FROM readings GROUP BY a, ROLLUP (b)) q ORDER BY 1, 2;
+SELECT tags::jsonb -> 'tags' ->> 0, tags::jsonb -> 'tags' = '"red"', count(*) FROM readings GROUP BY tags::jsonb -> 'tags' ORDER BY 1;
+SELECT tags::jsonb ->> 'tags', count(tags) FROM readings GROUP BY GROUPING SETS (tags::jsonb, tags) ORDER BY 1;
 -- for each zone 'UTC' 'Asia/Tokyo' 'America/Sao_Paulo'
 SELECT age('2024-01-01 10:00+00', '2024-01-01 10:00')::text, age('2024-01-01 10:00+00', DATE '2024-01-01')::text, age('2024-01-01 10:00+00', TIMESTAMP '2024-01-01')::text;
 SELECT date_bin('1 hour', '2024-01-01 10:30+00', '2024-01-01'), date_bin('1 hour', '2024-01-01 10:30+00', DATE '2024-01-01');
 SELECT age(day, DATE '2018-01-01')::text, to_char(day, 'DD HH24'), at IN (TIMESTAMP '2018-11-04 00:00', TIMESTAMPTZ '2000-01-01') FROM readings ORDER BY id;
+SELECT date_trunc('month', day)::date AS month, count(*) FROM readings GROUP BY date_trunc('month', day) ORDER BY 1;
+SELECT date_trunc('month', day)::date AS month, day, count(*) FROM readings GROUP BY ROLLUP (date_trunc('month', day), day) ORDER BY 1, 2;

@@ -1,5 +1,7 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.type.DataType;
+import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -94,6 +96,14 @@ final class AggregationAnalyzer {
             input,
             List.copyOf(positions.keySet()),
             clause.distinct() ? sets.stream().distinct().toList() : sets);
+    for (Expr key : positions.keySet()) {
+      // The cast of such a key to DATE goes around the time zone, and so does not contain the key.
+      if (TimeZoneFunctionSignatures.truncatedDate(key).isPresent()) {
+        partsOfKeys.put(
+            TypeCoercion.to(key, DataType.DATE),
+            TypeCoercion.to(key(key).orElseThrow(), DataType.DATE));
+      }
+    }
   }
 
   /**
@@ -103,11 +113,13 @@ final class AggregationAnalyzer {
   void keepPartsOf(BoundExpression key, Expr grouped) {
     for (Expr part : key.parts()) {
       if (!keys.containsKey(part) && part.columns().findAny().isPresent()) {
-        partsOfKeys.put(
+        // Two INTERVALs may have the same days, and a grouping set only one of them.
+        partsOfKeys.merge(
             part,
             ConditionalFunctionResolver.when(
                 ConditionalFunctionResolver.isNotNull(key(grouped).orElseThrow()),
-                grouping().accumulator().min(part)));
+                grouping().accumulator().min(part)),
+            ConditionalFunctionResolver::coalesce);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -33,6 +34,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
     }
     List<BoundKey> keys = clause.keys().stream().map(this::bind).toList();
     Map<Integer, BoundExpression> copies = new HashMap<>();
+    List<BoundExpression> terms = new ArrayList<>();
     List<Expr> values = new ArrayList<>();
     for (BoundKey key : keys) {
       BoundExpression value =
@@ -40,6 +42,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
               ? copies.computeIfAbsent(
                   key.output().orElseThrow(), output -> ownColumn(output, key.value()))
               : key.value();
+      terms.add(value);
       values.add(
           clause
               .keys()
@@ -56,22 +59,28 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
       BoundKey key = keys.get(i);
       if (severalSets && values.get(i) instanceof Literal constant) {
         BoundExpression grouped =
-            withGroupable(key.value(), aggregation.key(constant).orElseThrow());
+            whereGrouped(key.value(), aggregation.key(constant).orElseThrow());
         outputOfConstant(key, clause.keys().get(i).value())
             .ifPresent(output -> list.replace(output, grouped));
       } else if (key.value() instanceof BoundExpression.Interval
           || key.value().detail() == TypeDetail.Simple.JSONB
           || PaddedText.holdsSpaces(key.value())) {
-        aggregation.keepPartsOf(key.value(), values.get(i));
+        aggregation.keepPartsOf(terms.get(i), values.get(i));
       }
     }
   }
 
-  /** The term, with another expression in place of the one by which it is grouped. */
-  private static BoundExpression withGroupable(BoundExpression term, Expr other) {
-    return term instanceof BoundExpression.Interval interval
-        ? new BoundExpression.Interval(interval.months(), other, interval.days())
-        : BoundExpression.of(other).with(term.detail());
+  /** A constant that is NULL where its key is. The key alone may lack its spaces or its zeros. */
+  private static BoundExpression whereGrouped(BoundExpression constant, Expr key) {
+    if (constant instanceof BoundExpression.Interval interval) {
+      return new BoundExpression.Interval(interval.months(), key, interval.days());
+    }
+    Expr value =
+        IntervalArithmetic.groupable(constant).equals(constant.value())
+            ? key
+            : ConditionalFunctionResolver.when(
+                ConditionalFunctionResolver.isNotNull(key), constant.value());
+    return BoundExpression.of(value).with(constant.detail());
   }
 
   /**
@@ -152,10 +161,14 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
 
   /** Copies a value into a new column, and makes an item of the select list refer to the copy. */
   private BoundExpression ownColumn(int output, BoundExpression value) {
-    Expr expr = IntervalArithmetic.groupable(value);
-    Column copy = plan.ids().fresh(list.names().get(output), expr.type());
-    plan.extend(List.of(new Assignment(copy, expr)));
-    BoundExpression own = withGroupable(value, copy);
+    BoundExpression own =
+        (value instanceof BoundExpression.Untyped ? BoundExpression.of(value.value()) : value)
+            .map(
+                part -> {
+                  Column copy = plan.ids().fresh(list.names().get(output), part.type());
+                  plan.extend(List.of(new Assignment(copy, part)));
+                  return copy;
+                });
     list.replace(output, own);
     return own;
   }

@@ -16,10 +16,7 @@ import java.util.stream.IntStream;
 /**
  * Declares the casts to json and jsonb, and the operators that extract from them. Both are held as
  * TEXT: a json as it was written, and a jsonb as PostgreSQL would write it.
- *
- * <p>A part of a normalized text is the normalized part, so only what is extracted is normalized:
- * {@code t::jsonb -> 'a' ->> 0} becomes {@code json_text(json_normalize(json_element(json_field(t,
- * 'a'), 0)))}.
+ * A part of a normalized text is the normalized part.
  */
 final class JsonFunctionSignatures {
   private JsonFunctionSignatures() {}
@@ -59,13 +56,8 @@ final class JsonFunctionSignatures {
 
   /** A text that is the same for equal values of jsonb. */
   static Expr key(BoundExpression term) {
-    Expr json = TypeCoercion.to(term, DataType.TEXT);
-    return ExpressionSimplifier.value(
-        call(
-            ScalarFunction.JSON_KEY,
-            json instanceof FunctionCall whole && whole.function() == ScalarFunction.JSON_NORMALIZE
-                ? whole.argument(0)
-                : json));
+    Expr key = call(ScalarFunction.JSON_KEY, TypeCoercion.to(term, DataType.TEXT));
+    return term.isConstant() ? ExpressionSimplifier.value(key) : key;
   }
 
   /** Throws if any term is a jsonb, which is held as its text but is not ordered like that. */
@@ -127,9 +119,7 @@ final class JsonFunctionSignatures {
   }
 
   private static Expr part(ScalarFunction function, Expr json, Expr selector) {
-    return json instanceof FunctionCall whole && whole.function() == ScalarFunction.JSON_NORMALIZE
-        ? call(ScalarFunction.JSON_NORMALIZE, call(function, whole.argument(0), selector))
-        : call(function, unchecked(json), selector);
+    return call(function, unchecked(json), selector);
   }
 
   /** Every JSON function checks its text anyway. */

@@ -68,8 +68,26 @@ public final class ExpressionSimplifier {
       case CAST -> first.type().equals(call.type()) ? first : fold(call);
       case CASE -> choice(arguments, call.type());
       case COALESCE -> coalesce(arguments, call.type());
+      case JSON_KEY, JSON_FIELD, JSON_ELEMENT, JSONB_ELEMENT, JSON_PATH_STEP -> ofJson(call);
       default -> fold(call);
     };
+  }
+
+  /**
+   * Only what is extracted from a jsonb needs to be normalized: {@code json_field(json_normalize(t),
+   * 'a')} becomes {@code json_normalize(json_field(t, 'a'))}. A key is normalized anyway.
+   */
+  private static Expr ofJson(FunctionCall call) {
+    if (!(call.argument(0) instanceof FunctionCall whole)
+        || whole.function() != ScalarFunction.JSON_NORMALIZE) {
+      return fold(call);
+    }
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    arguments.set(0, whole.argument(0));
+    Expr part = ofJson(new FunctionCall(call.function(), arguments, call.type()));
+    return call.function() == ScalarFunction.JSON_KEY
+        ? part
+        : FunctionCall.of(ScalarFunction.JSON_NORMALIZE, call.type(), part);
   }
 
   private static Expr fold(FunctionCall call) {

@@ -3,7 +3,7 @@
 **Attacked**, on a real cluster beside PostgreSQL 15: chains of CREATE TABLE AS with sums and products, also on the release before; tables, subpartitions and views that
 it had made, after an upgrade and in three zones; export, import and `import --append`; CHAR(n) in comparisons, joins and unions; intervals as keys of grouping sets; nested
 repeats of regular expressions on up to 200,000 characters; an ordered view for a user who may not read its table. The last three showed nothing.
-**Only read**, in the journal or the code: the parsers of dates and intervals, `to_char`, jsonb, DEFAULT, the search path, REAL, USING and UUID.
+**Only read**, in the journal or the code: the parsers of dates and intervals, `to_char`, jsonb, DEFAULT, the search path, REAL, USING and UUID. [A second review](sql-second-review.md) attacked those.
 
 **Found and fixed.** The fixes had caused two bugs, [overflows](sql-spare-places-overflow.md) and [a DROP SUBPARTITION that did nothing](sql-month-of-dates-depends-on-zone.md),
 and had missed [files that are read into a plain NUMERIC](sql-files-round-plain-numeric.md). `character_octet_length` of a CHAR(n) had become NULL; `char.sql` now checks it.

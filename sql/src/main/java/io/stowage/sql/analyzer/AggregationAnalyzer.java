@@ -1,7 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.model.type.DataType;
-import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -10,6 +8,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -22,6 +21,7 @@ import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.RoundedDecimals;
+import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.BitSet;

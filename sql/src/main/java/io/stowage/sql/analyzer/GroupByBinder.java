@@ -1,6 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -12,6 +11,7 @@ import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeDetail;

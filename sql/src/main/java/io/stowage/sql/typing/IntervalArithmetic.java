@@ -65,7 +65,9 @@ public final class IntervalArithmetic {
                   count.is(DataType.Kind.REAL)
                       ? BoundExpression.of(TypeCoercion.to(concat.argument(0), DataType.DOUBLE))
                       : count)
-          .flatMap(count -> of(ScalarFunctionResolver.call("*", IntervalParser.parse("1" + unit), count)));
+          .flatMap(
+              count ->
+                  of(ScalarFunctionResolver.call("*", IntervalParser.parse("1" + unit), count)));
     }
     return Optional.empty();
   }

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Declares the casts to json and jsonb, and the operators that extract from them. Both are held as
- * TEXT: a json as it was written, and a jsonb as PostgreSQL would write it.
- * A part of a normalized text is the normalized part.
+ * TEXT: a json as it was written, and a jsonb as PostgreSQL would write it. A part of a normalized
+ * text is the normalized part.
  */
 final class JsonFunctionSignatures {
   private JsonFunctionSignatures() {}

@@ -1,7 +1,5 @@
 package io.stowage.sql.typing;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -13,6 +11,8 @@ import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The rules for a NUMERIC whose scale the user did not write. PostgreSQL keeps all its digits. Here

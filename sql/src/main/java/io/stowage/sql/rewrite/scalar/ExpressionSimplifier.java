@@ -74,8 +74,9 @@ public final class ExpressionSimplifier {
   }
 
   /**
-   * Only what is extracted from a jsonb needs to be normalized: {@code json_field(json_normalize(t),
-   * 'a')} becomes {@code json_normalize(json_field(t, 'a'))}. A key is normalized anyway.
+   * Only what is extracted from a jsonb needs to be normalized: {@code
+   * json_field(json_normalize(t), 'a')} becomes {@code json_normalize(json_field(t, 'a'))}. A key
+   * is normalized anyway.
    */
   private static Expr ofJson(FunctionCall call) {
     if (!(call.argument(0) instanceof FunctionCall whole)

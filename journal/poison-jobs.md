@@ -14,7 +14,7 @@ not to fail the unlucky ones.
 - **A broken connection** looks like a death to its caller. On links that lose 2% of all messages, the simulation failed an innocent job in 3 of
   900 seeds, one of which had no other fault. So a death that lengthens a chain must now be confirmed: the worker does not answer a second ping,
   or has a new incarnation.
-- **For coordinators,** the catalog counts how often a job has been taken over.
+- **For coordinators,** the catalog counts how often a job has been taken over. It [takes that back](bugs/job-false-coordinator-deaths-fail-job.md) if the same process registers again.
 
 ## Isolation
 After two deaths a job is a *suspect*, and only one suspect runs in the cluster at a time. The catalog decides which, since

@@ -9,6 +9,6 @@ good copies, and one lost disk lost the table.
 
 **Fix.** `ReplicaReporter` names the replicas of a table's file only after another holder has read its own in full, as the scrubber and repair do.
 
-**Test.** `JobFaultToleranceTest.noCopyIsGivenUpForThatOfAHolderWhichHasDiedUnnoticed`. `noCopyIsGivenUpByAJobThatCouldReadNone` now shares its waiting with that test, and checks the same.
+**Test.** `JobFaultToleranceTest.noCopyIsGivenUpForThatOfAHolderWhichHasDiedUnnoticed`, which without the fix leaves only the dead holder. `noCopyIsGivenUpByAJobThatCouldReadNone` now shares its waiting with that test, and checks the same.
 
 **Cost.** One more read of each file that a job finds damaged.

@@ -1,7 +1,9 @@
 package io.stowage.catalog.job;
 
+import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.error.SqlState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -16,9 +18,15 @@ import java.util.OptionalLong;
  * @param takeovers how many of its coordinators have died
  * @param isolated whether it is the suspect that may run now
  * @param crashedAt when a node died under it in isolation
+ * @param lastLostOwner the latest coordinator whose death has been counted, or is known to be none
  */
-public record JobCrashHistory(int takeovers, boolean isolated, OptionalLong crashedAt) {
-  public static final JobCrashHistory NONE = new JobCrashHistory(0, false, OptionalLong.empty());
+public record JobCrashHistory(
+    int takeovers,
+    boolean isolated,
+    OptionalLong crashedAt,
+    Optional<CoordinatorId> lastLostOwner) {
+  public static final JobCrashHistory NONE =
+      new JobCrashHistory(0, false, OptionalLong.empty(), Optional.empty());
   public static final int DEATHS_BEFORE_ISOLATION = 2;
   public static final Duration WAIT_FOR_LAST_TRY = Duration.ofMinutes(1);
 
@@ -44,14 +52,27 @@ public record JobCrashHistory(int takeovers, boolean isolated, OptionalLong cras
   }
 
   public JobCrashHistory inIsolation() {
-    return new JobCrashHistory(takeovers, true, crashedAt);
+    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner);
   }
 
   public JobCrashHistory afterDeath(long now) {
-    return isolated ? new JobCrashHistory(takeovers, false, OptionalLong.of(now)) : this;
+    return isolated
+        ? new JobCrashHistory(takeovers, false, OptionalLong.of(now), lastLostOwner)
+        : this;
   }
 
-  JobCrashHistory afterTakeover() {
-    return new JobCrashHistory(takeovers + 1, isolated, crashedAt);
+  public boolean accountsFor(CoordinatorId lostOwner) {
+    return lastLostOwner.equals(Optional.of(lostOwner));
+  }
+
+  /** {@code lostOwner} is empty at a cluster version that cannot store it. */
+  public JobCrashHistory afterTakeover(Optional<CoordinatorId> lostOwner) {
+    return new JobCrashHistory(takeovers + 1, isolated, crashedAt, lostOwner);
+  }
+
+  /** Without the death of an owner that was only paused or cut off, whether counted yet or not. */
+  public JobCrashHistory afterReturnOf(CoordinatorId owner) {
+    return new JobCrashHistory(
+        accountsFor(owner) ? takeovers - 1 : takeovers, isolated, crashedAt, Optional.of(owner));
   }
 }

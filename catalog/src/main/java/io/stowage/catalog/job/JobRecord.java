@@ -73,14 +73,7 @@ public record JobRecord(
 
   public JobRecord ownedBy(CoordinatorId newOwner) {
     return new JobRecord(
-        id,
-        submission,
-        submittedAt,
-        newOwner,
-        attempt,
-        outcome,
-        crashHistory.afterTakeover(),
-        publication);
+        id, submission, submittedAt, newOwner, attempt, outcome, crashHistory, publication);
   }
 
   public JobRecord withCrashHistory(JobCrashHistory latest) {

@@ -96,6 +96,17 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
     public RegisterCoordinator(String name, NodeAddress address, String machine, String token) {
       this(name, address, machine, token, SoftwareRelease.CURRENT);
     }
+
+    /** The token of a process's n-th registration. No other process may have that name. */
+    public static String tokenOf(String process, int n) {
+      return process + "/" + n;
+    }
+
+    /** Whether an earlier registration came from the same process, as far as its token says. */
+    public boolean sharesProcessWith(String earlierToken) {
+      int end = token.indexOf('/') + 1;
+      return end > 0 && !token.equals(earlierToken) && token.regionMatches(0, earlierToken, 0, end);
+    }
   }
 
   /** Lets one incarnation's jobs be taken over. Replies with the topology's version. */

@@ -338,7 +338,9 @@ public final class CatalogState {
       }
       case MembershipCatalogCommand.RegisterCoordinator register -> {
         originState = originState.founded(new CatalogOrigin(now, register.token()));
+        Optional<CoordinatorId> survivor = nodes.survivorOf(register);
         CoordinatorId id = nodes.register(register);
+        survivor.ifPresent(jobs::takeBackDeathOf);
         workspaces.closeOrphans();
         yield id;
       }

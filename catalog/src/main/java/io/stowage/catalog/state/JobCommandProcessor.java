@@ -17,6 +17,7 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
@@ -611,7 +612,8 @@ final class JobCommandProcessor {
             .filter(job -> !nodes.isAlive(job.owner()))
             .limit(Math.max(0, command.limit()))
             .toList()) {
-      JobRecord suspect = noteDeath(orphan, now);
+      JobRecord suspect =
+          orphan.crashHistory().accountsFor(orphan.owner()) ? orphan : noteLostOwner(orphan, now);
       if (!suspect.ended()) {
         suspect.liveAttempt().ifPresent(this::close);
         jobStore.update(suspect.ownedBy(command.newOwner()));
@@ -620,6 +622,28 @@ final class JobCommandProcessor {
     return jobStore.unfinished().stream()
         .filter(job -> job.wasTakenOver() && job.owner().equals(command.newOwner()))
         .toList();
+  }
+
+  private JobRecord noteLostOwner(JobRecord orphan, CatalogTime now) {
+    JobRecord suspect = noteDeath(orphan, now);
+    return suspect.withCrashHistory(
+        suspect
+            .crashHistory()
+            .afterTakeover(Optional.of(orphan.owner()).filter(_ -> takesDeathsBack())));
+  }
+
+  /** The process of this incarnation has registered again, so no job can have killed it. */
+  void takeBackDeathOf(CoordinatorId survivor) {
+    for (JobRecord job : List.copyOf(jobStore.unfinished())) {
+      if (takesDeathsBack()
+          && (job.owner().equals(survivor) || job.crashHistory().accountsFor(survivor))) {
+        jobStore.update(job.withCrashHistory(job.crashHistory().afterReturnOf(survivor)));
+      }
+    }
+  }
+
+  private boolean takesDeathsBack() {
+    return nodes.clusterVersion() >= SoftwareRelease.WRONG_DEATHS_VERSION;
   }
 
   private JobRecord isolate(JobCatalogCommand.Isolate command, CatalogTime now) {

@@ -281,6 +281,13 @@ final class NodeRegistry {
     }
   }
 
+  /** The incarnation that this registration would end, if it is of the same process. */
+  Optional<CoordinatorId> survivorOf(MembershipCatalogCommand.RegisterCoordinator command) {
+    return Optional.ofNullable(coordinators.get(command.name()))
+        .filter(known -> command.sharesProcessWith(known.token()))
+        .map(RegisteredCoordinator::id);
+  }
+
   CoordinatorId register(MembershipCatalogCommand.RegisterCoordinator command) {
     RegisteredCoordinator known = coordinators.get(command.name());
     if (known != null && known.token().equals(command.token())) {

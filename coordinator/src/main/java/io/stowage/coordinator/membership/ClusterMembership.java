@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -45,12 +46,18 @@ public final class ClusterMembership implements AutoCloseable {
       String name,
       String machine,
       Consumer<CatalogOrigin> onJoining) {
+    String process = UUID.randomUUID().toString();
+    AtomicInteger registrations = new AtomicInteger();
     view =
         new ClusterView(
             catalog,
             () ->
                 new MembershipCatalogCommand.RegisterCoordinator(
-                    name, advertised.join(), machine, UUID.randomUUID().toString()),
+                    name,
+                    advertised.join(),
+                    machine,
+                    MembershipCatalogCommand.RegisterCoordinator.tokenOf(
+                        process, registrations.incrementAndGet())),
             onJoining);
     membershipService =
         new MembershipService(

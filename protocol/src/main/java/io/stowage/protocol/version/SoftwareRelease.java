@@ -68,6 +68,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int SAFE_REPAIR_VERSION = 5;
 
+  /** From this version, a coordinator that was wrongly declared dead makes no job a suspect. */
+  public static final int WRONG_DEATHS_VERSION = 5;
+
   /** The cluster version from which COMMIT first calls the holders of the transaction's files. */
   public static final int WRITTEN_HOLDERS_VERSION = 5;
 

@@ -29,7 +29,31 @@ The helper of `S3LocationTest` still requires that its conditional write succeed
 | Six COPY FROMs at once with lines of 32 MB, on nodes of 640 MB | All succeeded. |
 | A paused Iceberg CREATE that wakes after its table was dropped | Creates it again: `external-iceberg-create-after-drop`, which is open for REST catalogs. A catalog checks only that the name is free. |
 
-Iceberg's other commits and the listers were only read. The fixes to types, time travel, deletes and CSV were not attacked.
+Iceberg's other commits and the listers were only read. The fixes to types, time travel, deletes and CSV were left to [a second review](#a-second-review).
 
 ## Jobs that end with "may exist"
 [Three of the six cases have been fixed since](external-may-exist.md), and the others cannot be.
+
+## A second review
+**Faults at each step.** `FolderPublicationTest` and `FilePublicationTest` kill and pause an owner before each request, in a file system and in a real S3 server.
+`scripts/publishing-faults` does so with real processes and a small S3 server in memory, before and after each request. It has been run only in part, at a load of about 100:
+
+| Run | Result |
+|---|---|
+| Killed, at all 64 steps of a COPY to a file and to a folder | 192 of 192 checks held. |
+| Paused, at 8 of the 50 steps of an Iceberg CREATE | 32 of 32 held. |
+| Paused, at the first 25 of those steps at once | It stopped at the sixth job, which had failed with 58P01 and published nothing. That step held in the run of 8. |
+| Killed and paused, at the 64 steps of COPY and the first 26 of an append, with an earlier form of the script | In each, one COPY failed with 58P01 and left the old output whole. No other check failed. That step held in the first run above. |
+
+All three failures were at the answer to a completed upload, early in a round that took long to set up. The likely cause, which was not proven, is that the answer was held for more than the S3 client's minute before the fault,
+so that the client repeated the request. Steps that were held so long were not struck as intended.
+
+**Attacked.** Twelve partition specs were written in a zone other than UTC and read back under 31 conditions, with long, empty and astral texts and dates before 1970. So were equality deletes under
+two filters and after widening, tags, branches and times, name mappings, and some 50 CSV files by `read_csv` and both ways of importing. That found [a file listed twice](external-iceberg-file-appended-twice.md),
+[a namesake](external-iceberg-namesake-in-file-without-ids.md), [a file that is no CSV](external-other-format-read-as-nulls.md) and [a refused import](external-import-refuses-carriage-returns.md).
+
+**Leads that remain.**
+- A lost answer to the completion of a marker or of an Iceberg data file seems to fail the job with 58P01, where it could go on. Nothing is published.
+- Iceberg's library refuses, with 58030, to read an old snapshot once a partition field has the name that another column had then.
+- A CSV time that ends in `Z` is inferred as a TIMESTAMP, so a cast in another zone shifts it. A `name=value` folder that is declared TIMESTAMPTZ is read in the session's zone, and a file's text in UTC.
+- A first value that begins with U+FEFF loses that character when a CSV file without a header is read back.

@@ -1,6 +1,7 @@
 package io.stowage.acceptance.simulation;
 
 import io.stowage.acceptance.simulation.shim.ClockShims;
+import io.stowage.acceptance.simulation.shim.CollectionShims;
 import io.stowage.acceptance.simulation.shim.SystemCallShims;
 import io.stowage.acceptance.simulation.shim.ThreadPoolShim;
 import io.stowage.acceptance.simulation.shim.TransportShims;
@@ -70,7 +71,11 @@ final class ShimmingClassLoader extends ClassLoader {
   ShimmingClassLoader() {
     super(ShimmingClassLoader.class.getClassLoader());
     for (ClassDesc owner :
-        List.of(describe(ClockShims.class), describe(TransportShims.class), SYSTEM_SHIMS)) {
+        List.of(
+            describe(ClockShims.class),
+            describe(CollectionShims.class),
+            describe(TransportShims.class),
+            SYSTEM_SHIMS)) {
       for (MethodModel method :
           ClassFile.of().parse(read(owner.packageName() + "." + owner.displayName())).methods()) {
         if (method.flags().has(AccessFlag.PUBLIC)) {

@@ -174,6 +174,16 @@ final class SimulatedSqlClient {
             "statement_timeout",
             "" + simulation.between(Duration.ofMillis(2), LONGEST_PAUSE).toMillis());
       }
+      return run(session, sql);
+    } catch (StowageException e) {
+      return SimulatedClientAnswer.of(e);
+    } catch (InterruptedException e) {
+      throw new AssertionError("nothing interrupts a session", e);
+    }
+  }
+
+  private SimulatedClientAnswer run(ClientSession session, String sql) throws InterruptedException {
+    try {
       List<SqlStatement> statements = session.parse(sql);
       for (SqlStatement statement : statements.subList(0, statements.size() - 1)) {
         session.execute(statement, List.of());
@@ -184,9 +194,8 @@ final class SimulatedSqlClient {
       return new SimulatedClientAnswer.Done(
           reply instanceof StatementReply.Rows(ResultRowStream rows) ? read(rows) : List.of());
     } catch (StowageException e) {
-      return SimulatedClientAnswer.of(e);
-    } catch (InterruptedException e) {
-      throw new AssertionError("nothing interrupts a session", e);
+      // As in the gateway, no error reaches a client before its key has been settled.
+      throw session.settle(e);
     }
   }
 

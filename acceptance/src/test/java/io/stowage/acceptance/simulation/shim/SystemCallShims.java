@@ -9,13 +9,7 @@ import java.nio.channels.WritableByteChannel;
 import java.nio.file.CopyOption;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.ResourceBundle;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -66,15 +60,6 @@ public final class SystemCallShims {
 
   public static boolean deleteIfExists(Path path) throws IOException {
     return disk().delete(path);
-  }
-
-  /** The JDK varies the order of its immutable collections from one JVM to the next. */
-  public static <T> Set<T> copyOf(Collection<? extends T> elements) {
-    return Collections.unmodifiableSet(new LinkedHashSet<>(elements));
-  }
-
-  public static <K, V> Map<K, V> copyOf(Map<? extends K, ? extends V> entries) {
-    return Collections.unmodifiableMap(new LinkedHashMap<>(entries));
   }
 
   public static System.Logger getLogger(String name) {

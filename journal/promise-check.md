@@ -35,6 +35,8 @@
 | d1e0408b | 310 | 26 | 5,205 | Held |
 | 964221da | 311 | 16 | 3,965 | Held |
 | b9dbc1f0 | 312 | 14 | 7,943 | **Broken**: P3 and P67, by [`sql-catalog-query-sees-half-a-commit`](bugs/sql-catalog-query-sees-half-a-commit.md), three times |
+| 3a107fbf | 313 | 14 | 4,668 | Held |
+| 371e4a5d | 314 | 16 | 7,885 | Held |
 | be4e31f9 | 351 | 14 | 6,058 | **Broken**: as in 301, once |
 | be4e31f9 | 352 | 4 | 4,390 | **Broken**: P22, by [`outcome-twin-failure-told-unknown`](bugs/outcome-twin-failure-told-unknown.md), four times. Its verdict was stopped for being slow, and given from the record afterwards, with 10 seconds for `pages`. |
 | 5a8eb038 | 353 | 14 | 26,109 | Held |
@@ -46,6 +48,7 @@
 | d1e0408b | 359 | 14 | 4,987 | Held |
 | d1e0408b | 360 | 13 | 4,172 | **Broken**: P43, by [`raft-worker-exits-at-stopped-catalog`](bugs/raft-worker-exits-at-stopped-catalog.md), three times |
 | 3b077820 | 361 | 13 | 6,727 | Held |
+| 5f733528 | 362 | 14 | 9,814 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -71,6 +74,8 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 309 | 150 | orders, columns, swap, values | the default, after `--upgrade-from` 9b87dbd5 |
 | 311 | 150 | churn, s3-folder, s3-file.parquet, iceberg | bad store (2), aimed (2), pause, drain, lost replies |
 | 312 | 130 | values, names, revoked, foreign, deletes, sessions | aimed (3), pause, backup, lost replies, isolate, damage |
+| 313 | 120 | | |
+| 314 | 90 | ledger, iceberg, s3-folder, folder, reuse | aimed (2), power cut, backup, bad store |
 | 351 | 120 | ledger, folder, file.parquet, iceberg, slow | power cut (2), rack power cut, hung disk, full disk, dead disk |
 | 352 | 40 | values, names, pages, reuse, foreign, revoked, intruder | none |
 | 353 | 200 | ledger, slow | amnesia, poison, rivals, stranger |
@@ -82,6 +87,7 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 359 | 1 | swap | poison |
 | 360 | 130 | churn, values, names, iceberg, folder | hung disk, dead disk, rack power cut, aimed (2), amnesia, full disk |
 | 361 | 130 | orders, pages, churn | damage (2), drain, worker disk, hung disk, one worker, power cut |
+| 362 | 130 | sessions, swap, folder, file.parquet, intruder | aimed (3), power cut, pause, drain, isolate |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -1,0 +1,13 @@
+# A small table's partitions multiply each time that it is replaced by a copy of itself
+
+**Scripts.** `job-partitions-multiply`
+
+**How it showed.** The promise check's seed 401. A table of a few thousand rows went from 13 partitions to about 300 in one `CREATE OR REPLACE TABLE lb AS SELECT ... FROM lb`. Each later write added up to 300 files,
+and [an UPDATE then took the workers down](job-update-of-many-files-fills-heap.md). In the script, 6 partitions became 36, 339 and 1,739. 9b87dbd5 does the same.
+
+**Cause.** `AdaptivePlanRunner.contents` gives a table without a declared layout one partition for each task that wrote it. `TaskPlanner.byHolder` cuts a partition into several tasks wherever its files
+have no common holder, which after a few INSERTs is nearly at each file.
+
+**Fix.** None yet; the bug is open.
+
+**Test.** The script, which is expected to fail.

@@ -1,0 +1,13 @@
+# An UPDATE of a table with thousands of small files fills the heaps of the workers
+
+**Scripts.** `job-update-of-many-files-fills-heap`
+
+**How it showed.** The promise check's seed 401, after [a table's partitions had multiplied](job-partitions-multiply.md). One worker logged that it was out of memory, and four more spent two minutes collecting garbage
+with full heaps. They neither ended nor reported themselves healthy. No answer was wrong. In the script one UPDATE of 16,000 rows in 8,000 files has all six workers declared dead, with no fault.
+
+**Cause.** `DeletionTaskPlanner.groups` starts a task wherever two neighbouring files have different holders, and the scan has a task for nearly each file too. Each task of the one stage asks each of the other,
+and `StageShuffleInputs` makes all these requests at once, without charging them. The stacks of the full workers were in `ShuffleDownloader.start`; the rest was read from the code.
+
+**Fix.** None yet; the bug is open.
+
+**Test.** The script, which is expected to fail.

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stowage.catalog.codec.RepliesProto.Reply;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.SessionQuery;
+import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.RpcTransport;
@@ -20,7 +21,7 @@ public final class CatalogRequestCodec {
 
   private static final Map<Class<?>, ProtoFieldBinding> REPLIES =
       ProtoMessageBindings.records(CatalogRequest.class)
-          .filter(request -> request != SessionQuery.class)
+          .filter(request -> request != SessionQuery.class && request != SnapshotQuery.class)
           .collect(Collectors.toMap(request -> request, CatalogRequestCodec::bindReply));
 
   private CatalogRequestCodec() {}
@@ -61,9 +62,11 @@ public final class CatalogRequestCodec {
   }
 
   private static ProtoFieldBinding replyTo(CatalogRequest<?> request) {
-    return request instanceof SessionQuery<?> scoped
-        ? replyTo(scoped.query())
-        : Objects.requireNonNull(REPLIES.get(request.getClass()));
+    return switch (request) {
+      case SessionQuery<?> scoped -> replyTo(scoped.query());
+      case SnapshotQuery<?> earlier -> replyTo(earlier.query());
+      default -> Objects.requireNonNull(REPLIES.get(request.getClass()));
+    };
   }
 
   private static ProtoFieldBinding bindReply(Class<?> request) {

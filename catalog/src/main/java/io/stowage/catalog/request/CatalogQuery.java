@@ -151,6 +151,15 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   record ReadVisibility(UserIdentity user) implements CatalogQuery<SystemTableVisibility> {}
 
+  /**
+   * Has the leader keep what the system tables now list for a user, and returns the id by which a
+   * {@link SnapshotQuery} reads that. It needs cluster version 5.
+   */
+  record OpenListingSnapshot(UserIdentity user) implements CatalogQuery<Long> {}
+
+  /** Frees its memory. Answers whether the leader still had it. It needs cluster version 5. */
+  record CloseListingSnapshot(long id) implements CatalogQuery<Boolean> {}
+
   /** Empty until the first coordinator has registered. */
   record ReadOrigin() implements CatalogQuery<Optional<CatalogOrigin>> {}
 

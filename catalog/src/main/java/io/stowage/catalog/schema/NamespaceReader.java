@@ -211,18 +211,27 @@ public record NamespaceReader(Namespace names) {
                 accessControl().claimantAgainst(user.name(), names.keyOf(object)).isPresent());
   }
 
-  public List<SchemaObject> schemaObjectsAfter(String after) {
+  public record OwnedDefinition(ObjectDefinition definition, String owner) {
+    public String name() {
+      return StorageKeys.nameOf(definition.key());
+    }
+  }
+
+  public Stream<OwnedDefinition> definitionsAfter(String after) {
+    return names
+        .definitionsAfter(after)
+        .map(each -> new OwnedDefinition(each, accessControl().ownerOf(each.key())));
+  }
+
+  public static List<SchemaObject> pageOf(Stream<OwnedDefinition> all) {
     List<SchemaObject> page = new ArrayList<>();
-    Iterator<ObjectDefinition> definitions = names.definitionsAfter(after).iterator();
+    Iterator<OwnedDefinition> definitions = all.iterator();
     for (long bytes = 0; bytes < PAGE_BYTES && definitions.hasNext(); ) {
-      ObjectDefinition next = definitions.next();
+      OwnedDefinition next = definitions.next();
+      ObjectDefinition definition = next.definition();
       page.add(
-          new SchemaObject(
-              StorageKeys.nameOf(next.key()),
-              accessControl().ownerOf(next.key()),
-              next.view(),
-              next.comments()));
-      bytes += next.heapBytes();
+          new SchemaObject(next.name(), next.owner(), definition.view(), definition.comments()));
+      bytes += definition.heapBytes();
     }
     return page;
   }
@@ -234,10 +243,9 @@ public record NamespaceReader(Namespace names) {
         .toList();
   }
 
-  public List<TableGrant> grantsAfter(Optional<TableGrant> after) {
+  public static List<TableGrant> pageOf(List<TableGrant> grants, Optional<TableGrant> after) {
     return MetadataSize.firstPage(
-        grants().stream()
-            .dropWhile(grant -> after.isPresent() && grant.compareTo(after.get()) <= 0),
+        grants.stream().dropWhile(grant -> after.isPresent() && grant.compareTo(after.get()) <= 0),
         grant ->
             MetadataSize.ENTRY + MetadataSize.of(grant.table()) + MetadataSize.of(grant.grantee()));
   }

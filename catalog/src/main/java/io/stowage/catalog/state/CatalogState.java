@@ -1,9 +1,12 @@
 package io.stowage.catalog.state;
 
+import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
+
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
@@ -18,7 +21,6 @@ import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.SecondLayoutSummary;
-import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
@@ -27,6 +29,7 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.SessionQuery;
+import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.schema.CatalogObjects;
@@ -72,9 +75,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +106,7 @@ public final class CatalogState {
   /** The backups that this member is serving. It is no part of the replicated state. */
   private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
 
+  private final ListingSnapshotStore snapshots = new ListingSnapshotStore();
   private final Lock repairSearch = new ReentrantLock();
   private final Lock compactionSearch = new ReentrantLock();
   private final Lock growthSearch = new ReentrantLock();
@@ -250,6 +252,7 @@ public final class CatalogState {
         switch (request) {
           case CatalogQuery<R> query -> prepare(query, SessionScope.NONE);
           case SessionQuery<R> scoped -> prepare(scoped.query(), scoped.scope());
+          case SnapshotQuery<R> earlier -> prepareFromSnapshot(earlier);
         };
     return (R) answer.get();
   }
@@ -379,7 +382,9 @@ public final class CatalogState {
           ready(tables.filesAfter(after, REPLICAS_PER_PAGE));
       case CatalogQuery.ListManifests(String after) -> manifests(after);
       case CatalogQuery.ListTables(String after, int limit) ->
-          summaries(names.tableKeysAfter(after), limit);
+          TableSummaryBuilder.page(
+              names.tableKeysAfter(after).limit(pageSize(limit)).map(this::ownedTable),
+              nodes.topology());
       case CatalogQuery.ListPartitions(String name) ->
           inTurn(partitionListing, Suppliers.ofInstance(partitions(names.keyOf(name))));
       case CatalogQuery.ListSecondLayouts(Optional<String> table) ->
@@ -388,8 +393,9 @@ public final class CatalogState {
                   .map(name -> List.of(tables.versionsOf(names.keyOf(name))))
                   .orElseGet(tables::withSecondLayouts));
       case CatalogQuery.ListSecondLayoutsAfter(String after) ->
-          secondLayouts(withSecondLayoutsAfter(after));
-      case CatalogQuery.ListSchemaObjects(String after) -> ready(reader.schemaObjectsAfter(after));
+          secondLayouts(TableSummaryBuilder.pageAfter(tables.withSecondLayouts(), after));
+      case CatalogQuery.ListSchemaObjects(String after) ->
+          ready(NamespaceReader.pageOf(reader.definitionsAfter(after)));
       case CatalogQuery.ResolveNames resolve -> ready(reader.resolve(resolve));
       case CatalogQuery.SumTableBytes() ->
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
@@ -407,16 +413,17 @@ public final class CatalogState {
       case CatalogQuery.ListUsers() -> ready(accessControl.users());
       case CatalogQuery.ListGrants() -> ready(reader.grants());
       case CatalogQuery.ListGrantsAfter(Optional<TableGrant> after) ->
-          ready(reader.grantsAfter(after));
+          ready(NamespaceReader.pageOf(reader.grants(), after));
       case CatalogQuery.ReadVisibility(UserIdentity user) -> ready(reader.visibilityFor(user));
+      case CatalogQuery.OpenListingSnapshot(UserIdentity user) ->
+          ready(snapshots.add(snapshot(names, user)));
+      case CatalogQuery.CloseListingSnapshot(long id) -> ready(snapshots.remove(id));
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->
           ready(new TransactionCommitter(workspaces.namespaceOf(writer)).writtenHolders());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.FindFragmentedTables(int limit) ->
-          inTurn(
-              compactionSearch,
-              () -> fragmentedTables(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE)));
+          inTurn(compactionSearch, () -> fragmentedTables(pageSize(limit)));
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           inTurn(growthSearch, () -> overgrownTables(only));
       case CatalogQuery.FindRepairs(int limit, List<CopyRoute> failedRoutes) ->
@@ -441,22 +448,36 @@ public final class CatalogState {
             required.hiddenBounds());
   }
 
-  private List<TableVersionSet> withSecondLayoutsAfter(String after) {
-    return MetadataSize.firstPage(
-        tables.withSecondLayouts().stream().filter(set -> tableOf(set).name().compareTo(after) > 0),
-        set -> MetadataSize.of(tableOf(set)));
+  private ListingSnapshot snapshot(Namespace names, UserIdentity user) {
+    NamespaceReader reader = new NamespaceReader(names);
+    Comparator<String> byName = Comparator.naturalOrder();
+    return new ListingSnapshot(
+        reader.visibilityFor(user),
+        names
+            .tableKeysAfter("")
+            .collect(toImmutableSortedMap(byName, StorageKeys::nameOf, this::ownedTable)),
+        List.copyOf(tables.withSecondLayouts()),
+        reader
+            .definitionsAfter("")
+            .collect(
+                toImmutableSortedMap(byName, NamespaceReader.OwnedDefinition::name, each -> each)),
+        accessControl.users(),
+        reader.grants(),
+        accessControl.locations().usableBy(accessControl.requireUser(user)),
+        nodes.topology());
   }
 
-  private static Table tableOf(TableVersionSet set) {
-    return set.current().orElseThrow().table();
+  private TableSummaryBuilder.OwnedTable ownedTable(String key) {
+    return new TableSummaryBuilder.OwnedTable(tables.versionsOf(key), accessControl.ownerOf(key));
+  }
+
+  static int pageSize(int limit) {
+    return Math.clamp(limit, 0, CatalogQuery.MAX_PAGE);
   }
 
   private Supplier<List<SecondLayoutSummary>> secondLayouts(List<TableVersionSet> found) {
     ClusterTopology topology = nodes.topology();
-    return () ->
-        found.stream()
-            .flatMap(each -> TableSummaryBuilder.secondLayouts(each, topology).stream())
-            .toList();
+    return () -> TableSummaryBuilder.secondLayouts(found, topology);
   }
 
   private Supplier<Optional<TableManifest>> manifest(String name) {
@@ -497,26 +518,18 @@ public final class CatalogState {
         .toList();
   }
 
-  private Supplier<List<TableSummary>> summaries(Stream<String> allKeys, int limit) {
-    List<String> keys = allKeys.limit(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE)).toList();
-    List<TableVersionSet> page = keys.stream().map(tables::versionsOf).toList();
+  private Supplier<List<PartitionSummary>> partitions(String key) {
+    TableVersionSet versionSet = tables.versionsOf(key);
     ClusterTopology topology = nodes.topology();
-    List<String> owners = keys.stream().map(accessControl::ownerOf).toList();
-    return () ->
-        MetadataSize.firstPage(
-            IntStream.range(0, page.size())
-                .mapToObj(i -> TableSummaryBuilder.table(page.get(i), owners.get(i), topology)),
-            summary -> MetadataSize.of(summary.table()));
+    return () -> TableSummaryBuilder.partitions(versionSet, topology);
   }
 
-  private Supplier<List<PartitionSummary>> partitions(String name) {
-    Supplier<Optional<TableManifest>> manifest = manifest(name);
-    ClusterTopology topology = nodes.topology();
-    return () ->
-        manifest
-            .get()
-            .map(found -> TableSummaryBuilder.partitions(found, topology))
-            .orElse(List.of());
+  private Supplier<?> prepareFromSnapshot(SnapshotQuery<?> request) {
+    ListingSnapshot snapshot = snapshots.get(request.snapshot());
+    Supplier<?> answer = () -> snapshot.answer(request.query());
+    return request.query() instanceof CatalogQuery.ListPartitions
+        ? inTurn(partitionListing, () -> answer)
+        : answer;
   }
 
   private Supplier<List<Layout>> alike(Layout layout, UserIdentity reader) {

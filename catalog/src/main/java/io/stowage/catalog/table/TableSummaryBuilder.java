@@ -8,18 +8,49 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Builds the rows of {@code system.tables}, {@code system.layouts} and {@code system.partitions}.
  */
 public final class TableSummaryBuilder {
+  public record OwnedTable(TableVersionSet versions, String owner) {}
+
   private TableSummaryBuilder() {}
+
+  /** Takes the tables at once, and leaves the long work on their files for later. */
+  public static Supplier<List<TableSummary>> page(
+      Stream<OwnedTable> tables, ClusterTopology topology) {
+    List<OwnedTable> first = tables.toList();
+    return () ->
+        MetadataSize.firstPage(
+            first.stream().map(each -> table(each.versions(), each.owner(), topology)),
+            summary -> MetadataSize.of(summary.table()));
+  }
+
+  /** The next few of these tables, which are in the order of their names. */
+  public static List<TableVersionSet> pageAfter(List<TableVersionSet> tables, String after) {
+    return MetadataSize.firstPage(
+        tables.stream().filter(set -> tableOf(set).name().compareTo(after) > 0),
+        set -> MetadataSize.of(tableOf(set)));
+  }
+
+  private static Table tableOf(TableVersionSet set) {
+    return set.current().orElseThrow().table();
+  }
+
+  public static List<SecondLayoutSummary> secondLayouts(
+      List<TableVersionSet> tables, ClusterTopology topology) {
+    return tables.stream().flatMap(each -> secondLayouts(each, topology).stream()).toList();
+  }
 
   public static TableSummary table(
       TableVersionSet versionSet, String owner, ClusterTopology topology) {
@@ -71,6 +102,14 @@ public final class TableSummaryBuilder {
   }
 
   public static List<PartitionSummary> partitions(
+      TableVersionSet versionSet, ClusterTopology topology) {
+    return versionSet
+        .current()
+        .map(version -> partitions(versionSet.manifest(version), topology))
+        .orElse(List.of());
+  }
+
+  private static List<PartitionSummary> partitions(
       TableManifest manifest, ClusterTopology topology) {
     TablePartitioning partitioning = manifest.table().layout().partitioning();
     Map<Integer, List<DataFile>> byPartition =

@@ -8,6 +8,7 @@ import com.google.protobuf.UnknownFieldSet;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.SessionQuery;
+import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.protocol.wire.ModelProto;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -29,10 +30,14 @@ class CatalogCodecTest {
       assertThat(CatalogRequestCodec.decode(bytes)).isEqualTo(request);
       assertThat(new String(bytes, StandardCharsets.ISO_8859_1))
           .doesNotContain(request.getClass().getSimpleName());
+      CatalogRequest<?> asked =
+          switch (request) {
+            case SessionQuery<?> scoped -> scoped.query();
+            case SnapshotQuery<?> earlier -> earlier.query();
+            default -> request;
+          };
       var replyType =
-          TypeToken.of(
-                  (request instanceof SessionQuery<?> scoped ? scoped.query() : request).getClass())
-              .resolveType(CatalogRequest.class.getTypeParameters()[0]);
+          TypeToken.of(asked.getClass()).resolveType(CatalogRequest.class.getTypeParameters()[0]);
       for (Object reply : samples.of(replyType)) {
         assertThat(
                 CatalogRequestCodec.decodeReply(

@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
@@ -242,14 +243,17 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         SystemTableReadLimiter.Reader reader =
             context.largeReads().newReader(jobSettings.user().name())) {
       cancellation.during(ticket::await);
+      int version = context.clusterView().topology().clusterVersion();
+      UserIdentity user = jobSettings.user();
       return cancellation.polled(
           () ->
-              work.apply(
-                  new CatalogDatabaseListing(
-                      context.catalogFor(jobSettings),
-                      context.clusterView().topology().clusterVersion(),
-                      jobSettings.user(),
-                      reader::hold)));
+              SnapshotCatalog.read(
+                  context.catalogFor(jobSettings),
+                  version,
+                  user,
+                  catalog ->
+                      work.apply(
+                          new CatalogDatabaseListing(catalog, version, user, reader::hold))));
     }
   }
 

@@ -5,6 +5,7 @@ import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.List;
@@ -34,6 +35,7 @@ public record WorkerConfirmedCatalog(Catalog catalog, ClusterView view) implemen
 
   private static boolean concernsTables(CatalogRequest<?> request) {
     return request instanceof JobCatalogCommand.Submit
+        || (request instanceof SnapshotQuery<?> listing && concernsTables(listing.query()))
         || request instanceof CatalogQuery.ListTables
         || request instanceof CatalogQuery.ListPartitions
         || request instanceof JobCatalogCommand.RunAccessCommand

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -139,11 +140,17 @@ public final class StatementPlanner {
             statement,
             PlanningClock.untimed(
                 () ->
-                    SystemTableScanInliner.inline(
-                        bound,
-                        new SystemTableSources(catalog, workload, snapshot.cluster(), activity),
+                    SnapshotCatalog.read(
+                        catalog,
+                        snapshot.topology().clusterVersion(),
                         snapshot.user(),
-                        reader)));
+                        frozen ->
+                            SystemTableScanInliner.inline(
+                                bound,
+                                new SystemTableSources(
+                                    frozen, workload, snapshot.cluster(), activity),
+                                snapshot.user(),
+                                reader))));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
   }
 

@@ -122,7 +122,7 @@ final class ClusterSystemTables {
   }
 
   /** Lists one table, from just before its name. */
-  private static Stream<TableSummary> summary(Catalog catalog, String name) {
+  static Stream<TableSummary> summary(Catalog catalog, String name) {
     int last = name.length() - 1;
     String before =
         last < 0

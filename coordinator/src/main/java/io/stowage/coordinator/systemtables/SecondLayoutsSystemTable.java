@@ -7,10 +7,12 @@ import static io.stowage.coordinator.systemtables.SystemTable.truth;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.SecondLayoutSummary;
+import io.stowage.catalog.reply.TableSummary;
 import io.stowage.coordinator.workload.SecondLayoutCostBenefit;
 import io.stowage.coordinator.workload.WorkloadLayoutProfile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.TableLookup;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.LayoutClauseFormatter;
 import java.util.List;
@@ -93,8 +95,17 @@ final class SecondLayoutsSystemTable {
                     summary,
                     workload.account(summary.table(), summary.layout().name()),
                     summary.tables().allMatch(visibility::seesBoundsOf),
-                    summary.layout().isJoin()
-                        && summary.isStaleJoin(
-                            catalog.tables(summary.tables().distinct().toList()))));
+                    summary.layout().isJoin() && summary.isStaleJoin(tablesOf(summary, catalog))));
+  }
+
+  /** As they are listed, so that they are of the same moment as the layout. */
+  private static TableLookup tablesOf(SecondLayoutSummary layout, Catalog catalog) {
+    return TableLookup.of(
+        layout
+            .tables()
+            .distinct()
+            .flatMap(name -> ClusterSystemTables.summary(catalog, name))
+            .map(TableSummary::table)
+            .toList());
   }
 }

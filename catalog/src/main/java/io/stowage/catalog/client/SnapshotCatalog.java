@@ -1,0 +1,86 @@
+package io.stowage.catalog.client;
+
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.SnapshotQuery;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/**
+ * Answers every listing of one statement as of one moment, that of its first. Otherwise a table
+ * that is renamed between two pages, or between the lists of rights and of tables, would be listed
+ * twice or not at all. Changes never make a reader start again; only a lost snapshot does. For one
+ * thread.
+ */
+public final class SnapshotCatalog implements Catalog {
+  private static final int MOST_ATTEMPTS = 10;
+
+  private final Catalog catalog;
+  private final UserIdentity user;
+  private OptionalLong snapshot = OptionalLong.empty();
+  private boolean failed;
+  private boolean lost;
+
+  private SnapshotCatalog(Catalog catalog, UserIdentity user) {
+    this.catalog = catalog;
+    this.user = user;
+  }
+
+  /** Does work that only reads, perhaps more than once. Its result must not read any later. */
+  public static <T> T read(
+      Catalog catalog, int clusterVersion, UserIdentity user, Function<Catalog, T> work) {
+    if (clusterVersion < SoftwareRelease.LISTING_SNAPSHOTS_VERSION) {
+      return work.apply(catalog);
+    }
+    for (int attempt = 1; ; attempt++) {
+      var frozen = new SnapshotCatalog(catalog, user);
+      try {
+        return work.apply(frozen);
+      } catch (StowageException e) {
+        if (!frozen.lost || attempt == MOST_ATTEMPTS) {
+          throw e;
+        }
+      } finally {
+        frozen.close();
+      }
+    }
+  }
+
+  @Override
+  public <R> R call(CatalogRequest<R> request) {
+    if (!(request instanceof CatalogQuery<R> query && SnapshotQuery.covers(query))) {
+      return catalog.call(request);
+    }
+    long id = snapshot.orElseGet(() -> catalog.call(new CatalogQuery.OpenListingSnapshot(user)));
+    snapshot = OptionalLong.of(id);
+    try {
+      return catalog.call(new SnapshotQuery<>(id, query));
+    } catch (StowageException e) {
+      lost = e.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+      failed = true;
+      throw e;
+    }
+  }
+
+  @Override
+  public List<CatalogMember> members() {
+    return catalog.members();
+  }
+
+  /** After a call that may have gone unanswered, it is not worth waiting as long again. */
+  private void close() {
+    if (failed) {
+      return;
+    }
+    try {
+      snapshot.ifPresent(id -> catalog.call(new CatalogQuery.CloseListingSnapshot(id)));
+    } catch (StowageException _) {
+      // The member forgets it by itself.
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.SystemTableVisibility;
+import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.access.UsableLocation;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.table.TableSummaryBuilder;
+import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+
+/**
+ * All that system tables list for one session and its user, as it was at one moment. It shares the
+ * state's immutable values, and copies only the lists of them.
+ *
+ * @param tables by name
+ */
+record ListingSnapshot(
+    SystemTableVisibility visibility,
+    NavigableMap<String, TableSummaryBuilder.OwnedTable> tables,
+    List<TableVersionSet> withSecondLayouts,
+    NavigableMap<String, NamespaceReader.OwnedDefinition> definitions,
+    List<CatalogUser> users,
+    List<TableGrant> grants,
+    List<UsableLocation> locations,
+    ClusterTopology topology) {
+  Object answer(CatalogQuery<?> query) {
+    return switch (query) {
+      case CatalogQuery.ListTables(String after, int limit) ->
+          TableSummaryBuilder.page(
+                  tables.tailMap(after, false).values().stream()
+                      .limit(CatalogState.pageSize(limit)),
+                  topology)
+              .get();
+      case CatalogQuery.ListPartitions(String name) ->
+          Optional.ofNullable(tables.get(name))
+              .map(table -> TableSummaryBuilder.partitions(table.versions(), topology))
+              .orElse(List.of());
+      case CatalogQuery.ListSecondLayoutsAfter(String after) ->
+          TableSummaryBuilder.secondLayouts(
+              TableSummaryBuilder.pageAfter(withSecondLayouts, after), topology);
+      case CatalogQuery.ListSchemaObjects(String after) ->
+          NamespaceReader.pageOf(definitions.tailMap(after, false).values().stream());
+      case CatalogQuery.ListUsers() -> users;
+      case CatalogQuery.ListGrantsAfter(Optional<TableGrant> after) ->
+          NamespaceReader.pageOf(grants, after);
+      case CatalogQuery.ListLocations(UserIdentity user) when isOf(user) -> locations;
+      case CatalogQuery.ReadVisibility(UserIdentity user) when isOf(user) -> visibility;
+      default ->
+          throw new StowageException(
+              SqlState.PROTOCOL_VIOLATION,
+              "this snapshot cannot answer " + query.getClass().getSimpleName());
+    };
+  }
+
+  private boolean isOf(UserIdentity user) {
+    return visibility.user().principal().equals(user);
+  }
+}

@@ -1,0 +1,101 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.SnapshotQuery;
+import io.stowage.model.access.BuiltInUsers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query of system tables sees one state of the catalog, however often that changes. */
+class ListingSnapshotTest extends InMemoryClusterTestBase {
+  private static final String BOTH =
+      "SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema LIKE 's_%' AND table_schema <> 'system' ORDER BY 2";
+
+  private SessionTestClient other;
+
+  @BeforeEach
+  void makeSchema() {
+    other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED).connect(BuiltInUsers.ADMIN);
+    other.run(
+        "CREATE SCHEMA s1000; CREATE TABLE s1000.t AS SELECT 1 AS k; CREATE VIEW s1000.v AS SELECT * FROM s1000.t");
+    client = cluster.first().connect(BuiltInUsers.ADMIN);
+    other.run("GRANT SELECT ON s1000.t TO ann; GRANT SELECT ON s1000.v TO ann");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        BOTH,
+        "SELECT n.nspname, c.relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relname IN ('t', 'v') ORDER BY 2",
+        "SELECT table_schema, table_name FROM information_schema.table_privileges WHERE grantee = 'ann' AND table_name IN ('t', 'v') ORDER BY 2",
+        "SELECT s.name, i.table_name FROM system.schemas s JOIN information_schema.tables i ON i.table_schema = s.name ORDER BY 2",
+        "SELECT name FROM system.tables UNION ALL SELECT name FROM system.views ORDER BY 1",
+        "SELECT table_name FROM system.grants WHERE grantee = 'ann' ORDER BY 1",
+        "SELECT table_name FROM system.partitions WHERE row_count = 1 UNION ALL SELECT view_name FROM system.view_inputs ORDER BY 1"
+      })
+  void aSchemaThatIsRenamedAfterEveryRequestIsSeenUnderOneName(String query) {
+    for (String user : List.of(BuiltInUsers.ADMIN, "ann")) {
+      SessionTestClient reader = cluster.first().connect(user);
+      AtomicInteger number = new AtomicInteger(1000);
+      cluster.first().interceptor =
+          (_, call) -> {
+            Object reply = call.get();
+            if (number.get() < 1100) {
+              other.run(
+                  "ALTER SCHEMA s%d RENAME TO s%d"
+                      .formatted(number.get(), number.incrementAndGet()));
+            }
+            return reply;
+          };
+      String rows = reader.run(query);
+      cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+      assertThat(rows).matches("(s\\d+).t\n\\1.v");
+      assertThat(number.get()).as("it did not wait for the changes to end").isLessThan(1100);
+      other.run("ALTER SCHEMA s%d RENAME TO s1000".formatted(number.get()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        BOTH,
+        "SELECT name FROM system.tables UNION ALL SELECT name FROM system.views ORDER BY 1"
+      })
+  void aReaderStartsAgainIfTheLeaderHasLostItsSnapshot(String query) {
+    AtomicInteger reads = new AtomicInteger();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof SnapshotQuery<?> read && reads.incrementAndGet() == 3) {
+            cluster.first().call(new CatalogQuery.CloseListingSnapshot(read.snapshot()));
+            other.run("ALTER SCHEMA s1000 RENAME TO s2000");
+          }
+          return call.get();
+        };
+    assertThat(client.run(query)).matches("s2000.t\ns2000.v");
+  }
+
+  @Test
+  void aTransactionSeesItsOwnChangesAndClosesItsSnapshot() {
+    List<Long> opened = new ArrayList<>();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof SnapshotQuery<?> read) {
+            opened.add(read.snapshot());
+          }
+          return call.get();
+        };
+    client.run("BEGIN; ALTER TABLE s1000.t RENAME TO u");
+    assertThat(client.run(BOTH)).isEqualTo("s1000|u\ns1000|v");
+    assertThat(other.run(BOTH)).isEqualTo("s1000|t\ns1000|v");
+    assertThat(cluster.first().call(new CatalogQuery.CloseListingSnapshot(opened.getLast())))
+        .isFalse();
+  }
+}

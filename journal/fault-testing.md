@@ -141,7 +141,20 @@ and two for the clients; otherwise all share eight. [The changes](admission.md#w
 | Commit accepts an attempt that was taken over | nothing confirmed is lost | 1 of 1,624 checks |
 
 The last two are races, and are caught narrowly. The missing fence was **missed** at first: with overlapping faults both
-coordinators were usually paused together, and 16 pauses led to only two takeovers. It is now run with one pause at a time.
+coordinators were usually paused together, and 16 pauses led to only two takeovers. It was then run with one pause at a time.
+
+**At be4e31f9 both races were missed.** With the fence taken out, `bench faults --kinds pause` kept every promise. A coordinator that wakes now calls the holders of its files before its Commit, and probably
+stops there, so only a pause within the Commit itself could show the bug. Without the verification in Begin, `bench faults --faults 0` failed, but by HONEST_ERRORS and NO_FALLBACK, and gave no wrong answer.
+The plan checker sees most stale plans again in the pinned tables, and the job then falls back.
+
+Neither run was changed or repeated. The two patches are the same, and now name `scripts/late-requests`, which makes each race happen on real processes and still demands a wrong result:
+
+| Bug | How the request is held | With the bug |
+|---|---|---|
+| Begin does not verify layouts | Three planned jobs wait for memory behind an endless one. Meanwhile one table is hashed on another key, one gets a duplicate, and one is replaced with its columns in another order. | The third job's `max(v)` is 49,999 and not 100,000. The other two fall back. |
+| Commit accepts an attempt that was taken over | The catalog is paused until the coordinator's stacks show it in its Commit. Then that is paused, and the catalog is killed and started. The coordinator wakes once another has finished the job. | An INSERT's 100,000 rows are there twice. |
+
+Each caught its bug in both runs of its final form, one of them by `scripts/planted-bugs`, and held in three of three without the bug. So `bench faults` is now shown to fail only by the first bug of the three.
 
 ## Where the test was wrong
 - It took the file in which a worker remembers its catalog's origin for garbage. That one file is now left out; every other byte counts.

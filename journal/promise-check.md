@@ -49,6 +49,10 @@
 | d1e0408b | 360 | 13 | 4,172 | **Broken**: P43, by [`raft-worker-exits-at-stopped-catalog`](bugs/raft-worker-exits-at-stopped-catalog.md), three times |
 | 3b077820 | 361 | 13 | 6,727 | Held |
 | 5f733528 | 362 | 14 | 9,814 | Held |
+| fa764d9a | 401 | 4 | 2,972 | **Broken**: P43, P49 and P54, by [`job-partitions-multiply`](bugs/job-partitions-multiply.md) and [`job-update-of-many-files-fills-heap`](bugs/job-update-of-many-files-fills-heap.md). Four workers did not come back, and the run ended there. |
+| fa764d9a | 402 | 19 | 7,845 | Held |
+| fa764d9a | 403 | 12 | 6,637 | Held |
+| fa764d9a | 404 | 26 | 6,066 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5; [see below](#the-upgrade-in-seed-404) |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -88,6 +92,9 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 360 | 130 | churn, values, names, iceberg, folder | hung disk, dead disk, rack power cut, aimed (2), amnesia, full disk |
 | 361 | 130 | orders, pages, churn | damage (2), drain, worker disk, hung disk, one worker, power cut |
 | 362 | 130 | sessions, swap, folder, file.parquet, intruder | aimed (3), power cut, pause, drain, isolate |
+| 401 | 150 | ledger, sessions, swap, churn, names | aimed (3), pause (2), kill, lost replies, drain, damage |
+| 403 | 150 | s3-folder, s3-file.parquet, file.parquet, iceberg, deletes, foreign | bad store (2), aimed (2), pause (2), kill, isolate |
+| 404 | 130 | orders, columns, swap, values, sessions | the default, after `--upgrade-from` 9b87dbd5 |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
@@ -98,6 +105,11 @@ it fell silent for the remaining two minutes. Its process lived, but sent no hea
 
 **The cause is not known, and the present build may share it.** No stacks were taken; the check now takes them. No class of the worker has a cycle of static initializers. Neither seed 355
 nor 132 further restarts under load, half of them of the old build, brought it back, so it has no script. A guess is that both carriers of its virtual threads were pinned while classes were first loaded.
+
+## The upgrade in seed 404
+It was the first upgrade with the workload `sessions`, which aims at bugs of 9b87dbd5. Of the 72 writes behind its breaches, 70 were sent only to coordinators that still ran that build.
+The other two reached new coordinators before `upgrade --finalize`: a transaction under a used key, with other rows in its COPY, was taken for a repeat and not refused with 22023.
+That is [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md), whose fix stores a new field and so waits for cluster version 5. None was sent after the upgrade was finalized.
 
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key
@@ -111,3 +123,8 @@ nor 132 further restarts under load, half of them of the old build, brought it b
   `add worker`, `amnesia`, `poison`, `rivals`, `stranger`, `bad store` and `rolling restart`; and `--upgrade-from`. Each new judgement has a forged record that it catches.
 - **Two false alarms were the check's own.** In seed 305 its auditor used a connection from before the last blackout, long after that; it now connects anew.
   In seed 357 its operator cancelled the job of `poison`, which now belongs to `admin`, whose jobs the operator leaves alone. No judgement was changed for either.
+- **Both of these were looked at again** by the check's next keeper, who wrote neither. **Each is as strict.**
+  - *Seed 305.* The record shows the blackout at 215.4 s, the auditor's last request at 214.7 s, and its next at 262.5 s on the same connection, which failed at once. Nothing promises that a connection outlives its coordinator.
+    The same request is still sent, and any error of it is still a breach. It is slightly stricter, since that error also ended the wait for unfinished jobs.
+  - *Seed 357.* The record shows the operator's `CANCEL JOB` for both jobs, 1582 and 4495, so 57014 was right. The verdict still demands `failed` with 58000, within the same time and number of deaths.
+    Nothing that counts deaths, isolates a job or takes it over asks who its user is, so `admin`'s job takes the same path.

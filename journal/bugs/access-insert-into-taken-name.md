@@ -6,11 +6,9 @@
 
 **Cause.** The CREATE succeeded, so its sender took the table for his own.
 
-**Fix.** [The CREATE fails](access-taken-name-still-replaced.md), with 42501 and not with 42P07, which scripts often ignore.
+**Fix.** [A superuser's CREATE fails](access-teamwork-refused.md), with 42501 and not with 42P07, which scripts often ignore. An ordinary user's does not: he can insert only if the table was shared with him,
+and [that cannot be told from teamwork](access-shared-name-taken-first.md). Nor is a plain INSERT refused, whose sender writes to a table that he found.
 
-A plain INSERT is not refused. Its sender did not create the table and has not been told that he did: each form of CREATE either gives him a table of his own, of a superuser
-or with a confirmed owner, or fails. Nobody else can then drop or rename that table, but for the owner of its schema. So he writes to a table that he found, which is how users share tables, and what PostgreSQL does.
+**Test.** `TakenNamesTest.aSuperusersCreateGivesHerNoClosedRowsUntilHerNameIsConfirmed`.
 
-**Test.** `TakenNamesTest.noCreateSettlesForWhatSheMadeUntilASuperuserConfirmsIt`.
-
-**Cost.** PostgreSQL only gives a notice here. Users who share a table or a schema that one of them made, and all send IF NOT EXISTS, need a superuser to confirm its owner once.
+**Cost.** PostgreSQL only gives a notice here. A superuser who means her table confirms its owner once.

@@ -6,8 +6,9 @@
 
 **Cause.** The first table of a name won, whoever had made it.
 
-**Fix.** A name without a schema fails with 42501 if the path has it twice, and the first is [claimed](access-taken-name-still-replaced.md) by another user, in public or in a schema that is claimed too.
+**Fix.** A name without a schema fails with 42501 if the path has it twice, and the first is in public and [claimed](access-taken-name-still-replaced.md) by another user, who does not own the second.
+A schema that did not exist yet [cannot be told from a shared one](access-shared-name-taken-first.md).
 
 **Test.** `TakenNamesTest.herTableDoesNotHideOneThatComesLaterInTheSearchPath`.
 
-**Cost.** PostgreSQL takes the first, and since version 15 keeps users from making it. Who means the other user's table writes its schema, or has a superuser confirm the owner of the table or of its schema.
+**Cost.** PostgreSQL takes the first, and since version 15 keeps users from making it. Who means the other user's table writes its schema, or has a superuser confirm the owner of the table.

@@ -136,9 +136,8 @@ public final class AccessControl {
   }
 
   /**
-   * The other user who took this name, if there is one. CREATE with IF NOT EXISTS or OR REPLACE
-   * never settles for her object: its sender goes on as if he had made it, and what he then puts
-   * into it would be hers. A superuser's object will do, since she may read everything anyway.
+   * The other ordinary user who took this name, if there is one. She reads what is put into her
+   * table, also by somebody who believes that he has just created it.
    */
   public Optional<String> claimantAgainst(String user, String key) {
     return Optional.of(ownership(key))
@@ -147,11 +146,11 @@ public final class AccessControl {
         .filter(owner -> !owner.equals(user) && !isSuperuser(owner));
   }
 
-  public static StowageException claimed(ObjectKind kind, String name, String claimant) {
+  public static StowageException claimed(String table, String claimant) {
     return new StowageException(
         SqlState.INSUFFICIENT_PRIVILEGE,
-        "%s belongs to \"%s\", who took that name first; choose another name or, if it is the one that you mean, have a superuser confirm it with ALTER %s ... OWNER TO %s"
-            .formatted(kind.describe(name), claimant, kind.name(), SqlIdentifiers.quote(claimant)));
+        "table \"%s\" belongs to \"%s\", who took that name first and could get rows that are closed to her; choose another name or, if it is the table that you mean, confirm that with ALTER TABLE ... OWNER TO %s"
+            .formatted(table, claimant, SqlIdentifiers.quote(claimant)));
   }
 
   /** Notes that a user has given an object its name. */
@@ -161,7 +160,7 @@ public final class AccessControl {
     }
   }
 
-  private boolean isSuperuser(String name) {
+  public boolean isSuperuser(String name) {
     return find(name).filter(CatalogUser::superuser).isPresent();
   }
 

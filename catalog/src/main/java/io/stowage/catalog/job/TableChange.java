@@ -31,7 +31,7 @@ public sealed interface TableChange {
   default TableChange withFiles(List<DataFile> files) {
     return switch (this) {
       case Create(TableContents contents) -> new Create(contents.withFiles(files));
-      case Replace(TableContents contents) -> new Replace(contents.withFiles(files));
+      case Replace old -> new Replace(old.contents().withFiles(files), old.entitledOwner());
       case Append old ->
           new Append(old.layoutVersion(), old.layout(), old.uniqueKeys(), old.statistics(), files);
       case Rewrite old ->
@@ -56,7 +56,7 @@ public sealed interface TableChange {
   default Optional<Layout> targetLayout() {
     return switch (this) {
       case Create(TableContents contents) -> Optional.of(contents.layout());
-      case Replace(TableContents contents) -> Optional.of(contents.layout());
+      case Replace replace -> Optional.of(replace.contents().layout());
       case Append append -> Optional.of(append.layout());
       case Rewrite rewrite -> Optional.of(rewrite.layout());
       case ChangeRows change -> Optional.of(change.added().layout());
@@ -103,8 +103,15 @@ public sealed interface TableChange {
   /**
    * Replaces the target, or creates it. If the attempt read the target, it must not have changed
    * since, because another job's rows would be lost.
+   *
+   * @param entitledOwner another user who has taken the target's name, and may read all that the
+   *     job's query reads
    */
-  record Replace(TableContents contents) implements TableChange {
+  record Replace(TableContents contents, Optional<String> entitledOwner) implements TableChange {
+    public Replace(TableContents contents) {
+      this(contents, Optional.empty());
+    }
+
     @Override
     public List<DataFile> files() {
       return contents.files();

@@ -9,7 +9,7 @@ import java.util.Map;
  * Tables and views from one state of the catalog; those asked for that do not exist are left out.
  *
  * @param closed the inputs of the views that the user may read only through them
- * @param claimants the other ordinary users who took the names that were asked for, by name
+ * @param claimants for a superuser, the ordinary users who took the names that were asked for
  * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
  *     to know
  */

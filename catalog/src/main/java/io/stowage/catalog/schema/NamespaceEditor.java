@@ -44,8 +44,8 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     boolean isNew = !names.kindOf(table).equals(Optional.of(ObjectKind.TABLE));
     if (isNew) {
       requireFreeName(table);
-    } else if (change instanceof TableChange.Replace) {
-      requireUnclaimed(table, user.name());
+    } else if (change instanceof TableChange.Replace replace) {
+      requireUnclaimed(table, replace.entitledOwner());
     }
     Optional<ColumnChangePropagation> columns =
         change instanceof TableChange.AlterFields alter
@@ -140,12 +140,12 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     }
   }
 
-  /** Throws if anybody but the {@code expected} owner has taken the name of this object. */
-  void requireUnclaimed(String name, String expected) {
+  /** Throws if the name was taken by a user whom the job's planner has not found entitled. */
+  private void requireUnclaimed(String table, Optional<String> entitled) {
     Optional<String> claimant =
-        names.objects().accessControl().claimantAgainst(expected, names.keyOf(name));
-    if (claimant.isPresent()) {
-      throw AccessControl.claimed(names.kindOf(name).orElseThrow(), name, claimant.get());
+        names.objects().accessControl().claimantAgainst(user.name(), names.keyOf(table));
+    if (claimant.isPresent() && !claimant.equals(entitled)) {
+      throw AccessControl.claimed(table, claimant.get());
     }
   }
 

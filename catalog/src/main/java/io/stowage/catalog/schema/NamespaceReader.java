@@ -42,7 +42,8 @@ public record NamespaceReader(Namespace names) {
    * The keys of the tables that a statement needs, and the views that it needs.
    *
    * @param closed the inputs of those views that the user may not read directly
-   * @param claimants who else has taken the names that the statement uses
+   * @param claimants for a superuser, who has taken the names that the statement uses. Anybody else
+   *     can write to another user's table only if it was shared with him.
    * @param hiddenBounds the tables whose range bounds the user may not know although she may use
    *     them
    */
@@ -86,6 +87,7 @@ public record NamespaceReader(Namespace names) {
     for (RequiredPrivilege need : needs) {
       accessControl()
           .claimantAgainst(user.name(), names.keyOf(need.table()))
+          .filter(_ -> accessControl().isSuperuser(user.name()))
           .ifPresent(claimant -> claimants.put(need.table(), claimant));
     }
     return new RequiredObjects(
@@ -187,8 +189,7 @@ public record NamespaceReader(Namespace names) {
               .filter(schema -> names.kindOf(ObjectNames.of(schema, name)).isPresent())
               .distinct()
               .toList();
-      if (having.size() > 1
-          && mayBePlanted(query.user(), ObjectNames.of(having.getFirst(), name))) {
+      if (mayBePlanted(query.user(), name, having)) {
         schemas.put(name, NameResolution.DISPUTED);
         continue;
       }
@@ -201,14 +202,19 @@ public record NamespaceReader(Namespace names) {
   }
 
   /**
-   * Whether anybody could have made it: another user took its name, and that of its schema unless
-   * that is public.
+   * Whether another user has taken a name in public, where anybody can, ahead of somebody else's
+   * object. Who names another schema in his path means what its users put there.
    */
-  private boolean mayBePlanted(UserIdentity user, String name) {
-    return Stream.concat(Stream.of(name), ObjectNames.requiredSchema(name).stream())
-        .allMatch(
-            object ->
-                accessControl().claimantAgainst(user.name(), names.keyOf(object)).isPresent());
+  private boolean mayBePlanted(UserIdentity user, String name, List<String> schemas) {
+    if (schemas.size() < 2 || !schemas.getFirst().equals(ObjectNames.PUBLIC_SCHEMA)) {
+      return false;
+    }
+    List<String> keys =
+        schemas.stream().map(schema -> names.keyOf(ObjectNames.of(schema, name))).toList();
+    return accessControl()
+        .claimantAgainst(user.name(), keys.getFirst())
+        .filter(claimant -> !claimant.equals(accessControl().ownerOf(keys.get(1))))
+        .isPresent();
   }
 
   public record OwnedDefinition(ObjectDefinition definition, String owner) {

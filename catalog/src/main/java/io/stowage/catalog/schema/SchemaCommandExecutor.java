@@ -48,16 +48,15 @@ public final class SchemaCommandExecutor {
   private void createSchema(SchemaCommand.CreateSchema create) {
     String name = create.name();
     boolean isPublic = ObjectNames.schemaOf(name).equals(ObjectNames.PUBLIC_SCHEMA);
-    String owner = create.owner().orElse(actor.name());
     if (isPublic || names.kindOf(name).isPresent()) {
       if (create.ifNotExists()) {
-        editor.requireUnclaimed(name, owner);
         return;
       }
       throw new StowageException(
           SqlState.DUPLICATE_SCHEMA, ObjectKind.SCHEMA.describe(name) + " already exists");
     }
     objects.accessControl().requireRightToName(actor.principal(), name);
+    String owner = create.owner().orElse(actor.name());
     if (!owner.equals(actor.name()) && !actor.superuser()) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -71,7 +70,6 @@ public final class SchemaCommandExecutor {
     String key = names.keyForChange(name);
     objects.definitions().put(ObjectDefinition.empty(key));
     objects.accessControl().setOwner(key, owner);
-    editor.noteNamed(name);
   }
 
   private void createView(View view, boolean orReplace) {
@@ -79,7 +77,6 @@ public final class SchemaCommandExecutor {
     boolean replaces = orReplace && names.kindOf(name).isPresent();
     if (replaces) {
       requireOwned(name, ObjectKind.VIEW);
-      editor.requireUnclaimed(name, actor.name());
       requireSameFirstColumns(names.view(name).orElseThrow(), view);
       if (editor.withDependents(List.of(name), true).stream().anyMatch(view::reads)) {
         throw new StowageException(

@@ -27,7 +27,7 @@ public final class TableChangeApplier {
         switch (change) {
           case TableChange.Create(TableChange.TableContents contents) ->
               TableManifestBuilder.of(name, contents, version, version);
-          case TableChange.Replace(TableChange.TableContents contents) ->
+          case TableChange.Replace(TableChange.TableContents contents, _) ->
               TableManifestBuilder.of(name, contents, version, version);
           case TableChange.Append append ->
               SecondLayoutChanges.afterAppend(

@@ -49,6 +49,7 @@ import java.util.stream.Stream;
  * @param closed the inputs of those views that the user may read only through them
  * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
  *     to know
+ * @param claimed the table that the statement replaces, if another user has taken its name
  */
 public record PlanningSnapshot(
     TableLookup tables,
@@ -58,7 +59,8 @@ public record PlanningSnapshot(
     ExternalTableResolver external,
     List<View> views,
     List<String> closed,
-    List<String> hiddenBounds) {
+    List<String> hiddenBounds,
+    Optional<ClaimedTarget> claimed) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -78,7 +80,7 @@ public record PlanningSnapshot(
     ReadTablesReply read =
         needs.isEmpty() ? ReadTablesReply.NOTHING : catalog.call(new ReadTables(user, needs));
     TableLookup stored = TableLookup.of(read.tables());
-    TableChangeBuilder.rejectClaimedName(statement, read);
+    Optional<ClaimedTarget> claimed = ClaimedTarget.of(statement, read);
     ClusterTopology topology = topologies.apply(read.topologyVersion());
     ExternalTableResolver external = new ExternalTableResolver(catalog, user, topology);
     TableLookup tables =
@@ -101,7 +103,7 @@ public record PlanningSnapshot(
         external,
         read.views(),
         read.closed(),
-        hiddenBounds(read));
+        hiddenBounds(read), claimed);
   }
 
   /** A stored join may be divided at values of its partner, which may be closed. */
@@ -156,7 +158,7 @@ public record PlanningSnapshot(
         external,
         views,
         closed,
-        hiddenBounds);
+        hiddenBounds, claimed);
   }
 
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */

@@ -135,6 +135,7 @@ public final class StatementPlanner {
 
   private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
     LogicalQuery bound = snapshot.binder().bind(statement, request.parameters());
+    snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
     LogicalQuery query =
         targets.placed(
             statement,

@@ -68,18 +68,6 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     }
   }
 
-  /** IF NOT EXISTS commits nothing, so only this can tell it that the name is another user's. */
-  static void rejectClaimedName(SqlStatement statement, ReadTablesReply read) {
-    Optional<String> name =
-        ifExists(statement)
-            .filter(choice -> choice != SqlStatement.IfExists.FAIL)
-            .flatMap(_ -> statement.writes());
-    Optional<String> claimant = name.map(read.claimants()::get);
-    if (claimant.isPresent()) {
-      throw AccessControl.claimed(ObjectKind.TABLE, name.get(), claimant.get());
-    }
-  }
-
   TableChange createEmpty(SqlStatement.CreateTable create) {
     check(create);
     List<Field> fields = snapshot.binder().storable(create.fields());
@@ -203,10 +191,10 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
         : Optional.empty();
   }
 
-  private static TableChange create(
+  private TableChange create(
       SqlStatement.IfExists ifExists, TableChange.TableContents contents) {
     return ifExists == SqlStatement.IfExists.REPLACE
-        ? new TableChange.Replace(contents)
+        ? new TableChange.Replace(contents, snapshot.claimed().map(ClaimedTarget::claimant))
         : new TableChange.Create(contents);
   }
 

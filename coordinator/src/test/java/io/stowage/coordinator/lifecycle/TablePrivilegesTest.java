@@ -101,7 +101,7 @@ class TablePrivilegesTest extends InMemoryClusterTestBase {
   @Test
   void rightsOutliveAReplacementButNotADrop() {
     client.run("GRANT SELECT ON t TO eve");
-    admin.run("ALTER TABLE t OWNER TO ann; CREATE OR REPLACE TABLE t AS SELECT 1 AS k");
+    admin.run("CREATE OR REPLACE TABLE t AS SELECT 1 AS k");
     assertThat(eve.run("SELECT name, owner FROM system.tables")).isEqualTo("t|ann");
     assertThat(eve.run("TABLE system.grants")).isEqualTo("t|eve|SELECT");
 

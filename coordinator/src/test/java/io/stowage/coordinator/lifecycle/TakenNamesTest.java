@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.request.JobCatalogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,40 +29,81 @@ class TakenNamesTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void noCreateSettlesForWhatSheMadeUntilASuperuserConfirmsIt() {
-    admin.run("CREATE TABLE salaries AS SELECT 777 AS amount; GRANT SELECT ON salaries TO ann");
-    eve.run(
-        """
-        CREATE TABLE pay_run (amount INT); GRANT ALL ON pay_run TO PUBLIC;
-        CREATE VIEW top AS SELECT 1 AS amount; CREATE SCHEMA pay""");
-    eve.run("ALTER TABLE pay_run OWNER TO eve");
-    List<String> jobs =
-        List.of(
-            "CREATE OR REPLACE TABLE pay_run AS TABLE salaries",
-            "CREATE OR REPLACE TABLE pay_run AS SELECT 777 AS amount",
-            "CREATE OR REPLACE TABLE pay_run AS SELECT * FROM salaries LIMIT 0",
-            "CREATE OR REPLACE TABLE pay_run AS SELECT length(definition) AS amount FROM pg_views",
-            "CREATE TABLE IF NOT EXISTS pay_run (amount INT); INSERT INTO pay_run TABLE salaries",
-            "CREATE TABLE IF NOT EXISTS pay_run AS TABLE salaries",
-            "CREATE OR REPLACE VIEW top AS SELECT 777 AS amount",
-            "CREATE SCHEMA IF NOT EXISTS pay");
-    for (String job : jobs) {
-      assertThat(List.of(admin.error(job), client.error(job)))
-          .as(job)
-          .allSatisfy(error -> assertThat(error).startsWith("42501").contains("to \"eve\""));
-    }
-    assertThat(admin.error("CREATE TABLE pay_run (k INT)")).startsWith("42P07");
-    assertThat(eve.run("TABLE pay_run")).isEmpty();
-    eve.run("CREATE TABLE IF NOT EXISTS pay_run (k INT); CREATE SCHEMA IF NOT EXISTS pay");
-    admin.run("CREATE SCHEMA IF NOT EXISTS pay AUTHORIZATION eve; INSERT INTO pay_run VALUES (1)");
-
+  void aSuperusersCreateGivesHerNoClosedRowsUntilHerNameIsConfirmed() {
     admin.run(
         """
-        ALTER TABLE pay_run OWNER TO eve; ALTER VIEW top OWNER TO eve;
-        ALTER SCHEMA pay OWNER TO eve""");
+        CREATE TABLE salaries AS SELECT 777 AS amount, 'admin' AS who;
+        CREATE VIEW mine AS SELECT amount FROM salaries WHERE who = current_user;
+        CREATE VIEW texts AS SELECT sql_text FROM system.jobs; GRANT SELECT ON mine, texts TO eve""");
+    eve.run("CREATE TABLE pay_run (amount INT); ALTER TABLE pay_run OWNER TO eve");
+    List<String> jobs =
+        List.of(
+            "CREATE OR REPLACE TABLE pay_run AS TABLE mine",
+            "CREATE OR REPLACE TABLE pay_run AS TABLE texts",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT * FROM salaries LIMIT 0",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT * FROM salaries WHERE false",
+            "CREATE OR REPLACE TABLE pay_run AS WITH s AS (TABLE salaries) SELECT 1 FROM s a, s b",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT length(definition) AS amount FROM pg_views",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT (SELECT amount FROM salaries) AS amount",
+            "CREATE OR REPLACE TABLE pay_run AS SELECT count(*) AS n FROM information_schema.views",
+            "CREATE TABLE IF NOT EXISTS pay_run (amount INT); INSERT INTO pay_run TABLE mine",
+            "CREATE TABLE IF NOT EXISTS pay_run AS TABLE salaries");
+    assertThat(jobs)
+        .allSatisfy(
+            job -> assertThat(admin.error(job)).startsWith("42501").contains("to \"eve\""));
+    assertThat(admin.error("CREATE TABLE pay_run (k INT)")).startsWith("42P07");
+    assertThat(eve.run("TABLE pay_run")).isEmpty();
+    admin.run("INSERT INTO pay_run VALUES (1)");
+
+    admin.run("ALTER TABLE pay_run OWNER TO eve");
     jobs.forEach(admin::run);
     assertThat(eve.run("TABLE pay_run")).contains("777");
-    client.run("CREATE TABLE IF NOT EXISTS pay_run (k INT); CREATE SCHEMA IF NOT EXISTS pay");
+  }
+
+  @Test
+  void norDoesSheGainByTakingItWhileTheJobRuns() {
+    admin.run("CREATE TABLE salaries AS SELECT 777 AS amount");
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> eve.run("CREATE TABLE pay_run (k INT)"));
+    assertThat(admin.error("CREATE OR REPLACE TABLE pay_run AS TABLE salaries")).startsWith("42501");
+    assertThat(eve.run("TABLE pay_run")).isEmpty();
+  }
+
+  @Test
+  void usersShareWhatOneOfThemMade() {
+    String setUp = "CREATE SCHEMA IF NOT EXISTS team; CREATE TABLE IF NOT EXISTS team.log (k INT)";
+    eve.run(setUp + "; GRANT ALL ON SCHEMA team TO ann; GRANT ALL ON team.log TO ann");
+    admin.run("CREATE TABLE log (k INT)");
+    client.run(setUp);
+    client.run("SET search_path = team, public");
+    client.run("INSERT INTO log VALUES (1)");
+    assertThat(eve.run("TABLE team.log")).isEqualTo("1");
+
+    eve.run("CREATE TABLE day AS SELECT 2 AS k; CREATE TABLE team.day (k INT)");
+    admin.run("SET search_path = public, team");
+    assertThat(admin.run("TABLE day")).isEqualTo("2");
+  }
+
+  @Test
+  void aSuperuserCanRunHerNightAgain(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("day.csv"), "k\n1\n");
+    admin.run("CREATE LOCATION days '%s'".formatted(folder.toRealPath()));
+    admin.run("GRANT SELECT ON LOCATION days TO eve");
+    admin.run("CREATE TABLE rates AS SELECT 10 AS cents; GRANT SELECT ON rates TO eve");
+    List<String> night =
+        List.of(
+            "CREATE SCHEMA IF NOT EXISTS night",
+            "CREATE OR REPLACE TABLE night.day AS SELECT * FROM read_csv('%s/day.csv')"
+                .formatted(folder.toRealPath()),
+            "CREATE OR REPLACE VIEW priced AS SELECT * FROM night.day, rates",
+            "EXPLAIN ANALYZE CREATE OR REPLACE TABLE total AS SELECT sum(cents) AS cents FROM priced",
+            "BEGIN; CREATE OR REPLACE TABLE total AS SELECT cents + 1 AS cents FROM total; COMMIT");
+    for (SessionTestClient runner : List.of(eve, admin, eve, admin)) {
+      night.forEach(runner::run);
+      assertThat(eve.run("TABLE total")).isEqualTo("11");
+    }
+    assertThat(admin.error("CREATE OR REPLACE TABLE total (k INT)")).startsWith("42501");
   }
 
   @Test
@@ -102,15 +144,12 @@ class TakenNamesTest extends InMemoryClusterTestBase {
 
   @Test
   void herTableDoesNotHideOneThatComesLaterInTheSearchPath() {
-    admin.run("CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT); CREATE TABLE rates (k INT)");
-    eve.run(
-        "CREATE TABLE run (amount INT); CREATE SCHEMA staging; CREATE TABLE staging.rates (k INT)");
-    admin.run("SET search_path = staging, public, pay");
-    assertThat(List.of("INSERT INTO run VALUES (777)", "TABLE rates"))
-        .allSatisfy(sql -> assertThat(admin.error(sql)).startsWith("42501").contains("hides"));
+    admin.run("CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT)");
+    eve.run("CREATE TABLE run (amount INT)");
+    admin.run("SET search_path = public, pay");
+    assertThat(admin.error("INSERT INTO run VALUES (777)")).startsWith("42501").contains("hides");
     admin.run("INSERT INTO pay.run VALUES (777); TABLE public.run");
 
-    admin.run("ALTER SCHEMA staging OWNER TO eve; TABLE rates");
     admin.run("SET search_path = pay, public");
     assertThat(admin.run("TABLE run")).isEqualTo("777");
   }

@@ -13,8 +13,7 @@ No system table shows them, and they divide no other rows. Nor do a reader's fil
 
 **Test.** `HiddenRowsTest.aGrantGivesAwayNoBoundsThatItsTableTookFromAnother`. The table of `boundsTakeUsageOfTheSchemaToo` now samples its own bounds, and the test checks the same.
 
-**Cost.** Other readers of such a table open all its files, and skip only by their statistics. It still joins and groups in place, but in their job no rows are moved to any table's ranges. That holds even
-if they may read the source too. To avoid it, declare the copy's layout. `TableOwnership.bounds_known_to` and `JobPurpose.BORROWING_BOUNDS` need cluster version 5, and two replies have a field `hidden_bounds`.
+**Cost.** Other readers of such a table open all its files, and skip only by their statistics. It still joins and groups in place, but in their job no rows are moved to any table's ranges. To avoid it,
+[let them read the source too](access-grantee-loses-layout.md), or declare the copy's layout. `TableOwnership.bounds_known_to` and `JobPurpose.BORROWING_BOUNDS` need cluster version 5, and two replies have a field `hidden_bounds`.
 
-**What is left.** Tables from before version 5 have no such record until they are replaced. A user who may write to a range table can insert rows of her choice, and see from `system.partitions` or from the number of files
-which of them land together. Her rows must be stored by the bounds, so only a hash layout avoids that.
+**What is left.** Tables from before version 5 have no such record until they are replaced. A user who may write to a range table [can find its bounds](access-writer-probes-bounds.md).

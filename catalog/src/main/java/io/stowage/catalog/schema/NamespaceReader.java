@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.table.TableMetadataStore;
+import java.util.function.Predicate;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -102,7 +104,41 @@ public record NamespaceReader(Namespace names) {
         claimants,
         found.stream()
             .filter(name -> accessControl().hidesBoundsFrom(user.name(), names.keyOf(name)))
+            .filter(name -> !knowsBoundsAnyway(user, names.keyOf(name)))
             .toList());
+  }
+
+  /**
+   * Whether each of a table's range layouts has its bounds from a table that shows them to the user.
+   * One of a third user does not count, since that could be a guess at them.
+   */
+  private boolean knowsBoundsAnyway(UserIdentity user, String key) {
+    AccessControl access = accessControl();
+    TableMetadataStore tables = names.objects().tables();
+    List<String> makers = List.of(access.ownerOf(key), access.keeperOfBounds(key));
+    Predicate<String> shows =
+        source ->
+            access.mayRead(user, source)
+                && !access.hidesBoundsFrom(user.name(), source)
+                && (makers.contains(access.keeperOfBounds(source))
+                    || access.isSuperuser(access.keeperOfBounds(source)));
+    return tables.table(key).stream()
+        .flatMap(Table::rangeLayouts)
+        .flatMap(ranges -> Stream.of(ranges.scheme(), ranges.slices()))
+        .distinct()
+        .allMatch(
+            bounds ->
+                tables.versionSets().keySet().stream()
+                    .filter(
+                        source ->
+                            tables
+                                .table(source)
+                                .flatMap(table -> table.layout().ranges())
+                                .filter(
+                                    own ->
+                                        own.scheme().refines(bounds) || own.slices().refines(bounds))
+                                .isPresent())
+                    .anyMatch(shows));
   }
 
   /** Whether a user's job may pin a table that its plan reads. */

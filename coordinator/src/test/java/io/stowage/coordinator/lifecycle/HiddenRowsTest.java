@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.access.BuiltInUsers;
@@ -242,6 +243,63 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
 
     eve.run("SET broadcast = off; SELECT * FROM part JOIN sliced USING (pin)");
     assertThat(eve.lastJob("shuffled_bytes")).isEqualTo("0");
+  }
+
+  @Test
+  void aReaderOfTheirSourceKeepsTheUseOfBorrowedBounds() {
+    String night = "CREATE OR REPLACE TABLE part AS SELECT * FROM staff WHERE id > 2";
+    String filter = "EXPLAIN SELECT * FROM part WHERE pin > 'x'";
+    client.run(night + "; GRANT SELECT ON part TO eve");
+    // Otherwise she could try out bounds, and see from the plan whether she has guessed them.
+    String guess = client.run("SELECT layout FROM system.tables WHERE name = 'staff'");
+    eve.run("CREATE TABLE guess (pin TEXT) " + guess);
+    assertThat(eve.run(filter)).doesNotContain("pruned");
+
+    client.run("GRANT SELECT ON staff TO eve");
+    assertThat(eve.run(filter)).contains("pruned");
+    eve.run("SET broadcast = off; CREATE TABLE copied AS TABLE part");
+    assertThat(eve.lastJob("shuffled_bytes")).isEqualTo("0");
+
+    admin.run(night);
+    assertThat(List.of(client.run(filter), eve.run(filter))).allMatch(plan -> plan.contains("pruned"));
+  }
+
+  @Test
+  void noOtherWayOfMakingATableHandsOnBounds() {
+    client.run("CREATE VIEW ids AS SELECT id FROM staff; GRANT SELECT ON ids TO eve");
+    String few = "SELECT * FROM staff WHERE id IN (2, 4)";
+    String ranges = "PARTITIONED BY RANGE (pin) PARTITIONS 4";
+    String open = "CREATE TABLE x (id INT, pin TEXT) " + ranges;
+    List<String> leaks = new ArrayList<>();
+    for (String form :
+        List.of(
+            "CREATE TABLE x %s AS %s".formatted(ranges, few),
+            "CREATE TABLE x %s SORTED BY (pin) AS %s".formatted(ranges, few),
+            "CREATE TABLE x SORTED BY (pin) AS " + few,
+            "CREATE TABLE x AS %s ORDER BY pin".formatted(few),
+            "CREATE TABLE x AS SELECT id FROM staff",
+            "CREATE TABLE x AS SELECT id FROM staff ORDER BY pin",
+            "CREATE TABLE x AS %s LIMIT 0".formatted(few),
+            "EXPLAIN ANALYZE CREATE TABLE x AS " + few,
+            open + "; INSERT INTO x " + few,
+            "CREATE TABLE x (id INT, pin TEXT); INSERT INTO x " + few,
+            open + "; MERGE INTO x USING (%s) s ON x.pin = s.pin WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.pin)".formatted(few),
+            "CREATE TABLE y AS %s; ALTER TABLE y RENAME TO x".formatted(few),
+            "CREATE TEMPORARY TABLE y AS %s; CREATE TABLE x AS TABLE y".formatted(few),
+            "CREATE TABLE x AS %s; ALTER TABLE x SET SORTED BY (id)".formatted(few),
+            "CREATE TABLE x AS %s; ALTER TABLE x SET %s".formatted(few, ranges),
+            "CREATE TABLE x AS %s; ALTER TABLE x ADD LAYOUT l (id, pin) SORTED BY (id); ALTER TABLE x SET PARTITIONED BY HASH (id)".formatted(few),
+            "CREATE TABLE x AS %s; TRUNCATE x; ALTER TABLE x ADD COLUMN more INT".formatted(few),
+            "CREATE TABLE x AS %s; CREATE OR REPLACE TABLE x %s AS TABLE x".formatted(few, ranges))) {
+      List.of(form.split("; ")).forEach(client::run);
+      client.run("GRANT SELECT ON x TO eve");
+      eve.run("CREATE OR REPLACE TABLE a AS TABLE x; CREATE OR REPLACE TABLE b AS TABLE ids");
+      if (Stream.of("tables", "layouts", "partitions").anyMatch(table -> eve.run("TABLE system." + table).contains("secret"))) {
+        leaks.add(form);
+      }
+      client.run("DROP TABLE x");
+    }
+    assertThat(leaks).isEmpty();
   }
 
   @Test

@@ -13,5 +13,5 @@ What a process can do [while the whole cluster is down](access-loopback-password
 **Test.** The script, which was replaced: the old one waited until it could take the port, and now never can. The new one tries to, as another account and with every option of a socket, and restarts
 each coordinator. The relay of `access-plain-command-relayed` and `access-tls-command-relayed` now binds the port as the cluster's own account may, so they check the commands as before.
 
-**Cost.** Guarding begins at cluster version 5, since an older coordinator cannot start on a guarded port. A coordinator that was started as the only one guards and is guarded once it has been restarted. Nodes started with
+**Cost.** Guarding begins at cluster version 5, since an older coordinator cannot start on a guarded port. Nodes started with
 `stowage node` do not guard: beyond loopback every login has TLS.

@@ -35,10 +35,13 @@ def reproduce():
     ways = [(), (socket.SO_REUSEADDR,)]
     if os.geteuid() == 0:
         ways += [(socket.SO_REUSEPORT,), (socket.SO_REUSEADDR, socket.SO_REUSEPORT)]
-    with cluster(coordinators=2) as c:
+    with cluster() as c:
+        # The first was started alone, and the second is new to it.
+        c.stowage('up', '--coordinators', 2)
         console = int(c.status()['console'].rsplit(':', 1)[1])
-        # In the second round, the guard is a coordinator that was itself started on a guarded port.
-        for stopped, ports in ((0, [port_of(c.url(0)), console]), (1, [port_of(c.url(1))])):
+        first, second = (0, [port_of(c.url(0)), console]), (1, [port_of(c.url(1))])
+        # After the first round, the guard is a coordinator that was itself started on a guarded port.
+        for stopped, ports in (second, first, second):
             os.kill(c.nodes('coordinator')[stopped]['pid'], signal.SIGKILL)
             deadline = time.monotonic() + 60
             while any(map(is_listened_on, ports)):

@@ -1,7 +1,5 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.catalog.table.TableMetadataStore;
-import java.util.function.Predicate;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -11,6 +9,7 @@ import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.MetadataSize;
+import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -34,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Answers a session's questions about names, views and schemas, and checks its right to read. */
@@ -109,8 +109,8 @@ public record NamespaceReader(Namespace names) {
   }
 
   /**
-   * Whether each of a table's range layouts has its bounds from a table that shows them to the user.
-   * One of a third user does not count, since that could be a guess at them.
+   * Whether each of a table's range layouts has its bounds from a table that shows them to the
+   * user. One of a third user does not count, since that could be a guess at them.
    */
   private boolean knowsBoundsAnyway(UserIdentity user, String key) {
     AccessControl access = accessControl();
@@ -136,7 +136,8 @@ public record NamespaceReader(Namespace names) {
                                 .flatMap(table -> table.layout().ranges())
                                 .filter(
                                     own ->
-                                        own.scheme().refines(bounds) || own.slices().refines(bounds))
+                                        own.scheme().refines(bounds)
+                                            || own.slices().refines(bounds))
                                 .isPresent())
                     .anyMatch(shows));
   }

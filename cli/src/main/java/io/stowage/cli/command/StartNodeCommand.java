@@ -188,7 +188,7 @@ public final class StartNodeCommand extends CliSubcommand {
                 Optional.ofNullable(sqlCertificate).map(Path::toAbsolutePath),
                 sqlTlsOptional),
             Optional.ofNullable(http),
-            List.of(),
+            Optional.empty(),
             machine == null ? InetAddress.getLocalHost().getHostName() : machine,
             rack,
             Files.createDirectories(data).toRealPath(),

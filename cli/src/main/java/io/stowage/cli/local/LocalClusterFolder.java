@@ -23,7 +23,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The files of a local cluster: its configuration and secrets, a folder for each node, and the
@@ -151,7 +150,7 @@ public final class LocalClusterFolder {
                         .map(NodeAddress::loopback),
                     NodeLaunchSpec.SqlTls.DEFAULT,
                     Optional.of(NodeAddress.loopback(entry.httpPort())),
-                    guardedBy(entry, config),
+                    Optional.of(guardedPorts()).filter(_ -> entry.role() == NodeRole.COORDINATOR),
                     entry.machine(),
                     "",
                     root.resolve(entry.name()),
@@ -166,13 +165,22 @@ public final class LocalClusterFolder {
         .toList();
   }
 
-  private static List<NodeAddress> guardedBy(
-      LocalClusterConfig.NodeEntry node, LocalClusterConfig config) {
-    return config.nodes(NodeRole.COORDINATOR).stream()
-        .filter(other -> node.role() == NodeRole.COORDINATOR && !other.equals(node))
-        .flatMap(other -> Stream.of(other.sqlPort(), other.httpPort()))
-        .map(NodeAddress::loopback)
-        .toList();
+  /** Tells the coordinators, also those that run, which ports to guard. */
+  void listGuardedPorts() throws IOException {
+    List<String> ports =
+        nodes().stream()
+            .flatMap(node -> node.loginAddresses().stream())
+            .map(NodeAddress::toString)
+            .toList();
+    // Restarting a node writes nothing here, so that a full disk does not prevent it.
+    if (!Files.exists(guardedPorts()) || !Files.readAllLines(guardedPorts()).equals(ports)) {
+      Path draft = Files.write(root.resolve("guarded-ports.part"), ports);
+      Files.move(draft, guardedPorts(), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private Path guardedPorts() {
+    return root.resolve("guarded-ports");
   }
 
   Path log(NodeLaunchSpec node) {

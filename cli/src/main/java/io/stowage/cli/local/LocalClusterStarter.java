@@ -64,6 +64,7 @@ public final class LocalClusterStarter {
         starter.requireFreePorts(node);
       }
       folder.save(config);
+      folder.listGuardedPorts();
       if (tls.isPresent()) {
         ClusterSecrets.update(folder.secrets(), keyring -> keyring.encryptingLoopback(tls.get()));
       }
@@ -88,6 +89,7 @@ public final class LocalClusterStarter {
       }
       LocalClusterStarter starter = new LocalClusterStarter(folder, folder.nodes());
       List<NodeLaunchSpec> missing = nodes.stream().filter(starter.unstarted::contains).toList();
+      folder.listGuardedPorts();
       for (NodeLaunchSpec node : missing) {
         starter.requireFreePorts(node);
         NodeProcesses.start(node, folder.log(node));
@@ -102,7 +104,8 @@ public final class LocalClusterStarter {
             .flatMap(Optional::stream)
             .toList()) {
       boolean guarded =
-          awaited.keySet().stream().anyMatch(other -> other.guarded().contains(address));
+          node.loginAddresses().contains(address)
+              && awaited.keySet().stream().anyMatch(other -> other.role() == NodeRole.COORDINATOR);
       for (int tries = 1;
           !(guarded ? PortGuard.isVacant(address) : FreePortAllocator.isFree(address));
           tries++) {

@@ -53,12 +53,12 @@ record CoordinatorNodeRunner(
             coordinator,
             PostgresProtocolServer.start(
                 node.sql().orElseThrow(),
-                !node.guarded().isEmpty(),
+                node.guardedPorts().isPresent(),
                 accounts,
                 tls,
                 coordinator::session,
                 ConnectionLimits.DEFAULT),
-            new PortGuard(node.guarded()));
+            new PortGuard(node));
     Thread.startVirtualThread(
         () -> {
           while (!runner.guardPorts()) {
@@ -145,7 +145,7 @@ record CoordinatorNodeRunner(
 
   private WebResponse health() {
     boolean up = isUp();
-    // Once `stowage up` has seen it up, the ports are guarded.
+    // Once `stowage up` has seen it up, the ports are guarded, those of a new coordinator too.
     var _ = guardPorts();
     return up
         ? WebResponse.text(HTTP_OK, NodeHealthState.UP + "\n")

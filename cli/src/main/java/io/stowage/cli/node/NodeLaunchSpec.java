@@ -19,8 +19,7 @@ import java.util.stream.Stream;
  * @param sql the address at which a coordinator accepts clients
  * @param sqlTls how a coordinator encrypts its clients' connections
  * @param http the address of the health and metrics endpoint
- * @param guarded the addresses at which the other coordinators on this machine take logins; see
- *     {@link PortGuard}
+ * @param guardedPorts for a coordinator of a local cluster, the list of its {@link PortGuard}
  * @param memory the memory that the whole process may use
  */
 public record NodeLaunchSpec(
@@ -32,7 +31,7 @@ public record NodeLaunchSpec(
     Optional<NodeAddress> sql,
     SqlTls sqlTls,
     Optional<NodeAddress> http,
-    List<NodeAddress> guarded,
+    Optional<Path> guardedPorts,
     String machine,
     String rack,
     Path data,
@@ -57,6 +56,13 @@ public record NodeLaunchSpec(
     return "data=" + data;
   }
 
+  /** The addresses at which it takes logins. */
+  public List<NodeAddress> loginAddresses() {
+    return role == NodeRole.COORDINATOR
+        ? Stream.concat(sql.stream(), http.stream()).toList()
+        : List.of();
+  }
+
   List<String> toArguments() {
     return List.of(
         "role=" + role.name(),
@@ -64,13 +70,13 @@ public record NodeLaunchSpec(
         identifyingArgument(),
         "listen=" + listen,
         "advertise=" + advertise,
-        "seeds=" + joined(seeds),
+        "seeds=" + seeds.stream().map(NodeAddress::toString).collect(Collectors.joining(",")),
         "sql=" + sql.map(NodeAddress::toString).orElse(""),
         "sqlHosts=" + String.join(",", sqlTls.hosts()),
         "sqlCertificate=" + sqlTls.certificate().map(Path::toString).orElse(""),
         "sqlTlsOptional=" + sqlTls.optional(),
         "http=" + http.map(NodeAddress::toString).orElse(""),
-        "guarded=" + joined(guarded),
+        "guardedPorts=" + guardedPorts.map(Path::toString).orElse(""),
         "machine=" + machine,
         "rack=" + rack,
         "secrets=" + secrets,
@@ -92,14 +98,14 @@ public record NodeLaunchSpec(
         value.apply("name"),
         NodeAddress.parse(value.apply("listen")),
         NodeAddress.parse(value.apply("advertise")),
-        addresses(value.apply("seeds")),
+        Stream.of(value.apply("seeds").split(",")).map(NodeAddress::parse).toList(),
         optionalAddress(value.apply("sql")),
         new SqlTls(
             Stream.of(value.apply("sqlHosts").split(",")).filter(not(String::isEmpty)).toList(),
             Optional.of(value.apply("sqlCertificate")).filter(not(String::isEmpty)).map(Path::of),
             Boolean.parseBoolean(value.apply("sqlTlsOptional"))),
         optionalAddress(value.apply("http")),
-        addresses(values.getOrDefault("guarded", "")),
+        Optional.ofNullable(values.get("guardedPorts")).filter(not(String::isEmpty)).map(Path::of),
         value.apply("machine"),
         value.apply("rack"),
         Path.of(value.apply("data")),
@@ -109,14 +115,6 @@ public record NodeLaunchSpec(
         Integer.parseInt(value.apply("maxQueued")),
         Integer.parseInt(value.apply("copyDeadline")),
         Integer.parseInt(value.apply("layoutBudget")));
-  }
-
-  private static String joined(List<NodeAddress> addresses) {
-    return addresses.stream().map(NodeAddress::toString).collect(Collectors.joining(","));
-  }
-
-  private static List<NodeAddress> addresses(String text) {
-    return Stream.of(text.split(",")).filter(not(String::isEmpty)).map(NodeAddress::parse).toList();
   }
 
   private static Optional<NodeAddress> optionalAddress(String text) {

@@ -6,8 +6,8 @@ import java.net.ConnectException;
 import java.net.Socket;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -22,11 +22,11 @@ import java.util.Map;
 public final class PortGuard {
   private static final int CONNECT_TIMEOUT_MS = 1000;
 
-  private final List<NodeAddress> ports;
+  private final NodeLaunchSpec node;
   private final Map<NodeAddress, SocketChannel> held = new HashMap<>();
 
-  PortGuard(List<NodeAddress> ports) {
-    this.ports = ports;
+  PortGuard(NodeLaunchSpec node) {
+    this.node = node;
   }
 
   /** Whether a coordinator can listen on a port that may be guarded. */
@@ -40,19 +40,35 @@ public final class PortGuard {
     }
   }
 
-  /** Binds the ports that it can, until the process ends. Returns whether it has them all. */
+  /**
+   * Binds the ports that are listed now, until the process ends. Returns whether it has them all.
+   */
   synchronized boolean hold() {
-    for (NodeAddress port : ports) {
-      try {
-        if (!held.containsKey(port)) {
-          // With SO_REUSEADDR, anybody could bind a port on which nothing listens.
-          held.put(port, shared(port, false));
-        }
-      } catch (IOException _) {
-        // Its coordinator was started when it was the only one, and does not share the port.
-      }
+    if (node.guardedPorts().isEmpty()) {
+      return true;
     }
-    return held.size() == ports.size();
+    try {
+      return Files.readAllLines(node.guardedPorts().get()).stream()
+          .map(NodeAddress::parse)
+          .filter(port -> !node.loginAddresses().contains(port))
+          .map(this::hold)
+          .reduce(true, Boolean::logicalAnd);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private boolean hold(NodeAddress port) {
+    try {
+      if (!held.containsKey(port)) {
+        // With SO_REUSEADDR, anybody could bind a port on which nothing listens.
+        held.put(port, shared(port, false));
+      }
+      return true;
+    } catch (IOException _) {
+      // Another process has it, and does not share it.
+      return false;
+    }
   }
 
   private static SocketChannel shared(NodeAddress port, boolean reuseAddress) throws IOException {

@@ -18,15 +18,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A table that a superuser means to create, and whose name an ordinary user has taken. It would stay
- * hers, so the statement runs only if it brings its rows along, and she could have read them herself.
- * That is so whenever she made the table by the same statement.
+ * A table that a superuser means to create, and whose name an ordinary user has taken. It would
+ * stay hers, so the statement runs only if it brings its rows along, and she could have read them
+ * herself. That is so whenever she made the table by the same statement.
  */
 public record ClaimedTarget(String table, String claimant) {
   /** Throws if the table's rows will come from the client, or from later statements. */
   static Optional<ClaimedTarget> of(SqlStatement statement, ReadTablesReply read) {
     SqlStatement subject =
-        statement instanceof SqlStatement.Explain explain && explain.analyze() ? explain.statement() : statement;
+        statement instanceof SqlStatement.Explain explain && explain.analyze()
+            ? explain.statement()
+            : statement;
     Optional<ClaimedTarget> target =
         TableChangeBuilder.ifExists(subject)
             .filter(choice -> choice != SqlStatement.IfExists.FAIL)
@@ -44,8 +46,8 @@ public record ClaimedTarget(String table, String claimant) {
   }
 
   /**
-   * Throws unless she may read all that a statement, which has been bound, names. A view will not do in
-   * place of its tables, since it may show each user other rows, as the system tables do.
+   * Throws unless she may read all that a statement, which has been bound, names. A view will not
+   * do in place of its tables, since it may show each user other rows, as the system tables do.
    */
   void requireEntitled(SqlStatement statement, PlanningSnapshot snapshot, Catalog catalog) {
     UserIdentity user =

@@ -103,7 +103,8 @@ public record PlanningSnapshot(
         external,
         read.views(),
         read.closed(),
-        hiddenBounds(read), claimed);
+        hiddenBounds(read),
+        claimed);
   }
 
   /** A stored join may be divided at values of its partner, which may be closed. */
@@ -158,7 +159,8 @@ public record PlanningSnapshot(
         external,
         views,
         closed,
-        hiddenBounds, claimed);
+        hiddenBounds,
+        claimed);
   }
 
   /** A plan holds values and counts of the rows of its tables, whichever a view leaves out. */

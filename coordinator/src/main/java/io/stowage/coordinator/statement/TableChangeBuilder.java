@@ -1,9 +1,7 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.TableChange;
-import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.request.CatalogQuery.FindLayoutsWithSameRouting;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -191,8 +189,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
         : Optional.empty();
   }
 
-  private TableChange create(
-      SqlStatement.IfExists ifExists, TableChange.TableContents contents) {
+  private TableChange create(SqlStatement.IfExists ifExists, TableChange.TableContents contents) {
     return ifExists == SqlStatement.IfExists.REPLACE
         ? new TableChange.Replace(contents, snapshot.claimed().map(ClaimedTarget::claimant))
         : new TableChange.Create(contents);

@@ -1,11 +1,11 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.access.BuiltInUsers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -261,7 +261,8 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
     assertThat(eve.lastJob("shuffled_bytes")).isEqualTo("0");
 
     admin.run(night);
-    assertThat(List.of(client.run(filter), eve.run(filter))).allMatch(plan -> plan.contains("pruned"));
+    assertThat(List.of(client.run(filter), eve.run(filter)))
+        .allMatch(plan -> plan.contains("pruned"));
   }
 
   @Test
@@ -283,18 +284,23 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
             "EXPLAIN ANALYZE CREATE TABLE x AS " + few,
             open + "; INSERT INTO x " + few,
             "CREATE TABLE x (id INT, pin TEXT); INSERT INTO x " + few,
-            open + "; MERGE INTO x USING (%s) s ON x.pin = s.pin WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.pin)".formatted(few),
+            open
+                + "; MERGE INTO x USING (%s) s ON x.pin = s.pin WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.pin)"
+                    .formatted(few),
             "CREATE TABLE y AS %s; ALTER TABLE y RENAME TO x".formatted(few),
             "CREATE TEMPORARY TABLE y AS %s; CREATE TABLE x AS TABLE y".formatted(few),
             "CREATE TABLE x AS %s; ALTER TABLE x SET SORTED BY (id)".formatted(few),
             "CREATE TABLE x AS %s; ALTER TABLE x SET %s".formatted(few, ranges),
-            "CREATE TABLE x AS %s; ALTER TABLE x ADD LAYOUT l (id, pin) SORTED BY (id); ALTER TABLE x SET PARTITIONED BY HASH (id)".formatted(few),
+            "CREATE TABLE x AS %s; ALTER TABLE x ADD LAYOUT l (id, pin) SORTED BY (id); ALTER TABLE x SET PARTITIONED BY HASH (id)"
+                .formatted(few),
             "CREATE TABLE x AS %s; TRUNCATE x; ALTER TABLE x ADD COLUMN more INT".formatted(few),
-            "CREATE TABLE x AS %s; CREATE OR REPLACE TABLE x %s AS TABLE x".formatted(few, ranges))) {
+            "CREATE TABLE x AS %s; CREATE OR REPLACE TABLE x %s AS TABLE x"
+                .formatted(few, ranges))) {
       List.of(form.split("; ")).forEach(client::run);
       client.run("GRANT SELECT ON x TO eve");
       eve.run("CREATE OR REPLACE TABLE a AS TABLE x; CREATE OR REPLACE TABLE b AS TABLE ids");
-      if (Stream.of("tables", "layouts", "partitions").anyMatch(table -> eve.run("TABLE system." + table).contains("secret"))) {
+      if (Stream.of("tables", "layouts", "partitions")
+          .anyMatch(table -> eve.run("TABLE system." + table).contains("secret"))) {
         leaks.add(form);
       }
       client.run("DROP TABLE x");

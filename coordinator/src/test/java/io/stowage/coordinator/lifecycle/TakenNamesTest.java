@@ -1,9 +1,9 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.request.JobCatalogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.access.BuiltInUsers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,8 +49,7 @@ class TakenNamesTest extends InMemoryClusterTestBase {
             "CREATE TABLE IF NOT EXISTS pay_run (amount INT); INSERT INTO pay_run TABLE mine",
             "CREATE TABLE IF NOT EXISTS pay_run AS TABLE salaries");
     assertThat(jobs)
-        .allSatisfy(
-            job -> assertThat(admin.error(job)).startsWith("42501").contains("to \"eve\""));
+        .allSatisfy(job -> assertThat(admin.error(job)).startsWith("42501").contains("to \"eve\""));
     assertThat(admin.error("CREATE TABLE pay_run (k INT)")).startsWith("42P07");
     assertThat(eve.run("TABLE pay_run")).isEmpty();
     admin.run("INSERT INTO pay_run VALUES (1)");
@@ -66,7 +65,8 @@ class TakenNamesTest extends InMemoryClusterTestBase {
     cluster
         .first()
         .before(JobCatalogCommand.Commit.class, () -> eve.run("CREATE TABLE pay_run (k INT)"));
-    assertThat(admin.error("CREATE OR REPLACE TABLE pay_run AS TABLE salaries")).startsWith("42501");
+    assertThat(admin.error("CREATE OR REPLACE TABLE pay_run AS TABLE salaries"))
+        .startsWith("42501");
     assertThat(eve.run("TABLE pay_run")).isEmpty();
   }
 

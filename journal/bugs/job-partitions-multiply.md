@@ -8,6 +8,7 @@ and [an UPDATE then took the workers down](job-update-of-many-files-fills-heap.m
 **Cause.** `AdaptivePlanRunner.contents` gives a table without a declared layout one partition for each task that wrote it. `TaskPlanner.byHolder` cuts a partition into several tasks wherever its files
 have no common holder, which after a few INSERTs is nearly at each file.
 
-**Fix.** None yet; the bug is open.
+**Fix.** `UndeclaredPartitions` lets neighbouring tasks of a scan share a partition, so that a table gets at most two for each slice, or one for every 262,144 rows if that is more.
+Tasks that may be writing the parts of an ORDER BY keep their own. The copy still has a file for each task; those of one partition can be merged where a worker holds them.
 
-**Test.** The script, which is expected to fail.
+**Test.** `UndeclaredPartitionsTest`, which fails without the fix. The script held, and was removed.

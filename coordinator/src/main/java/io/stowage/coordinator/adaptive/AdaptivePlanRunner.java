@@ -10,6 +10,7 @@ import io.stowage.coordinator.progress.PlanProgress;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.TaskPlanner;
 import io.stowage.coordinator.taskplanning.TaskPlanningResult;
+import io.stowage.coordinator.taskplanning.UndeclaredPartitions;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
@@ -275,15 +276,16 @@ public final class AdaptivePlanRunner {
 
   private TableChange.TableContents contents(TableWrite write, StageExecution stage) {
     Layout layout = write.layout();
-    if (layout.partitioning() instanceof TablePartitioning.Unpartitioned
-        && write.write().partitioning().isEmpty()) {
-      layout =
-          layout.withPartitioning(
-              new TablePartitioning.Unpartitioned(Math.max(1, stage.assignments().size())));
-    }
-    List<Field> fields = write.write().fields();
     List<DataFile> files =
         stage.reports().stream().flatMap(report -> report.files().stream()).toList();
+    if (layout.partitioning() instanceof TablePartitioning.Unpartitioned
+        && write.write().partitioning().isEmpty()) {
+      UndeclaredPartitions partitions =
+          UndeclaredPartitions.of(stage.assignments(), files, data.topology().placement().slices());
+      layout = layout.withPartitioning(new TablePartitioning.Unpartitioned(partitions.count()));
+      files = partitions.files();
+    }
+    List<Field> fields = write.write().fields();
     return new TableChange.TableContents(
         fields,
         layout,

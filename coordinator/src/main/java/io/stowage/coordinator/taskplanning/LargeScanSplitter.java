@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  */
 final class LargeScanSplitter {
   /** Two row groups. */
-  private static final long FEWEST_ROWS = 1 << 18;
+  static final long FEWEST_ROWS = 1 << 18;
 
   private LargeScanSplitter() {}
 

@@ -50,6 +50,27 @@ final class KeyedBatchTest {
     assertThat(cluster.column("TABLE t")).containsExactly("1", "1", "2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "current_setting('my.day')",
+        "now()::text || current_setting('my.day', true)",
+        "(SELECT setting FROM pg_settings WHERE name = 'my.day')"
+      })
+  void anExecuteIsAnotherJobIfItsArgumentsReadOtherSettings(String argument) throws SQLException {
+    cluster.execute("CREATE TABLE log (line text)");
+    String batch =
+        "SET my.day = %s; PREPARE p AS INSERT INTO log VALUES ($1); "
+            + KEY
+            + "; EXECUTE p("
+            + argument
+            + ")";
+    assertThat(send(batch.formatted("one"))).isEqualTo("success");
+    assertThat(send(batch.formatted("one"))).isEqualTo("success");
+    assertThat(send(batch.formatted("two"))).isEqualTo("22023");
+    assertThat(cluster.column("TABLE log")).hasSize(1);
+  }
+
   @Test
   void anExecuteIsKnownByItsArgumentsAsTheyAreWritten() throws SQLException {
     cluster.execute("CREATE TABLE log (at timestamptz)");

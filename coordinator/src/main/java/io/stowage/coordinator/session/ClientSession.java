@@ -211,6 +211,11 @@ public final class ClientSession implements AutoCloseable {
         .orElse(error);
   }
 
+  /** What the client is to be told in place of a refusal that came before it could set a key. */
+  public StowageException refuse(String key, StowageException refusal) {
+    return outcomes.unlessTaken(key, refusal);
+  }
+
   /**
    * Ends a message, or the messages before a Sync, and commits them unless they are within a BEGIN.
    */
@@ -410,8 +415,8 @@ public final class ClientSession implements AutoCloseable {
     return new StatementReply.Done(CommandTag.of(statement, 0));
   }
 
-  /** The texts of the arguments of an EXECUTE, cast to the types of its parameters. */
-  public List<Optional<String>> evaluate(LazilyParsedQuery selectList, List<PgType> types) {
+  /** The arguments of an EXECUTE, for parameters of these types. */
+  public EvaluatedArguments evaluate(LazilyParsedQuery selectList, List<PgType> types) {
     return timeZone()
         .apply(
             () ->

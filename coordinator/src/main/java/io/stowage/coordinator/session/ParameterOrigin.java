@@ -8,7 +8,7 @@ import java.util.Optional;
  * How a statement's parameters came about, so that a repeat under its key can be recognized.
  *
  * @param describedTypes those that the client was told, and has encoded its values for
- * @param arguments the text of the arguments of an EXECUTE, whose values may differ each time
+ * @param arguments for an EXECUTE, see {@link EvaluatedArguments#meaning}
  */
 public record ParameterOrigin(List<PgType> describedTypes, Optional<String> arguments) {
   /** For values that the client sent as they are. */

@@ -35,7 +35,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Answers one session's queries of pg_catalog and information_schema, on its coordinator. */
@@ -44,6 +47,9 @@ final class PgCatalogQueries implements CatalogSession {
   private final SessionSettings settings;
   private final StatementExecutor executor;
   private SessionDirectory directory = SessionDirectory.NONE;
+
+  /** Is told the name and value of each setting that a query reads. */
+  private BiConsumer<String, String> onRead = (_, _) -> {};
 
   PgCatalogQueries(UserIdentity user, SessionSettings settings, StatementExecutor executor) {
     this.user = user;
@@ -116,13 +122,29 @@ final class PgCatalogQueries implements CatalogSession {
   }
 
   /** See {@link QueryInterpreter#arguments}. */
-  List<Optional<String>> evaluate(
+  EvaluatedArguments evaluate(
       JobSettings jobSettings,
       LazilyParsedQuery query,
       List<PgType> types,
       StatementCancellation cancellation) {
-    return interpret(
-        jobSettings, cancellation, interpreter -> interpreter.arguments(query.syntax(), types));
+    Map<String, String> read = new TreeMap<>();
+    onRead = read::putIfAbsent;
+    try {
+      List<Optional<String>> values =
+          interpret(
+              jobSettings,
+              cancellation,
+              interpreter -> interpreter.arguments(query.syntax(), types));
+      read.remove(SettingDefinition.JOB_KEY.name());
+      return new EvaluatedArguments(
+          values,
+          Stream.concat(
+                  query.tokens().stream().map(token -> token.kind() + ":" + token.value()),
+                  read.entrySet().stream().map(Object::toString))
+              .collect(Collectors.joining("\0")));
+    } finally {
+      onRead = (_, _) -> {};
+    }
   }
 
   @Override
@@ -132,17 +154,22 @@ final class PgCatalogQueries implements CatalogSession {
 
   @Override
   public List<String> searchPath() {
+    onRead.accept(SettingDefinition.SEARCH_PATH.name(), settings.searchPath().toString());
     return ObjectNames.withOwnSchema(settings.searchPath(), user.name());
   }
 
   @Override
   public Map<String, String> settings() {
-    return settings.all();
+    Map<String, String> all = settings.all();
+    all.forEach(onRead);
+    return all;
   }
 
   @Override
   public String setting(String name) {
-    return settings.get(SettingDefinition.named(name));
+    SettingDefinition setting = SettingDefinition.named(name);
+    onRead.accept(setting.name(), settings.get(setting));
+    return settings.get(setting);
   }
 
   @Override

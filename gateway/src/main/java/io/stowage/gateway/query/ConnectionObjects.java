@@ -3,6 +3,7 @@ package io.stowage.gateway.query;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.session.EvaluatedArguments;
 import io.stowage.coordinator.session.ParameterOrigin;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
@@ -11,12 +12,10 @@ import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.ConnectionCommand;
-import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /**
  * A connection's prepared statements and portals, and the SQL statements that work on them. As in
@@ -109,11 +108,14 @@ final class ConnectionObjects {
       switch (command) {
         case ConnectionCommand.Execute execute -> {
           PreparedSqlStatement prepared = named(execute);
+          Optional<EvaluatedArguments> arguments =
+              execute.arguments().map(list -> prepared.evaluate(list, session));
           return session.execute(
               prepared.statement(),
-              prepared.parameters(execute.arguments(), session),
+              prepared.parameters(
+                  arguments.map(EvaluatedArguments::values).orElse(List.of()), session),
               new ParameterOrigin(
-                  prepared.describedTypes(), execute.arguments().map(ConnectionObjects::wordsOf)));
+                  prepared.describedTypes(), arguments.map(EvaluatedArguments::meaning)));
         }
         case ConnectionCommand.Fetch fetch -> {
           return fetch(statement, fetch);
@@ -139,12 +141,6 @@ final class ConnectionObjects {
       }
     }
     return reply;
-  }
-
-  private static String wordsOf(LazilyParsedQuery arguments) {
-    return arguments.tokens().stream()
-        .map(token -> token.kind() + ":" + token.value())
-        .collect(Collectors.joining("\0"));
   }
 
   private void closePortalsBut(StatementPortal running) {

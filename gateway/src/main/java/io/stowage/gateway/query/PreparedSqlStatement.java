@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.coordinator.session.EvaluatedArguments;
 import io.stowage.gateway.type.PgBinaryFormat;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
@@ -165,16 +166,13 @@ final class PreparedSqlStatement {
                     .toList());
   }
 
+  EvaluatedArguments evaluate(LazilyParsedQuery selectList, ClientSession session) {
+    return session.evaluate(
+        selectList, parameterTypes.orElseGet(() -> parameterTypes(describe(session, true))));
+  }
+
   /** The parameters for the arguments of an EXECUTE. */
-  List<ParameterValue> parameters(Optional<LazilyParsedQuery> selectList, ClientSession session) {
-    List<Optional<String>> arguments =
-        selectList
-            .map(
-                values ->
-                    session.evaluate(
-                        values,
-                        parameterTypes.orElseGet(() -> parameterTypes(describe(session, true)))))
-            .orElse(List.of());
+  List<ParameterValue> parameters(List<Optional<String>> arguments, ClientSession session) {
     if (arguments.size() != declared.size()) {
       throw new StowageException(
           SqlState.SYNTAX_ERROR,

@@ -102,7 +102,8 @@ final class KeyOutcomes {
             executor
                 .holderOfKey(user, key)
                 .map(KeyHolder::job)
-                .filter(job -> job.failure().isEmpty())
+                .filter(
+                    job -> job.failure().stream().allMatch(it -> it.state().leavesOutcomeUnknown()))
                 .map(job -> outcomeOf(job, error))
                 .orElse(error));
   }

@@ -90,7 +90,11 @@ final class HttpJob {
   void start(HttpJobRequest request, long requestBytes) {
     failOnError(
         () -> {
-          reserve(requestBytes);
+          try {
+            reserve(requestBytes);
+          } catch (StowageException e) {
+            throw request.key().map(key -> session.refuse(key, e)).orElse(e);
+          }
           SessionRegistry.startThread("http-job", () -> failOnError(() -> executeCharged(request)));
         });
   }

@@ -61,6 +61,10 @@ record HttpJobRequest(String sql, List<ParameterValue> parameters, Map<String, S
     return new HttpJobRequest(text(body.path("sql")), parameters, settings);
   }
 
+  Optional<String> key() {
+    return Optional.ofNullable(settings.get(JOB_KEY));
+  }
+
   /** JSON can spell a NUL or half of a surrogate pair, which a SQL client cannot send. */
   private static String text(JsonNode value) {
     require(value.isTextual(), "must give its key, parameters and settings as strings");

@@ -86,6 +86,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   final Map<String, ScramVerifier> created = new ConcurrentHashMap<>();
   volatile DataType shifting = DataType.BIGINT;
   volatile boolean onVirtualThread = true;
+  volatile Optional<KeyHolder> holder = Optional.empty();
   volatile String shiftingName = "n";
   volatile Optional<SessionWorkspaces> workspaces = Optional.empty();
 
@@ -218,7 +219,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
 
   @Override
   public Optional<KeyHolder> holderOfKey(UserIdentity user, String key) {
-    return Optional.empty();
+    return holder;
   }
 
   @Override

@@ -7,8 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobOutcome;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
 import io.stowage.protocol.security.TlsKeyring;
 import io.stowage.sql.lexer.PasswordHashing;
 import io.swagger.v3.oas.models.media.Schema;
@@ -344,6 +353,28 @@ final class HttpJobApiTest {
       assertThat(sql.answers()).isEqualTo("T C Z:I");
     }
     assertThat(backend.onVirtualThread).isFalse();
+  }
+
+  @Test
+  void aJobThatFindsNoMemoryIsNotCalledRefusedIfItsKeyHasAJob() {
+    String body =
+        JSON.createObjectNode()
+            .put("sql", "SELECT '" + ";".repeat(260_000) + "'")
+            .put("key", "k")
+            .toString();
+    assertThat(call("POST", "/api/jobs?wait=30", ADMIN, body).at("/error/code")).isEqualTo("53000");
+
+    JobRecord first = JobRecord.queued(7, JobSubmission.forgotten(UserIdentity.ADMIN, "k"), 0);
+    backend.holder = Optional.of(KeyHolder.of(first));
+    assertThat(call("POST", "/api/jobs?wait=30", ADMIN, body).at("/error/code")).isEqualTo("40003");
+
+    JobFailure inDoubt = new JobFailure(SqlState.IO_ERROR, "the store is down").withOutputInDoubt();
+    backend.holder =
+        Optional.of(
+            KeyHolder.of(
+                first.endedWith(
+                    new JobOutcome(JobState.FAILED, 0, Optional.of(inDoubt), JobMetrics.NONE))));
+    assertThat(call("POST", "/api/jobs?wait=30", ADMIN, body).at("/error/code")).isEqualTo("40003");
   }
 
   @Test

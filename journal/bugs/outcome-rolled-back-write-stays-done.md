@@ -9,6 +9,6 @@
 **Fix.** The catalog remembers which jobs are private writes (`PrivateWriteLog`). If their workspace is closed without being published, for whatever reason, they are shown as `cancelled`, with the error
 "its transaction was rolled back". While the transaction is open they are `done`, as their client was told (P27).
 
-**Test.** `TransactionsTest.aWriteThatIsRolledBackIsNoLongerDone`.
+**Test.** `TransactionsTest.aWriteThatIsRolledBackIsNoLongerDone` and `aSnapshotKeepsWhichWritesAreRolledBackAndWhichStillMayBe`.
 
 **Cost.** `ImageHeader.private_writes` is new in cluster version 5. It has up to 500,000 entries, as many as the history, which would take some 40 MB of a member's heap. Writes that were rolled back before that version stay `done`.

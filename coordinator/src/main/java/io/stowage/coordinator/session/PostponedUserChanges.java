@@ -4,6 +4,7 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,25 +34,24 @@ final class PostponedUserChanges {
 
   /** Whether the statement names a user that the catalog does not have yet. */
   boolean areNeededBy(SqlStatement statement) {
-    return commandOf(statement).stream()
-        .flatMap(command -> usersNamedBy(command).stream())
+    return usersNamedBy(statement).stream()
         .anyMatch(name -> isCreatedAgain.getOrDefault(name, false));
   }
 
   /** Returns whether it has taken the request, which then counts as done. */
   boolean take(StatementRequest request, Predicate<String> mayDropLater) {
     Optional<AccessCommand> command = commandOf(request.statement());
-    if (command.isEmpty()) {
-      return false;
-    }
-    for (String name : usersNamedBy(command.get())) {
+    for (String name : usersNamedBy(request.statement())) {
       if (isCreatedAgain.containsKey(name)) {
-        if (command.get() instanceof AccessCommand.DropUser drop && drop.ifExists()) {
+        if (command.orElse(null) instanceof AccessCommand.DropUser drop && drop.ifExists()) {
           return true;
         }
         throw new StowageException(
             SqlState.UNDEFINED_OBJECT, "user \"%s\" does not exist".formatted(name));
       }
+    }
+    if (command.isEmpty()) {
+      return false;
     }
     switch (command.get()) {
       case AccessCommand.DropUser drop when mayDropLater.test(drop.name()) ->
@@ -70,6 +70,13 @@ final class PostponedUserChanges {
     return statement instanceof SqlStatement.Administer administer
         ? Optional.of(administer.decree())
         : Optional.empty();
+  }
+
+  private static List<String> usersNamedBy(SqlStatement statement) {
+    return statement instanceof SqlStatement.ChangeSchema change
+            && change.command() instanceof SchemaCommand.CreateSchema create
+        ? create.owner().stream().toList()
+        : commandOf(statement).map(PostponedUserChanges::usersNamedBy).orElse(List.of());
   }
 
   private static List<String> usersNamedBy(AccessCommand command) {

@@ -215,7 +215,9 @@ final class TransactionBlock {
   StatementReply run(StatementRequest request) {
     if (userChanges.take(
         request, dropped -> request.jobSettings().key().isEmpty() && mayDropLater(dropped))) {
-      return new StatementReply.Done(CommandTag.of(request.statement(), 0));
+      return writes
+          .changes()
+          .runPrivately(() -> new StatementReply.Done(CommandTag.of(request.statement(), 0)));
     }
     if (isOneJob()) {
       return writes.run(request);
@@ -282,7 +284,7 @@ final class TransactionBlock {
     List<StatementRequest> postponed = userChanges.requests();
     boolean committed = false;
     try {
-      // A later statement may have given such a user a schema.
+      // Such a user may have come to own something meanwhile.
       userChanges.droppedUsers().forEach(this::mayDrop);
       if (writes.hasWrites()) {
         takeKeyIfNone();

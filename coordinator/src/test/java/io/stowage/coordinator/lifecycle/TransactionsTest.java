@@ -3,17 +3,25 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.state.CatalogImage;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -253,7 +261,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
     "SELECT 1 / 0, 22012",
     "CREATE USER eve; SELECT 1 / 0, 22012",
     "GRANT SELECT ON t TO eve, 42704",
-    "CREATE SCHEMA s AUTHORIZATION eve, 2BP01"
+    "CREATE SCHEMA s AUTHORIZATION eve, 42704"
   })
   void aMessageThatFailsAfterADropUserPublishesNothing(String rest, String state) {
     SessionTestClient admin = cluster.first().connect("bob");
@@ -449,6 +457,46 @@ class TransactionsTest extends InMemoryClusterTestBase {
 
     assertThat(other.run(transaction)).isEqualTo("COMMIT");
     assertThat(other.run(COUNT)).isEqualTo("1001");
+  }
+
+  @Test
+  void aMessageCanReplaceAUserWithThatUsersSchema() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    String create = "CREATE USER eve; CREATE SCHEMA AUTHORIZATION eve";
+    admin.run(create);
+    assertThat(admin.message("DROP SCHEMA eve CASCADE; DROP USER eve; " + create))
+        .isEqualTo("CREATE SCHEMA");
+    assertThat(admin.error("DROP USER eve")).startsWith("2BP01");
+  }
+
+  @Test
+  void rollbackToDoesNotPretendToUndoAUserWhoWaitsForTheCommit() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("CREATE USER eve");
+    admin.message("DELETE FROM t; DROP USER eve; BEGIN; SAVEPOINT p; CREATE USER eve");
+    assertThat(admin.error("ROLLBACK TO p")).startsWith("0A000");
+  }
+
+  @Test
+  void aSnapshotKeepsWhichWritesAreRolledBackAndWhichStillMayBe() throws IOException {
+    client.run("BEGIN; DELETE FROM t; ROLLBACK");
+    long rolledBack = Long.parseLong(client.lastJob("id"));
+    client.run("BEGIN; DELETE FROM t");
+    long open = Long.parseLong(client.lastJob("id"));
+    var snapshot = new ByteArrayOutputStream();
+    cluster.catalogImage().writeTo(snapshot);
+
+    var member =
+        new CatalogState(CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
+    LongFunction<JobState> stateOf =
+        id -> member.read(new CatalogQuery.ReadJob(id)).orElseThrow().state();
+    assertThat(stateOf.apply(rolledBack)).isEqualTo(JobState.CANCELLED);
+    assertThat(stateOf.apply(open)).isEqualTo(JobState.DONE);
+    var _ =
+        member.apply(
+            new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()),
+            CatalogTime.exactly(System.currentTimeMillis()));
+    assertThat(stateOf.apply(open)).isEqualTo(JobState.CANCELLED);
   }
 
   @Test

@@ -8,8 +8,8 @@ Likewise a transaction that dropped and created `t` was committed under a view t
 **Cause.** COMMIT asked only whether something had the input's name.
 
 **Fix.** A DROP that is published marks the columns of that input as dropped in other sessions' private views. A COMMIT fails if it drops an object on which a view has been published since the transaction began.
-A private view that uses no column of its input, as with `count(*)`, still reads the new table.
+The dropped columns all count as used, since a review found that a view which needs none, as with `count(*)`, still read the new table.
 
-**Test.** `ViewRacesTest.privateViewsDoNotReadAnotherTableThatTakesTheNameOfTheirs`, and a new case of `aChangeOfNamesIsNotPublishedUnderAViewThatMissedIt`.
+**Test.** `ViewRacesTest.privateViewsDoNotReadAnotherTableThatTakesTheNameOfTheirs`, `privateViewsThatUseNoColumnDoNotCountTheRowsOfAnotherTable`, and a new case of `aChangeOfNamesIsNotPublishedUnderAViewThatMissedIt`.
 
 **Cost.** From cluster version 5, the catalog applies DROP and COMMIT this way.

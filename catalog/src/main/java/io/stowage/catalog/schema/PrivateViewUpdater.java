@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -33,7 +32,7 @@ record PrivateViewUpdater(
 
   /** Its columns are gone for good, even if another object is given its name. */
   void forget(String dropped) {
-    changeInputs(Set.of(dropped), input -> input.followed(dropped, _ -> Optional.empty()));
+    changeInputs(Set.of(dropped), View.Input::dropped);
   }
 
   private void changeInputs(Set<String> relations, UnaryOperator<View.Input> change) {

@@ -82,6 +82,18 @@ class ViewRacesTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT x, net FROM v")).isEqualTo("100|80");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {RECREATE, "BEGIN; " + RECREATE + "; COMMIT"})
+  void privateViewsThatUseNoColumnDoNotCountTheRowsOfAnotherTable(String change) {
+    String view = "VIEW v AS SELECT count(*) FROM t";
+    SessionTestClient temporary = cluster.connect();
+    temporary.run("CREATE TEMPORARY " + view);
+    client.run("BEGIN; CREATE " + view);
+    other.run(change);
+    assertThat(temporary.error("TABLE v")).startsWith("42");
+    assertThat(client.error("COMMIT")).startsWith("40001");
+  }
+
   @Test
   void twoSessionsCannotCommitACycle() {
     client.run(

@@ -50,6 +50,16 @@ public record View(
                           column.field(), column.presentName().flatMap(newName), column.used()))
               .toList());
     }
+
+    /** Its columns all count as used, since the view's rows depend on it even if they need none. */
+    public Input dropped() {
+      return new Input(
+          written,
+          relation,
+          columns.stream()
+              .map(column -> new InputColumn(column.field(), Optional.empty(), true))
+              .toList());
+    }
   }
 
   /**

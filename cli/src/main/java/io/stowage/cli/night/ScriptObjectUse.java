@@ -1,6 +1,5 @@
 package io.stowage.cli.night;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
@@ -183,12 +182,9 @@ final class ScriptObjectUse {
 
   private Readings readings(SqlStatement statement, String path) {
     List<SqlStatement> readings =
-        Splitter.on(',')
-            .trimResults()
-            .splitToStream(path)
-            .map(schema -> schema.replaceAll("^\"|\"$", ""))
+        ObjectNames.schemasOfPath(path).stream()
             .map(schema -> schema.equals("$user") ? cluster.user() : schema)
-            .filter(schema -> !schema.isEmpty() && !ObjectNames.isReserved(schema))
+            .filter(schema -> !ObjectNames.isReserved(schema))
             .map(schema -> new NameResolution(Map.of(), Optional.of(schema)))
             .map(resolution -> StatementParser.resolve(statement, resolution))
             .toList();

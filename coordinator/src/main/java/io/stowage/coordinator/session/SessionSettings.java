@@ -7,6 +7,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
@@ -176,9 +177,8 @@ final class SessionSettings {
 
   /** The schemas in which unqualified names are looked for, in order. */
   List<String> searchPath() {
-    return Stream.of(get(SettingDefinition.SEARCH_PATH).split(","))
-        .map(schema -> schema.strip().replaceAll("^\"|\"$", ""))
-        .filter(schema -> !schema.isEmpty() && !schema.contains("."))
+    return ObjectNames.schemasOfPath(get(SettingDefinition.SEARCH_PATH)).stream()
+        .filter(schema -> !schema.contains("."))
         .toList();
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long settings last, and what the modes of a transaction do. */
@@ -63,6 +64,25 @@ class SessionSettingsTest extends InMemoryClusterTestBase {
       })
   void aLevelThatWouldNotBeKeptIsRefused(String sql) {
     assertThat(client.error(sql)).startsWith("0A000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      SELECT set_config('search_path', 'missing, SALES', false)  | sales
+      SELECT set_config('search_path', '"SALES"', false)         | SALES
+      SET search_path = SALES                                    | sales
+      SET search_path = 'SALES'                                  | SALES
+      SET search_path = missing, "SALES"                         | SALES
+      """)
+  void aSearchPathIsFoldedAsInPostgresql(String setting, String schema) {
+    client.run("CREATE SCHEMA sales; CREATE SCHEMA \"SALES\"; " + setting);
+    assertThat(client.run("SELECT current_schema")).isEqualTo(schema);
+    client.run("SELECT set_config('search_path', current_setting('search_path'), false)");
+    assertThat(client.run("SELECT current_schema")).isEqualTo(schema);
   }
 
   @Test

@@ -1,7 +1,11 @@
 package io.stowage.model.schema;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The names under which the catalog knows tables, views and schemas. Each is one string.
@@ -22,6 +26,8 @@ public final class ObjectNames {
 
   /** In a search path, the schema that has the user's name. */
   public static final String OWN_SCHEMA = "$user";
+
+  private static final Pattern CAPITAL = Pattern.compile("[A-Z]");
 
   private ObjectNames() {}
 
@@ -72,11 +78,36 @@ public final class ObjectNames {
     return isReserved(schemaOf(name)) && !isTemporary(name);
   }
 
+  /** The entries of the setting {@code search_path}. Those without quotes are in any case. */
+  public static List<String> schemasOfPath(String path) {
+    return Stream.of(path.split(","))
+        .map(String::strip)
+        .map(entry -> entry.startsWith("\"") ? entry.replaceAll("^\"|\"$", "") : folded(entry))
+        .filter(schema -> !schema.isEmpty())
+        .toList();
+  }
+
+  /** The setting for the list that a SET gives, whose names have their case already. */
+  public static String pathOf(String names) {
+    return Stream.of(names.split(","))
+        .map(
+            entry ->
+                entry.contains("\"") || entry.equals(folded(entry))
+                    ? entry
+                    : entry.replace(entry.strip(), '"' + entry.strip() + '"'))
+        .collect(Collectors.joining(","));
+  }
+
   /** A search path with a user's name in place of {@link #OWN_SCHEMA}. */
   public static List<String> withOwnSchema(List<String> searchPath, String user) {
     return searchPath.stream()
         .map(schema -> schema.equals(OWN_SCHEMA) ? user : schema)
         .filter(schema -> !schema.contains("."))
         .toList();
+  }
+
+  /** As SQL reads a name without quotes: only the letters of ASCII have a case. */
+  private static String folded(String name) {
+    return CAPITAL.matcher(name).replaceAll(letter -> letter.group().toLowerCase(Locale.ROOT));
   }
 }

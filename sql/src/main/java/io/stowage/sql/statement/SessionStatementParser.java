@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.StringJoiner;
 
 /** Reads the statements that concern only a session: settings and transactions. */
 final class SessionStatementParser {
+  private static final String SEARCH_PATH = "search_path";
+
   private static final List<String> LEVELS =
       List.of("serializable", "repeatable read", "read committed", "read uncommitted");
 
@@ -46,7 +49,7 @@ final class SessionStatementParser {
       return new SqlStatement.SetSetting(
           text, SqlStatement.SetSetting.CHARACTERISTICS, modes(), local);
     }
-    String name = tokens.accept("schema") ? "search_path" : setting();
+    String name = tokens.accept("schema") ? SEARCH_PATH : setting();
     if (!tokens.accept("to")) {
       tokens.accept("=");
     }
@@ -57,7 +60,9 @@ final class SessionStatementParser {
     do {
       values.add((tokens.accept("-") ? "-" : "") + tokens.take().value());
     } while (tokens.accept(","));
-    return new SqlStatement.SetSetting(text, name, values.toString(), local);
+    String value =
+        name.equals(SEARCH_PATH) ? ObjectNames.pathOf(values.toString()) : values.toString();
+    return new SqlStatement.SetSetting(text, name, value, local);
   }
 
   private SqlStatement rollback() {

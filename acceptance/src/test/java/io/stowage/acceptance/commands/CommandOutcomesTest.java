@@ -266,6 +266,25 @@ final class CommandOutcomesTest {
   }
 
   @Test
+  void aNightIsRefusedIfANewTableWouldHaveTakenRowsThatAreStoredAlready() throws Exception {
+    cluster.execute("CREATE SCHEMA yard");
+    String night = "SET search_path = yard, public; %s INSERT INTO t VALUES (2)";
+    monday(night.formatted("")).succeeded();
+
+    assertThat(monday(night.formatted("CREATE TABLE t (k int);")).failed())
+        .contains("must run before");
+  }
+
+  @Test
+  void aNightIsResumedThoughATransactionOnlyReadATableThatItHasDropped() throws Exception {
+    String night = "BEGIN; TABLE archive; COMMIT; DROP TABLE archive;";
+    monday(night).succeeded();
+    monday(night + "INSERT INTO t VALUES (2)").succeeded();
+
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
+  }
+
+  @Test
   void aScriptThatLeavesItsWritesUncommittedFails() throws SQLException {
     assertThat(cluster.stowage("sql", "-c", "BEGIN; DELETE FROM t; SELECT 1").failed())
         .contains("has no COMMIT");

@@ -106,11 +106,11 @@ public final class JobDependencyGraph {
   private void requireResumable(NightHistory history) {
     Set<Integer> done =
         IntStream.range(0, jobs.size())
-            .filter(job -> isWrite(job) && history.isDone(jobs.get(job)))
+            .filter(job -> jobs.get(job).isWrite() && history.isDone(jobs.get(job)))
             .boxed()
             .collect(Collectors.toSet());
     for (int job = 0; job < jobs.size() && !done.isEmpty(); job++) {
-      if (done.contains(job) || !isWrite(job) || jobs.get(job).key().isPresent()) {
+      if (done.contains(job) || !jobs.get(job).isWrite() || jobs.get(job).key().isPresent()) {
         continue;
       }
       Optional<Integer> later = mustComeAfter(job).filter(done::contains).findFirst();
@@ -122,12 +122,6 @@ public final class JobDependencyGraph {
                 .formatted(jobs.get(job).origin(), jobs.get(later.get()).origin()));
       }
     }
-  }
-
-  private boolean isWrite(int job) {
-    return jobs.get(job).statements().stream()
-        .map(StatementEffect::withoutExplain)
-        .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());
   }
 
   /** The jobs that would change this one's result if they came first, or whose results it would. */
@@ -142,9 +136,14 @@ public final class JobDependencyGraph {
           .filter(reader -> source(reader, object).orElse(-1) >= job)
           .filter(reader -> objects.queriedBy(reader).contains(object))
           .forEach(later);
+      // A new table may hide the one that a later writer has found.
+      boolean isNew =
+          objects.changesOf(job, object).stream()
+              .map(StatementEffect::of)
+              .anyMatch(StatementEffect.CREATES::equals);
       writers.get(object).stream()
           .filter(writer -> writer > job)
-          .filter(writer -> jobs.get(job).destroys() || jobs.get(writer).destroys())
+          .filter(writer -> isNew || jobs.get(job).destroys() || jobs.get(writer).destroys())
           .forEach(later);
     }
     return Stream.concat(later.build(), files.orderedAfter(job));

@@ -75,9 +75,15 @@ public record JobGraphRunner(
   }
 
   private Result submit(ScriptJob job) {
+    if (job.leavesKeyFree() && history.isDone(job)) {
+      return new Result(JobEndState.DONE, "in an earlier run");
+    }
     long start = System.nanoTime();
     try {
       long rows = submitter.submit(job, history.keyOf(job));
+      if (job.leavesKeyFree() && job.key().isEmpty()) {
+        submitter.note(history.keyOf(job), "a transaction of this night has only read");
+      }
       return new Result(
           JobEndState.DONE,
           String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
@@ -85,7 +91,9 @@ public record JobGraphRunner(
       if (SqlErrorClassifier.leavesOutcomeUnknown(e)) {
         return new Result(JobEndState.UNKNOWN, SqlErrorClassifier.describe(e));
       }
-      history.noteOfFailure(job).ifPresent(submitter::note);
+      history
+          .noteOfFailure(job)
+          .ifPresent(key -> submitter.note(key, "a job of this night has failed"));
       return new Result(JobEndState.FAILED, SqlErrorClassifier.describe(e));
     } catch (IOException e) {
       return new Result(JobEndState.FAILED, e.toString());

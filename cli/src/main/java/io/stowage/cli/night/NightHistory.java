@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.stowage.model.error.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,15 +26,26 @@ import java.util.TreeMap;
  * </pre>
  */
 public final class NightHistory {
+  /** A row of {@code system.jobs}. Its error code is empty if it has none. */
+  public record EarlierJob(String state, String errorCode) {
+    private static final EarlierJob NONE = new EarlierJob("", "");
+
+    /** One whose output may exist does not count, since under its next key it could write twice. */
+    private boolean hasFailed() {
+      return FAILED.contains(state)
+          && !errorCode.equals(SqlState.STATEMENT_COMPLETION_UNKNOWN.code());
+    }
+  }
+
   private static final Set<String> FAILED = Set.of("failed", "cancelled");
   private static final String NOTE = "@";
 
   private final String name;
   private final String edition;
-  private final NavigableMap<String, String> states;
+  private final NavigableMap<String, EarlierJob> states;
 
   /** {@code states} has those of the night's jobs in {@code system.jobs}, by their keys. */
-  public NightHistory(String name, List<ScriptJob> jobs, Map<String, String> states) {
+  public NightHistory(String name, List<ScriptJob> jobs, Map<String, EarlierJob> states) {
     this.name = name;
     this.states = new TreeMap<>(states);
     Hasher hasher = Hashing.murmur3_128().newHasher();
@@ -50,7 +62,8 @@ public final class NightHistory {
 
   /** A key that a file gives may be that of another night, and so says nothing of this one. */
   boolean isDone(ScriptJob job) {
-    return job.key().isEmpty() && "done".equals(states.get(keyOf(job)));
+    return job.key().isEmpty()
+        && states.getOrDefault(keyOf(job), EarlierJob.NONE).state().equals("done");
   }
 
   /** The key of the note for a job that has just failed, unless it had failed before. */
@@ -78,7 +91,7 @@ public final class NightHistory {
   }
 
   private boolean hasFailed(String key) {
-    return FAILED.contains(states.getOrDefault(key, ""));
+    return states.getOrDefault(key, EarlierJob.NONE).hasFailed();
   }
 
   private Set<String> keysAfter(String prefix) {

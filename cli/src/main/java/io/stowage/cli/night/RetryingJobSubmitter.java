@@ -74,32 +74,33 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  /** The state of the latest job under each of a night's keys. Call it before any job runs. */
-  public Map<String, String> statesOf(String night) throws SQLException {
+  /** The latest job under each of a night's keys. Call it before any job runs. */
+  public Map<String, NightHistory.EarlierJob> statesOf(String night) throws SQLException {
     String query =
         """
-        SELECT job_key, state FROM system.jobs
+        SELECT job_key, state, coalesce(error_code, '') FROM system.jobs
         WHERE user_name = current_user AND submitted_at > now() - INTERVAL '24 hours' AND job_key LIKE %s
         ORDER BY id"""
             .formatted(SqlQuoting.literal(night.replaceAll("[%_\\\\]", "\\\\$0") + "/%"));
-    Map<String, String> states = new HashMap<>();
+    Map<String, NightHistory.EarlierJob> states = new HashMap<>();
     try (Statement statement = idle.element().createStatement();
         ResultSet rows = statement.executeQuery(query)) {
       while (rows.next()) {
-        states.put(rows.getString(1), rows.getString(2));
+        states.put(
+            rows.getString(1), new NightHistory.EarlierJob(rows.getString(2), rows.getString(3)));
       }
     }
     return states;
   }
 
   /** Leaves a key in {@code system.jobs}, if the cluster takes it at once. */
-  void note(String key) {
+  void note(String key, String text) {
     try (Connection connection = coordinators.connect();
         Statement statement = connection.createStatement()) {
       statement.execute("SET job_key = " + SqlQuoting.literal(key));
-      statement.execute("SELECT 'a job of this night has failed'");
+      statement.execute("SELECT " + SqlQuoting.literal(text));
     } catch (SQLException _) {
-      // A note that has failed or been refused is listed too. Without one, the failure just stays.
+      // Without its note, a resumed night sends the job under the same key, which is safe.
     }
   }
 

@@ -34,6 +34,17 @@ public record ScriptJob(
         .orElse(origin());
   }
 
+  boolean isWrite() {
+    return statements.stream()
+        .map(StatementEffect::withoutExplain)
+        .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());
+  }
+
+  /** The cluster keeps no outcome under the key of a transaction that has only read. */
+  boolean leavesKeyFree() {
+    return statements.size() > 1 && !isWrite();
+  }
+
   /** Whether something that a reader could see before this job may be gone after it. */
   boolean destroys() {
     return statements.stream().anyMatch(StatementEffect::destroys);

@@ -360,9 +360,12 @@ final class TransactionWrites {
           case SqlStatement.CreateTableAs create -> create.ifExists() == SqlStatement.IfExists.FAIL;
           default -> false;
         };
+    boolean drops =
+        statement instanceof SqlStatement.DropTable
+            || (statement instanceof SqlStatement.ChangeSchema change
+                && change.command() instanceof SchemaCommand.DropObjects);
     for (String name : statement.changes()) {
-      if (statement instanceof SqlStatement.DropTable
-          && changedTemporaries.getOrDefault(name, false)) {
+      if (drops && changedTemporaries.getOrDefault(name, false)) {
         changedTemporaries.remove(name);
       } else if (ObjectNames.isTemporary(name)) {
         changedTemporaries.putIfAbsent(name, isNew);

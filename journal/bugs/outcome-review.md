@@ -32,7 +32,5 @@ refused settings, timeouts and READ ONLY; prepared statements over changed table
 
 **Found and fixed.** [RESET ALL](outcome-reset-all-drops-key.md), [`EXECUTE p(now())`](outcome-execute-of-now-told-other-job.md) and [a view of a dropped table's namesake](outcome-view-reads-namesake.md).
 
-**Seen, and left.**
-- `set_config('search_path', 'SALES', false)` does not fold the name to lower case, as PostgreSQL does, so the schema is not found.
-- A key that no job has taken outlasts an empty transaction, and names the session's next job.
-- Only read: an HTTP job that is refused for lack of memory gets 53000 before its key is looked at, even if that has been committed. Sent again under the key, it gets its outcome.
+**Seen, and fixed later.** [A search path in capitals](outcome-search-path-not-folded.md) and [an HTTP job without memory](outcome-api-refusal-hides-outcome.md).
+That a key outlasts an empty transaction is [no bug](outcome-later-review.md).

@@ -1,12 +1,12 @@
-# The simulation's clients were told errors that no real client is told
+# The simulation's clients did not settle their errors as the gateway does
 
-**Scripts.** None. `scripts/simulate 100000 10000` at be4e31f9 failed for [a few seeds](../long-runs.md) with "a key had two outcomes".
+**Scripts.** None.
 
-**How it showed.** One sending of a key was cancelled by `statement_timeout`, and another succeeded. In the seed that could be repeated, the cancelled one was the repeat of a COMPACT.
+**How it showed.** It was noticed when some seeds failed with "a key had two outcomes", and was taken for their cause. It was not: `ClientSession` had settled those errors already,
+and [the bug was real](outcome-compact-fails-after-its-key.md). The seeds passed afterwards only because [their course had changed](test-simulation-not-repeatable.md).
 
-**Cause.** The test was wrong. Since [every error settles its key first](outcome-published-key-told-failed.md), the gateway and the job API pass each through `ClientSession.settle`, which
-turns such a 57014 into 40003 or makes it the key's outcome. The simulated client stands in for the gateway, and had not been changed with it.
+**Cause.** The gateway and the job API pass each error through `ClientSession.settle`. The simulated client stands in for the gateway, and did not do so for an error among a query's rows.
 
-**Fix.** It settles errors too. What it checks is the same, and the simulation now also covers the settling.
+**Fix.** It settles errors too. What it checks is the same.
 
 **Test.** The simulation.

@@ -43,13 +43,30 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
   void complete(StatementRequest request) {
     if (request.statement() instanceof SqlStatement.CompactTable compact
         && compact.erasesDeletedRows()) {
-      Set<FileId> left = filesWithDeletedRows(compact.table());
-      while (!left.isEmpty()) {
-        jobs.accept(request.withoutKey());
-        left.retainAll(filesWithDeletedRows(compact.table()));
+      try {
+        eraseRest(compact.table(), request.withoutKey());
+      } catch (StowageException e) {
+        throw request.jobSettings().key().isPresent() ? unfinished(e) : e;
       }
-      emptyStaleJoinsOf(compact.table());
     }
+  }
+
+  private void eraseRest(String table, StatementRequest further) {
+    Set<FileId> left = filesWithDeletedRows(table);
+    while (!left.isEmpty()) {
+      jobs.accept(further);
+      left.retainAll(filesWithDeletedRows(table));
+    }
+    emptyStaleJoinsOf(table);
+  }
+
+  /** The key has succeeded, so a definite error would give it a second outcome. */
+  private static StowageException unfinished(StowageException error) {
+    return new StowageException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "the job with this key has been committed, but deleted rows may be left, since a later step failed with %s: %s; send it again to erase them"
+            .formatted(error.state().code(), error.getMessage()),
+        error);
   }
 
   private Set<FileId> filesWithDeletedRows(String table) {

@@ -465,6 +465,38 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aSendingThatIsOvertakenGetsTheOutcomeIfItHasDroppedSeveralStagingTablesAtOnce() {
+    String start =
+        KEY
+            + "BEGIN; CREATE TEMP TABLE a AS SELECT 1; CREATE TEMP TABLE b AS TABLE a; INSERT INTO t TABLE b; DROP TABLE a, b; ";
+    other.run(start);
+    client.run(start + "COMMIT");
+    assertThat(other.run("COMMIT; TABLE t")).isEqualTo("1");
+  }
+
+  /** A driver without autocommit wraps the SET in a transaction of its own. */
+  @Test
+  void aKeyThatIsCommittedWithoutAJobNamesTheNextJob() {
+    String work = "BEGIN; " + KEY + "COMMIT; BEGIN; INSERT INTO t VALUES (1); COMMIT";
+    client.run(work);
+    assertThat(other.run(work + "; TABLE t")).isEqualTo("1");
+  }
+
+  /** The repeat finds deleted rows, and runs a further job for them. */
+  @Test
+  void aCompactionGetsNoDefiniteErrorOnceItsKeyIsCommitted() {
+    String compact = KEY + "ALTER TABLE t COMPACT";
+    client.run("INSERT INTO t SELECT * FROM generate_series(1, 1000); " + compact);
+    client.run("DELETE FROM t WHERE k = 1");
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("ALTER TABLE t OWNER TO bob");
+    assertThat(other.error(compact)).startsWith("40003").contains("42501");
+
+    admin.run("ALTER TABLE t OWNER TO ann");
+    assertThat(other.run(compact)).isEqualTo("ALTER TABLE");
+  }
+
+  @Test
   void theFailureOfATransactionIsNeverSeenHalfRecorded() {
     String work = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
     List<String> told = new ArrayList<>();

@@ -27,3 +27,17 @@ SELECT k + 2 AS later, k << 31 AS shifted FROM narrow LEFT JOIN wide USING (k) O
 SELECT (sum(k) / 2)::numeric(12, 1) AS half FROM wide NATURAL RIGHT JOIN narrow;
 SELECT k, count(*) FROM narrow LEFT JOIN wide USING (k) GROUP BY narrow.k ORDER BY 1;
 SELECT narrow.k FROM narrow LEFT JOIN wide USING (k) GROUP BY k;
+CREATE SCHEMA inbox;
+create table inbox.orders (id int);
+INSERT INTO inbox.orders VALUES (3), (4);
+SET search_path = inbox;
+CREATE VIEW public.outer_moved AS SELECT id FROM orders WHERE EXISTS (SELECT 1 FROM staging.orders orders WHERE orders.id = inbox.orders.id);
+CREATE VIEW public.inner_moved AS SELECT id FROM staging.orders WHERE EXISTS (SELECT 1 FROM orders WHERE inbox.orders.id = staging.orders.id);
+CREATE VIEW public.written_twice AS SELECT id FROM inbox.orders WHERE EXISTS (SELECT 1 FROM orders WHERE inbox.orders.id = 3);
+RESET search_path;
+ALTER TABLE inbox.orders SET SCHEMA public;
+SELECT * FROM outer_moved ORDER BY id;
+SELECT * FROM written_twice ORDER BY id;
+ALTER TABLE staging.orders SET SCHEMA inbox;
+ALTER TABLE orders SET SCHEMA staging;
+SELECT * FROM inner_moved ORDER BY id;

@@ -36,7 +36,9 @@ final class FromClauseNamespace {
    * @param isCertain false if the text may know the table under another schema, as that of a view
    *     does whose table has been moved
    */
-  record Schema(String name, boolean isCertain) {}
+  record Schema(String name, boolean isCertain) {
+    static final Schema UNKNOWN = new Schema("", false);
+  }
 
   private final List<Source> sources;
   private final List<VisibleColumn> columns;

@@ -110,7 +110,8 @@ record NameScope(
       String written = table.get(table.size() - 2).value();
       owner =
           innermostWith(name, schema -> schema.map(Schema::name).equals(Optional.of(written)))
-              .or(() -> innermostWith(name, schema -> schema.filter(Schema::isCertain).isEmpty()));
+              .or(() -> innermostWith(name, schema -> !schema.map(Schema::isCertain).orElse(true)))
+              .or(() -> innermostWith(name, Optional::isEmpty));
     }
     return owner.orElseThrow(
         () ->

@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import com.google.common.base.Splitter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -39,12 +40,28 @@ record RelationBinder(StatementBindingContext context) {
     if (name.size() > 1) {
       return new FromClauseNamespace.Schema(name.get(name.size() - 2).value(), true);
     }
-    Optional<String> inView = viewInput(name).map(View.Input::relation);
-    String relation = inView.orElseGet(() -> CanonicalTableName.of(name));
+    View view = context.expanding.peek();
+    if (view != null) {
+      return schemaIn(view, viewInput(name).orElseThrow());
+    }
     // The tables of pg_catalog go by their bare names, as those of public do.
     return new FromClauseNamespace.Schema(
-        ObjectNames.schemaOf(relation),
-        inView.isEmpty() && !name.getFirst().value().startsWith("pg_"));
+        ObjectNames.schemaOf(CanonicalTableName.of(name)),
+        !name.getFirst().value().startsWith("pg_"));
+  }
+
+  /**
+   * A table may have been moved, even to where another input was. So the schema under which a
+   * view's text knows it is certain only if that text writes it elsewhere.
+   */
+  private static FromClauseNamespace.Schema schemaIn(View view, View.Input input) {
+    return view.inputs().stream()
+        .filter(other -> other.relation().equals(input.relation()))
+        .map(other -> Splitter.on('.').splitToList(other.written()))
+        .filter(parts -> parts.size() > 1)
+        .findAny()
+        .map(parts -> new FromClauseNamespace.Schema(parts.get(parts.size() - 2), true))
+        .orElse(FromClauseNamespace.Schema.UNKNOWN);
   }
 
   /** What a name stands for in the view that is being bound; empty outside views. */

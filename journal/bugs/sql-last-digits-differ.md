@@ -11,16 +11,22 @@
 - So that ordinary shares do not meet that error, a sum of narrow numbers gives a quotient 16 places, and a large constant divisor gives as many as it frees.
   A product or quotient that the query rounds to fewer than ten places is computed with just those, and so neither fails nor is rounded twice.
 - What is computed from a quotient or a root may be rounded to the ten or more places of a NUMERIC without a scale. `UPDATE t SET mean = mean * 1.19` used to fail.
-- The root of a DECIMAL is a DECIMAL with PostgreSQL's digits for each value, and so is the logarithm of one with up to four places. A huge odd power of -1 is -1. `round(stddev(x), 2)` is a DECIMAL, and a constant such as `2.0 ^ 64` is exact.
-- Exact arithmetic with a literal such as `1e40` fails with 22003, and its text is PostgreSQL's.
+- The root of a DECIMAL is a DECIMAL with PostgreSQL's digits for each value, and so is the logarithm of one with up to 16 places, as far as the 22nd place. A huge odd power of -1 is -1. `round(stddev(x), 2)` is a DECIMAL, and a constant such as `2.0 ^ 64` is exact.
+- Exact arithmetic with a literal such as `1e40` fails with 22003, and its text is PostgreSQL's. Where CASE or UNION mixes one with an exact value that a DOUBLE does not hold, that value fails with 22023.
 
-**Test.** `shares`, `means` and `squares` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`; `SessionStatementsTest`; `RandomExpressionTest`, whose reference demands the new errors.
-One quotient in `meanings.txt` has 16 places now.
+**Test.** `shares`, `means`, `squares` and `turnover` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`; `SessionStatementsTest`; `RandomExpressionTest`, whose reference demands the new errors.
+One quotient in `meanings.txt` has 16 places now. The script's cases of `ln(1.00000)` and `coalesce(k, 1e40)` hold and have moved into those tests; it has a logarithm with more places instead.
 
-**Cost.** Jobs that used to get a 0 now fail, such as the square of a share below 1e-8. A quotient of a sum has 22 whole digits, not 28. The root of a DECIMAL is slower, and such a logarithm much slower.
+**Cost.** Jobs that used to get a 0 now fail, such as the square of a share below 1e-8, [though not inside a sum](sql-tiny-term-fails-its-sum.md). A quotient of a sum has 22 whole digits, not 28. The root of a DECIMAL is slower, and such a logarithm much slower.
 A stored column that shows exactly 16 places is taken for a quotient, although a product can have 16. In plans, SQRT of a DECIMAL has a second argument, and it, LN and LOG can return a DECIMAL.
 
-**Attempt.** Roots and most logarithms were made exact, because their digits fit one type. The other cases were worked through on paper, and do not fit:
-- A variance of BIGINTs needs up to 38 whole digits, and a tiny one more than 16 places. Powers and `exp` have no bounds at all. A fixed scale would turn values that are right to 15 digits into errors or zeros.
-- The logarithm of a number with 16 places, such as any quotient or NUMERIC without a scale, needs 32, so a sum of such logarithms would overflow at a million. With fewer places, those near 0 would be worse than as DOUBLEs.
-- An error for every product that is rounded at all would stop `total * rate` as soon as a later write has stored a quotient in `total`, so only the leading digits are guarded.
+**Attempt.** Each remaining case was built and run on a cluster beside PostgreSQL 15, with 20,000 rows. Each change made its case in the script hold, and broke queries that are right today:
+
+| Change | What it broke |
+|---|---|
+| An error for every product of 20 places or more that is rounded at all | `a * b` of two plain NUMERIC columns that hold quotients failed with 22003. |
+| Every constant whole power as a DECIMAL(38,16), from an exact power. This gave PostgreSQL's digits for `(1 + rate) ^ 360`. | `sum(power(x - mean, 2))` of BIGINTs near 1e13 overflowed. |
+| The variance as `(n * sum(x * x) - sum(x) * sum(x)) / (n * (n - 1))` in DECIMALs | The script's variance of 4e31 overflowed. `stddev(rate / 10000)` had 12 right digits where the DOUBLE has 15, and `variance(price)` still lacked PostgreSQL's last two. |
+| Logarithms with all the 32 places that an argument of 16 can need | Their sum over 400,000 rows overflowed. With 22 places it does not, and that was kept. |
+
+What is left needs a number type with more than 38 digits.

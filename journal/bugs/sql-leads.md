@@ -10,7 +10,7 @@ the zone of a DEFAULT, `date_trunc` of a DATE and the type of USING; each has it
 left open by SQL:
 
 - Trailing zeros, which PostgreSQL keeps with each value. [The attempt](sql-documented-differences.md) keeps them for each expression.
-- The places of a quotient or a very fine product, the digits after the 15th of a logarithm, power or variance, and what CASE mixes with a literal such as `1e308`.
+- The places of a quotient or a very fine product, and the digits after the 15th of a power, a variance, or the logarithm of a number with over 16 places.
   [What was tried](sql-last-digits-differ.md).
 - Which of two equal zeros a group shows, and which expressions are skipped.
 

@@ -117,6 +117,25 @@ class SessionStatementsTest {
   }
 
   @Test
+  void aSumOfNothingButTinyTermsFailsAndSoDoesATinyValueThatIsStored() {
+    run("CREATE TABLE t (k bigint, a numeric, b numeric)");
+    run("INSERT INTO t VALUES (1000000000000, 0.000000000012, 0.000000123456), (1, 0, 0)");
+    for (String value : List.of("sum(a * a)", "sum(b * b)", "avg(b * b)", "sum(a / k) OVER ()")) {
+      assertThat(outcome("SELECT %s FROM t".formatted(value))).as(value).isEqualTo("22003");
+    }
+    assertThat(outcome("INSERT INTO t (a) SELECT variance(a) FROM t")).isEqualTo("22003");
+  }
+
+  @Test
+  void aWideLiteralDoesNotRoundWhatItIsMixedWith() {
+    run("CREATE TABLE t AS SELECT 9007199254740993 AS k");
+    assertThat(outcome("SELECT coalesce(k, 1e40) FROM t")).isEqualTo("22023");
+    assertThat(outcome("SELECT k FROM t UNION ALL SELECT 1e40")).isEqualTo("22023");
+    assertThat(outcome("SELECT coalesce(k - 1, 1e40) > 0, least(k, 1e40::float8) > 0 FROM t"))
+        .isEqualTo("t|t");
+  }
+
+  @Test
   void theSearchPathReachesIndexesSubpartitionsAndJobs() {
     run("CREATE SCHEMA staging");
     run("SET search_path = staging");

@@ -44,6 +44,10 @@ public final class ScalarKernelRegistry {
           arithmetic(call, DecimalArithmetic::subtract, DoubleArithmetic::subtract);
       case MULTIPLY -> arithmetic(call, DecimalArithmetic::multiply, DoubleArithmetic::multiply);
       case DIVIDE -> arithmetic(call, DecimalArithmetic::divide, DoubleArithmetic::divide);
+      case ROUNDED_MULTIPLY ->
+          arithmetic(call, DecimalArithmetic::roundedProduct, DoubleArithmetic::multiply);
+      case ROUNDED_DIVIDE ->
+          arithmetic(call, DecimalArithmetic::roundedQuotient, DoubleArithmetic::divide);
       case MODULO -> arithmetic(call, DecimalArithmetic::modulo, DoubleArithmetic::modulo);
       case NEGATE -> unary(call, DecimalArithmetic::negate, x -> -x);
       case ABS -> unary(call, DecimalArithmetic::abs, Math::abs);

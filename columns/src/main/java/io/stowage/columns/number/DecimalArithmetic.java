@@ -32,9 +32,9 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
   private static final int MAX_PLACES = 2 * DataType.MAX_PRECISION;
 
   /** A product that is rounded to so many places or more must keep its leading digits. */
-  private static final int FINE_PLACES = 20;
+  public static final int FINE_PLACES = 20;
 
-  private static final int LEADING_DIGITS = 10;
+  public static final int LEADING_DIGITS = 10;
 
   /** The places of the root of a number from 1 to 9,999. */
   public static final int ROOT_PLACES = 15;
@@ -51,16 +51,21 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
         i -> at(i).subtract(other.at(i)));
   }
 
-  public Vector multiply(DecimalArithmetic other, DataType type) {
+  /** As {@link #multiply}, however few digits the rounding leaves. */
+  public Vector roundedProduct(DecimalArithmetic other, DataType type) {
     Optional<Vector> products =
         UnscaledDecimalArithmetic.multiply(unscaled, other.unscaled)
             .flatMap(
                 product ->
                     new DecimalArithmetic(product, scale + other.scale).atScale(type.scale()));
-    Vector result = finish(products, type, i -> at(i).multiply(other.at(i)));
+    return finish(products, type, i -> at(i).multiply(other.at(i)));
+  }
+
+  public Vector multiply(DecimalArithmetic other, DataType type) {
+    Vector result = roundedProduct(other, type);
     if (type.scale() < scale + other.scale) {
       DecimalArithmetic rounded = new DecimalArithmetic(result, type.scale());
-      requireNoUnderflow("product", other, rounded);
+      requireNoUnderflow(other, rounded);
       requireLeadingDigits(other, rounded);
     }
     return result;
@@ -72,13 +77,20 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
       BigDecimal product = products.at(i);
       if (product.precision() < LEADING_DIGITS
           && product.compareTo(at(i).multiply(other.at(i))) != 0) {
-        throw tooSmall("product", products.scale);
+        throw tooSmall(products.scale);
       }
     }
   }
 
   /** An integer quotient is truncated. */
   public Vector divide(DecimalArithmetic other, DataType type) {
+    Vector result = roundedQuotient(other, type);
+    requireNoUnderflow(other, new DecimalArithmetic(result, type.scale()));
+    return result;
+  }
+
+  /** As {@link #divide}, but the rounding may make it 0. */
+  public Vector roundedQuotient(DecimalArithmetic other, DataType type) {
     other.requireNoZero();
     RoundingRule rounding = type.isInteger() ? RoundingRule.TOWARD_ZERO : RoundingRule.HALF_AWAY;
     int dividendScale = Math.max(scale, other.scale + type.scale());
@@ -86,17 +98,14 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
     Optional<Vector> quotients =
         atScale(dividendScale)
             .flatMap(a -> divisors.flatMap(b -> UnscaledDecimalArithmetic.divide(a, b, rounding)));
-    Vector result =
-        finish(quotients, type, i -> at(i).divide(other.at(i), type.scale(), rounding.mode));
-    requireNoUnderflow("quotient", other, new DecimalArithmetic(result, type.scale()));
-    return result;
+    return finish(quotients, type, i -> at(i).divide(other.at(i), type.scale(), rounding.mode));
   }
 
   /**
    * PostgreSQL gives a tiny product or quotient as many places as it needs. One that would vanish
    * here is an error, unless it has so few places that the query must have asked for them.
    */
-  private void requireNoUnderflow(String what, DecimalArithmetic other, DecimalArithmetic results) {
+  private void requireNoUnderflow(DecimalArithmetic other, DecimalArithmetic results) {
     if (results.scale < DataType.FEWEST_ROUNDED_PLACES
         || !UnscaledDecimalArithmetic.hasZero(results.unscaled)) {
       return;
@@ -106,16 +115,16 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
     long[] result = UnscaledDecimalArithmetic.signs(results.unscaled).values();
     for (int i = 0; i < unscaled.size(); i++) {
       if (result[i] != left[i] * right[i]) {
-        throw tooSmall(what, results.scale);
+        throw tooSmall(results.scale);
       }
     }
   }
 
-  private static StowageException tooSmall(String what, int places) {
+  private static StowageException tooSmall(int places) {
     return new StowageException(
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-        "a %s is too small for a DECIMAL with %d places; round it to fewer than %d, or cast an operand to DOUBLE"
-            .formatted(what, places, DataType.FEWEST_ROUNDED_PLACES));
+        "a product or quotient is too small for a DECIMAL with %d places; round it to fewer than %d, or cast an operand to DOUBLE"
+            .formatted(places, DataType.FEWEST_ROUNDED_PLACES));
   }
 
   /**

@@ -45,7 +45,8 @@ public final class DecimalPowers {
 
   /** With PostgreSQL's digits. */
   public static BigDecimal exactLn(BigDecimal number) {
-    return preciseLn(number).setScale(LOG_PLACES - magnitudeOfLn(number), RoundingMode.HALF_UP);
+    int places = Math.max(LOG_PLACES - magnitudeOfLn(number), number.stripTrailingZeros().scale());
+    return preciseLn(number).setScale(places, RoundingMode.HALF_UP);
   }
 
   /** With PostgreSQL's digits. */
@@ -56,7 +57,8 @@ public final class DecimalPowers {
       throw NumericRangeChecks.divisionByZero();
     }
     int places = LOG_PLACES - magnitudeOfLn(number) + magnitudeOfLn(base);
-    return dividend.divide(divisor, places, RoundingMode.HALF_UP);
+    return dividend.divide(
+        divisor, Math.max(places, number.stripTrailingZeros().scale()), RoundingMode.HALF_UP);
   }
 
   /** About the power of ten of a logarithm's first digit. PostgreSQL keeps 16 places beyond it. */

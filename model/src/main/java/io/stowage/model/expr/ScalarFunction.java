@@ -50,6 +50,9 @@ public enum ScalarFunction {
   MULTIPLY,
   DIVIDE,
   MODULO,
+  /** As {@link #MULTIPLY} and {@link #DIVIDE} of DECIMALs, but no result is too small. */
+  ROUNDED_MULTIPLY,
+  ROUNDED_DIVIDE,
   /** These five take an integer, a DOUBLE or a DECIMAL, and return the same kind. */
   NEGATE,
   ABS,

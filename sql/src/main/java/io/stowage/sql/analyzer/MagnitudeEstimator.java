@@ -68,8 +68,8 @@ public final class MagnitudeEstimator {
     double[] arguments = call.arguments().stream().mapToDouble(this::of).toArray();
     return switch (call.function()) {
       case ADD, SUBTRACT -> arguments[0] + arguments[1];
-      case MULTIPLY -> arguments[0] * arguments[1];
-      case DIVIDE ->
+      case MULTIPLY, ROUNDED_MULTIPLY -> arguments[0] * arguments[1];
+      case DIVIDE, ROUNDED_DIVIDE ->
           call.argument(1) instanceof Literal && arguments[1] > 0
               ? arguments[0] / arguments[1]
               : arguments[0];

@@ -151,21 +151,24 @@ public final class AggregateFunctionResolver {
 
   /** The sum or the average of integers or DECIMALs. */
   private static BoundExpression ofExact(String name, FunctionArguments a, Accumulator into) {
-    Expr sum = RoundedDecimals.aggregate(a.number(0), into::sum);
+    Expr sum = RoundedDecimals.aggregate(a.number(0), term -> SumsOfRoundedTerms.sum(term, into));
     if (name.equals("sum")) {
       BoundExpression total = a.decimalResult(sum, Math::max);
-      return total.is(Kind.DECIMAL)
-              && total.detail() == TypeDetail.Simple.NONE
-              && TypeDetail.isNarrowOrTotal(a.get(0))
-          ? total.with(TypeDetail.Simple.TOTAL)
+      return total.is(Kind.DECIMAL) && total.detail() == TypeDetail.Simple.NONE
+          ? total.with(
+              TypeDetail.isNarrowOrTotal(a.get(0))
+                  ? TypeDetail.Simple.TOTAL
+                  : TypeDetail.Simple.WIDE_TOTAL)
           : total;
     }
     // Where the count is 0 the sum is NULL, so this never divides by zero.
-    Expr count = into.count(Optional.of(RoundedDecimals.unchecked(a.number(0))));
+    Expr count =
+        into.count(Optional.of(SumsOfRoundedTerms.term(RoundedDecimals.unchecked(a.number(0)))));
     return new BoundExpression.Typed(
         FunctionCall.of(
-            ScalarFunction.DIVIDE,
-            DecimalTypeRules.quotient(a.get(0), count),
+            // The deviations from a mean add up to nothing but the errors of their rounding.
+            a.get(0).detail().isRounded() ? ScalarFunction.ROUNDED_DIVIDE : ScalarFunction.DIVIDE,
+            DecimalTypeRules.quotient(a.get(0), BoundExpression.of(count)),
             TypeCoercion.to(sum, DecimalTypeRules.typeOf(sum)),
             TypeCoercion.to(count, DecimalTypeRules.typeOf(count))),
         TypeDetail.Simple.QUOTIENT);

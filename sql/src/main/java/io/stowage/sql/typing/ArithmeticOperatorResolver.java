@@ -82,7 +82,7 @@ final class ArithmeticOperatorResolver {
       case DIVIDE ->
           quotient(
               BoundExpression.of(pair.getFirst()).with(arguments.get(0).detail()),
-              pair.getLast(),
+              BoundExpression.of(pair.getLast()).with(arguments.get(1).detail()),
               ((FunctionCall) result).arguments());
       case MULTIPLY -> product(arguments, result);
       default -> arguments.decimalResult(result, Math::max);
@@ -90,11 +90,21 @@ final class ArithmeticOperatorResolver {
   }
 
   private static BoundExpression quotient(
-      BoundExpression dividend, Expr divisor, List<Expr> decimals) {
+      BoundExpression dividend, BoundExpression divisor, List<Expr> decimals) {
+    // Of a / b * b - a only the error of its rounding is left, and that may vanish.
+    boolean mayVanish = dividend.detail().isRounded() && isDifference(dividend.value());
     return new BoundExpression.Typed(
         new FunctionCall(
-            ScalarFunction.DIVIDE, decimals, DecimalTypeRules.quotient(dividend, divisor)),
+            mayVanish ? ScalarFunction.ROUNDED_DIVIDE : ScalarFunction.DIVIDE,
+            decimals,
+            DecimalTypeRules.quotient(dividend, divisor)),
         TypeDetail.Simple.QUOTIENT);
+  }
+
+  private static boolean isDifference(Expr number) {
+    return number instanceof FunctionCall call
+        && (call.function() == ScalarFunction.SUBTRACT
+            || (call.function() == ScalarFunction.ABS && isDifference(call.argument(0))));
   }
 
   /**

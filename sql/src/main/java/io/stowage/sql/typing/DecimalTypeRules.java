@@ -47,6 +47,11 @@ final class DecimalTypeRules {
     return of(whole, Math.clamp(MAX - whole, fewest, exact));
   }
 
+  /** The places that a product's whole digits leave, or else the usual ones. */
+  static int placesBeside(DataType a, DataType b) {
+    return Math.max(MAX - whole(a) - whole(b), USUAL_PLACES);
+  }
+
   static DataType quotient(DataType a, DataType b) {
     return quotient(a, whole(a) + b.scale());
   }
@@ -61,17 +66,22 @@ final class DecimalTypeRules {
    * As {@link #quotient(DataType, DataType)}, with the places that a tiny share needs where the
    * dividend's type has whole digits that the quotient does not.
    */
-  static DataType quotient(BoundExpression dividend, Expr divisor) {
+  static DataType quotient(BoundExpression dividend, BoundExpression divisor) {
     DataType a = typeOf(dividend.value());
-    DataType b = typeOf(divisor);
+    DataType b = typeOf(divisor.value());
     int whole = whole(a) + b.scale();
-    Optional<BigDecimal> constant = LiteralTyping.exact(divisor);
+    boolean isTotal = dividend.detail() == TypeDetail.Simple.TOTAL;
+    Optional<BigDecimal> constant = LiteralTyping.exact(divisor.value());
     if (constant.isPresent()) {
       int zeros = constant.get().precision() - constant.get().scale() - 1;
-      return quotient(a, zeros < USUAL_PLACES - FEWEST_PLACES ? whole : whole(a) - zeros);
+      boolean freesPlaces = zeros >= (a.precision() == MAX ? 1 : USUAL_PLACES - FEWEST_PLACES);
+      int before = isTotal ? Math.min(whole(a), MAX - FEWEST_PLACES) : whole(a);
+      return quotient(a, freesPlaces ? before - zeros : whole);
     }
     boolean isShare =
-        dividend.detail() == TypeDetail.Simple.TOTAL
+        isTotal
+            || divisor.detail() == TypeDetail.Simple.TOTAL
+            || divisor.detail() == TypeDetail.Simple.WIDE_TOTAL
             || (dividend.detail() instanceof TypeDetail.OpenScale
                 && a.scale() >= FEWEST_PLACES
                 && b.precision() == MAX);

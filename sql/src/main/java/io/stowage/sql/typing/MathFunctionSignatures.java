@@ -22,7 +22,11 @@ import java.util.stream.IntStream;
 
 /** Declares the SQL functions for rounding, powers, logarithms and trigonometry. */
 final class MathFunctionSignatures {
-  private static final int MOST_PLACES_FOR_EXACT_LOG = 4;
+  /** Only a logarithm below 1e-6 has more in PostgreSQL. More would leave no room for sums. */
+  private static final int MOST_PLACES_OF_LOG = 22;
+
+  /** A base as near to 1 as 1.0001 makes a logarithm of six whole digits. */
+  private static final int MOST_PLACES_OF_BASE = 4;
 
   private MathFunctionSignatures() {}
 
@@ -75,19 +79,20 @@ final class MathFunctionSignatures {
     return a.approximateResult(FunctionCall.of(function, DOUBLE, a.real(0)));
   }
 
-  /**
-   * Each place of an argument adds one to its logarithm, and many leave no room for sums of those.
-   */
+  /** With more places, a number can be so near to 1 that its logarithm would vanish. */
   private static boolean hasExactLog(FunctionArguments a) {
     return a.areExact()
-        && a.terms().stream()
-            .allMatch(term -> term.value().type().scale() <= MOST_PLACES_FOR_EXACT_LOG);
+        && a.number(a.size() - 1).type().scale() <= DecimalTypeRules.USUAL_PLACES
+        && (a.size() == 1 || a.number(0).type().scale() <= MOST_PLACES_OF_BASE);
   }
 
   private static BoundExpression exactLog(ScalarFunction function, FunctionArguments a) {
     List<Expr> numbers = IntStream.range(0, a.size()).mapToObj(a::decimal).toList();
-    // A base can add one place, and one as near to 1 as 1.0001 makes a logarithm of six digits.
-    int places = DecimalPowers.LOG_PLACES + numbers.getLast().type().scale() + a.size() - 1;
+    // Each place of the number can add one, and so can a base.
+    int places =
+        Math.min(
+            DecimalPowers.LOG_PLACES + numbers.getLast().type().scale() + a.size() - 1,
+            MOST_PLACES_OF_LOG);
     return new BoundExpression.Typed(
         new FunctionCall(function, numbers, DataType.decimal(places + 7, places)),
         new TypeDetail.OpenScale(DecimalPowers.LOG_PLACES, true));

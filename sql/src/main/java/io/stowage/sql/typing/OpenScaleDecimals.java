@@ -61,6 +61,10 @@ public final class OpenScaleDecimals {
    * column's places, if those are enough for a quotient. Dividing by 1 keeps it from vanishing.
    */
   static Expr assign(BoundExpression term, DataType type) {
+    if (term.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC
+        && DataType.FEWEST_ROUNDED_PLACES <= type.scale()) {
+      return roundedUnlessTiny(term, type);
+    }
     return term instanceof BoundExpression.Typed(Expr quotient, TypeDetail detail)
             && detail.isRounded()
             && DataType.FEWEST_ROUNDED_PLACES <= type.scale()
@@ -71,6 +75,17 @@ public final class OpenScaleDecimals {
             quotient,
             new Literal(new Value.Exact(BigDecimal.ONE), DataType.decimal(1, 0)))
         : exactly(term, type);
+  }
+
+  /** A variance, power or logarithm is rounded in any case too, and must not vanish either. */
+  private static Expr roundedUnlessTiny(BoundExpression real, DataType type) {
+    Expr isTiny =
+        FunctionCall.predicate(
+            ScalarFunction.LESS,
+            FunctionCall.of(ScalarFunction.ABS, DataType.DOUBLE, real.value()),
+            LiteralTyping.real(Math.pow(10, -type.scale())));
+    return FunctionCall.of(
+        ScalarFunction.CASE, type, isTiny, exactly(real, type), TypeCoercion.to(real, type));
   }
 
   /** Converts to a DECIMAL type, and fails for a value that would have to be rounded. */
@@ -132,7 +147,8 @@ public final class OpenScaleDecimals {
    * Chooses the places of a product with an open scale. Those that its factors have only to spare
    * must not add up: two columns of cents, each stored with 16 places, give 16 and not 32, which
    * would leave no room for whole digits. The places that the factors show are always kept, as far
-   * as those of any product are.
+   * as those of any product are. The further ones that a root has for tiny values give way to whole
+   * digits.
    */
   static BoundExpression product(BoundExpression product, List<BoundExpression> factors) {
     if (!(product
@@ -142,14 +158,18 @@ public final class OpenScaleDecimals {
     List<BoundExpression> open =
         factors.stream().filter(it -> it.detail() instanceof TypeDetail.OpenScale).toList();
     int widest = open.stream().mapToInt(it -> it.value().type().scale()).max().orElseThrow();
+    int most =
+        detail.isRounded()
+            ? DecimalTypeRules.placesBeside(call.argument(0).type(), call.argument(1).type())
+            : DataType.MAX_PRECISION;
     int spare =
         open.stream().anyMatch(OpenScaleDecimals::hasUnknownPlaces)
-            ? Math.max(call.type().scale(), PRODUCT_PLACES)
-            : open.size() == 1 ? Math.max(widest, PRODUCT_PLACES) : widest;
+            ? Math.max(Math.min(call.type().scale(), most), PRODUCT_PLACES)
+            : Math.min(open.size() == 1 ? Math.max(widest, PRODUCT_PLACES) : widest, most);
     int shown =
         detail.fewestPlaces() <= DecimalTypeRules.EXACT_PLACES
             ? detail.fewestPlaces()
-            : call.type().scale();
+            : Math.min(call.type().scale(), most);
     int exact = call.argument(0).type().scale() + call.argument(1).type().scale();
     int places = Math.min(exact, Math.max(shown, spare));
     return places == call.type().scale()

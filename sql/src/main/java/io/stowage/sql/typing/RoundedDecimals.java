@@ -29,7 +29,10 @@ public final class RoundedDecimals {
           DataType.decimal(DataType.MAX_PRECISION, (int) places),
           call.argument(0));
     }
-    Expr unchecked = unchecked(call, places);
+    Expr unchecked =
+        unchecked(
+            places < DataType.FEWEST_ROUNDED_PLACES ? SumsOfRoundedTerms.unchecked(call) : call,
+            places);
     // Rounding only once is also more exact.
     return 0 <= places && places < DataType.FEWEST_ROUNDED_PLACES && isRounded(call)
         ? new FunctionCall(
@@ -42,8 +45,9 @@ public final class RoundedDecimals {
   /** Whether {@link #beforeRounding} can have made the first expression of the second. */
   public static boolean standsFor(FunctionCall simplified, Expr original) {
     return simplified.type().kind() == DataType.Kind.DECIMAL
-        && IntStream.range(0, original.type().scale())
-            .anyMatch(places -> beforeRounding(original, places).equals(simplified));
+        && (unchecked(original).equals(simplified)
+            || IntStream.range(0, original.type().scale())
+                .anyMatch(places -> beforeRounding(original, places).equals(simplified)));
   }
 
   /**
@@ -92,7 +96,7 @@ public final class RoundedDecimals {
               call.type(),
               unchecked(first, places + DecimalTypeRules.whole(last.type())),
               unchecked(last, places + DecimalTypeRules.whole(first.type())));
-      case DIVIDE ->
+      case DIVIDE, ROUNDED_DIVIDE ->
           FunctionCall.of(
               call.function(), call.type(), unchecked(first, places + last.type().scale()), last);
       default -> call;
@@ -106,8 +110,10 @@ public final class RoundedDecimals {
         && cast.type().equals(cast.argument(0).type());
   }
 
-  private static boolean isRounded(FunctionCall call) {
+  /** Whether it is a quotient, or a product with fewer places than its factors have together. */
+  static boolean isRounded(FunctionCall call) {
     return call.function() == ScalarFunction.DIVIDE
+        || call.function() == ScalarFunction.ROUNDED_DIVIDE
         || (call.function() == ScalarFunction.MULTIPLY
             && call.type().scale()
                 < call.argument(0).type().scale() + call.argument(1).type().scale());

@@ -80,6 +80,10 @@ public final class TypeCoercion {
   public static List<Expr> unify(List<BoundExpression> terms) {
     DataType type = common(terms);
     TypeDetail detail = TypeDetail.common(terms, type);
+    if (terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL)
+        && new FunctionArguments("", terms).areNumeric()) {
+      return terms.stream().map(TypeCoercion::besideWideLiteral).toList();
+    }
     return terms.stream()
         .map(
             term ->
@@ -89,6 +93,30 @@ public final class TypeCoercion {
                         ? ScalarFunctionResolver.call("::jsonb", term).value()
                         : to(term, type))
         .toList();
+  }
+
+  /**
+   * Only a literal such as {@code 1e40} makes this number a DOUBLE, so it fails if that changes it.
+   * A quotient is rounded in any case.
+   */
+  private static Expr besideWideLiteral(BoundExpression term) {
+    Expr real = to(term, DataType.DOUBLE);
+    if (!(term.is(Kind.BIGINT) || term.is(Kind.DECIMAL)) || term.detail().isRounded()) {
+      return real;
+    }
+    // A direct cast would keep only 15 digits.
+    DataType wide = DataType.decimal(DataType.MAX_PRECISION, term.value().type().scale());
+    Expr readBack = to(to(real, DataType.TEXT), wide);
+    return FunctionCall.of(
+        ScalarFunction.CASE,
+        DataType.DOUBLE,
+        FunctionCall.predicate(ScalarFunction.NOT_EQUAL, to(term, wide), readBack),
+        FunctionCall.of(
+            ScalarFunction.REFUSE,
+            DataType.DOUBLE,
+            Literal.text(
+                "a value would lose digits beside a number that no DECIMAL holds; shorten that number, or cast it to DOUBLE")),
+        real);
   }
 
   /** Converts without asking whether SQL allows it. */

@@ -33,6 +33,8 @@ public sealed interface TypeDetail {
     WIDE_LITERAL,
     /** A sum of narrow numbers, which has 38 digits only because its rows are not counted yet. */
     TOTAL,
+    /** A sum of wider numbers. */
+    WIDE_TOTAL,
     /** A quotient, or what is computed from one. Its last places are rounded ones. */
     QUOTIENT,
     /** Its trailing spaces count, except against a CHAR(n). */

@@ -16,7 +16,10 @@ final class ReferenceNumericFunctions {
 
   static Value apply(FunctionCall call, List<Value> values) {
     ScalarFunction function = call.function();
-    boolean divides = function == ScalarFunction.DIVIDE || function == ScalarFunction.MODULO;
+    boolean divides =
+        function == ScalarFunction.DIVIDE
+            || function == ScalarFunction.ROUNDED_DIVIDE
+            || function == ScalarFunction.MODULO;
     if (divides && real(values.getLast()) == 0) {
       throw new StowageException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
@@ -63,8 +66,8 @@ final class ReferenceNumericFunctions {
     return switch (call.function()) {
       case ADD -> a.add(b);
       case SUBTRACT -> a.subtract(b);
-      case MULTIPLY -> a.multiply(b);
-      case DIVIDE ->
+      case MULTIPLY, ROUNDED_MULTIPLY -> a.multiply(b);
+      case DIVIDE, ROUNDED_DIVIDE ->
           a.divide(b, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
       case MODULO -> a.remainder(b);
       case NEGATE -> a.negate();

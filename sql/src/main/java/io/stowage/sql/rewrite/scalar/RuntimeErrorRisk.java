@@ -65,7 +65,8 @@ public enum RuntimeErrorRisk {
           EXACT_CAST,
           REFUSE ->
           ERROR;
-      case DIVIDE, MODULO, SPLIT_PART -> isPositive(last) ? NONE : ERROR;
+      case ROUNDED_MULTIPLY -> OVERFLOW;
+      case DIVIDE, ROUNDED_DIVIDE, MODULO, SPLIT_PART -> isPositive(last) ? NONE : ERROR;
       case SUBSTRING -> call.arguments().size() == 2 || isPositive(last) ? NONE : ERROR;
       case LIKE, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_SUBSTR ->
           call.argument(1) instanceof Literal ? NONE : ERROR;

@@ -1,0 +1,24 @@
+# Open: rank 2.
+"""Broken promise: a tiny share, a NUMERIC without a scale that needs over 16 places, and a product of stored sums from 1e22 on fail with 22003, where the release before rounded them.
+
+Promise: docs/sql.md: a query means what it means in PostgreSQL.
+Cause: a DECIMAL has 38 digits and one scale for a whole column, and is not rounded to a scale that nobody wrote.
+Until it is fixed: round the value, or declare the column's scale. See journal/bugs/sql-numeric-refusals-remain.md.
+"""
+from _sql import session
+from harness import expect, main
+
+
+def reproduce():
+    with session() as s:
+        s.run('CREATE TABLE t (id int, amount numeric(20,2))', 'INSERT INTO t VALUES (1, 0.01), (2, 1000000000000000)',
+              'CREATE TABLE totals AS SELECT sum(amount) AS total FROM t', 'UPDATE totals SET total = total / 7', 'CREATE TABLE plain (n numeric)')
+        for sql in ('SELECT amount / sum(amount) OVER () FROM t',
+                    'SELECT total * total FROM totals',
+                    'UPDATE totals SET total = total * 1.19',
+                    'INSERT INTO plain SELECT id::float8 / 700 FROM t'):
+            got = s.outcome(sql)
+            expect(sql, not isinstance(got, str), got)
+
+
+main(reproduce)

@@ -53,6 +53,9 @@
 | fa764d9a | 402 | 19 | 7,845 | Held |
 | fa764d9a | 403 | 12 | 6,637 | Held |
 | fa764d9a | 404 | 26 | 6,066 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5; [see below](#the-upgrade-in-seed-404) |
+| 488592c7 | 405 | 13 | 15,971 | Held |
+| 4a68ef7d | 406 | 21 | 6,140 | Held |
+| fa6fbaeb | 407 | 11 | 6,674 | No promise was broken, but one client of the check failed at the last blackout; see below |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -95,6 +98,8 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 401 | 150 | ledger, sessions, swap, churn, names | aimed (3), pause (2), kill, lost replies, drain, damage |
 | 403 | 150 | s3-folder, s3-file.parquet, file.parquet, iceberg, deletes, foreign | bad store (2), aimed (2), pause (2), kill, isolate |
 | 404 | 130 | orders, columns, swap, values, sessions | the default, after `--upgrade-from` 9b87dbd5 |
+| 405 | 150 | revoked, intruder, rights, names, churn, ledger | all coordinators, kill (2), pause, aimed, drain, damage, worker disk |
+| 407 | 150 | orders, days, churn, ordered, imports | damage (2), drain, hung disk, power cut, pause, one worker, empty disk |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
@@ -128,3 +133,5 @@ That is [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md)
     The same request is still sent, and any error of it is still a breach. It is slightly stricter, since that error also ended the wait for unfinished jobs.
   - *Seed 357.* The record shows the operator's `CANCEL JOB` for both jobs, 1582 and 4495, so 57014 was right. The verdict still demands `failed` with 58000, within the same time and number of deaths.
     Nothing that counts deaths, isolates a job or takes it over asks who its user is, so `admin`'s job takes the same path.
+- **In seed 407 the check itself failed.** An importer was writing its input files to the location's disk when the last power cut struck that disk, and its thread ended with EIO. It now sends nothing for
+  that batch and goes on; any other error still fails the check. No judgement was changed, and the seed was not run again.

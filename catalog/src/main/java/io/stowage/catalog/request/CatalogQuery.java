@@ -66,6 +66,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record ListLiveFiles(Optional<FileId> after) implements CatalogQuery<List<DataFile>> {}
 
+  /** Those of these files that belong to a second layout. It needs cluster version 5. */
+  record FindSecondLayoutFiles(List<FileId> files) implements CatalogQuery<List<FileId>> {}
+
   /**
    * A few of the tables whose names come after {@code after}, in order, with their files and
    * holders.

@@ -380,6 +380,8 @@ public final class CatalogState {
       case CatalogQuery.ReadNextManifestPage(ManifestPosition from) -> nextPage(from);
       case CatalogQuery.ListLiveFiles(Optional<FileId> after) ->
           ready(tables.filesAfter(after, REPLICAS_PER_PAGE));
+      case CatalogQuery.FindSecondLayoutFiles(List<FileId> files) ->
+          ready(files.stream().filter(tables::isInSecondLayout).toList());
       case CatalogQuery.ListManifests(String after) -> manifests(after);
       case CatalogQuery.ListTables(String after, int limit) ->
           TableSummaryBuilder.page(

@@ -43,7 +43,7 @@ public final class ChecksumScrubber {
 
   public ChecksumScrubber(Catalog catalog, WorkerApiProvider workers, RepairSettings settings) {
     this.catalog = catalog;
-    this.verifier = new ReplicaVerifier(workers);
+    this.verifier = new ReplicaVerifier(catalog, workers);
     this.settings = settings;
   }
 

@@ -27,6 +27,7 @@ final class RepairTransfer {
   private final CopyRoute route;
   private final List<DataFile> files;
   private final TransferPriority priority;
+  private final ReplicaVerifier verifier;
   private final ClusterTopology topology;
   private final long asOf;
   private final PendingFutures calls = new PendingFutures();
@@ -43,12 +44,14 @@ final class RepairTransfer {
       List<DataFile> files,
       TransferPriority priority,
       WorkerApiProvider workers,
+      ReplicaVerifier verifier,
       ClusterTopology topology,
       long asOf,
       Duration now) {
     this.route = route;
     this.files = files;
     this.priority = priority;
+    this.verifier = verifier;
     this.topology = topology;
     this.asOf = asOf;
     this.startedAt = now;
@@ -76,7 +79,7 @@ final class RepairTransfer {
 
   private CompletableFuture<Void> copySoundFiles(WorkerApiProvider workers, List<DataFile> wanted) {
     return calls
-        .add(new ReplicaVerifier(workers).verify(route.from(), wanted))
+        .add(verifier.verify(route.from(), wanted))
         .thenCompose(
             damage -> {
               damaged.addAll(damage.toReport());

@@ -55,6 +55,7 @@ public final class ReplicaRepairer {
 
   private final Catalog catalog;
   private final WorkerApiProvider workers;
+  private final ReplicaVerifier verifier;
   private final WorkerLoadMonitor load;
   private final RepairSettings settings;
   private final Supplier<Duration> clock;
@@ -75,6 +76,7 @@ public final class ReplicaRepairer {
       Supplier<Duration> clock) {
     this.catalog = catalog;
     this.workers = workers;
+    this.verifier = new ReplicaVerifier(catalog, workers);
     this.load = load;
     this.settings = settings;
     this.clock = clock;
@@ -241,7 +243,7 @@ public final class ReplicaRepairer {
             (route, files) ->
                 transfers.add(
                     new RepairTransfer(
-                        route, files, priority, workers, topology, asOf, clock.get())));
+                        route, files, priority, workers, verifier, topology, asOf, clock.get())));
   }
 
   private static void awaitBriefly(List<CompletableFuture<Void>> started) {

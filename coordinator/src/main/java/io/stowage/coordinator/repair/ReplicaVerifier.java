@@ -1,9 +1,12 @@
 package io.stowage.coordinator.repair;
 
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerApiProvider;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +16,13 @@ import java.util.concurrent.CompletableFuture;
  * may fail for a reason that passes, so the replica that is given up may be the last good one. It
  * is therefore given up only when another holder has just read its own.
  */
-record ReplicaVerifier(WorkerApiProvider workers) {
+record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
   /**
    * The files that a worker could not read.
    *
-   * @param toReport those that are intact on another holder, or have no other. The catalog keeps a
-   *     table's last replica, but builds a second layout again.
+   * @param toReport those that are intact on another holder, and those of second layouts that have
+   *     no other, since a layout can be built again. A table's last replica is never among them: by
+   *     the time of the report a holder may have returned, and the catalog would rely on it unread.
    */
   record Damage(Set<FileId> found, List<FileId> toReport) {}
 
@@ -29,9 +33,10 @@ record ReplicaVerifier(WorkerApiProvider workers) {
             found -> {
               List<DataFile> damaged =
                   files.stream().filter(file -> found.contains(file.id())).toList();
+              Set<FileId> expendable = lastReplicasOfSecondLayouts(damaged);
               CompletableFuture<List<DataFile>> kept =
                   CompletableFuture.completedFuture(
-                      damaged.stream().filter(file -> file.holders().size() > 1).toList());
+                      damaged.stream().filter(file -> !expendable.contains(file.id())).toList());
               for (WorkerId other : otherHolders(damaged, holder)) {
                 kept = kept.thenCompose(rest -> notIntactOn(other, rest));
               }
@@ -44,6 +49,15 @@ record ReplicaVerifier(WorkerApiProvider workers) {
                               .map(DataFile::id)
                               .toList()));
             });
+  }
+
+  private Set<FileId> lastReplicasOfSecondLayouts(List<DataFile> files) {
+    List<FileId> last =
+        files.stream().filter(file -> file.holders().size() <= 1).map(DataFile::id).toList();
+    return last.isEmpty()
+            || catalog.topology().clusterVersion() < SoftwareRelease.SAFE_REPAIR_VERSION
+        ? Set.of()
+        : Set.copyOf(catalog.call(new CatalogQuery.FindSecondLayoutFiles(last)));
   }
 
   private static List<WorkerId> otherHolders(List<DataFile> files, WorkerId holder) {

@@ -54,7 +54,7 @@ final class SurplusReplicaRemover {
   /** A worker is given no more to read while it has {@code bytesPerWorker} under way. */
   SurplusReplicaRemover(Catalog catalog, WorkerApiProvider workers, long bytesPerWorker) {
     this.catalog = catalog;
-    this.verifier = new ReplicaVerifier(workers);
+    this.verifier = new ReplicaVerifier(catalog, workers);
     this.bytesPerWorker = bytesPerWorker;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.SubmissionFingerprint;
@@ -25,6 +26,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.TaskFault;
@@ -40,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -51,6 +54,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds of repair over a real catalog, and workers that answer at once as the test says. */
 class RepairAroundFaultsTest {
+  private static final TableChange.TableContents EMPTY =
+      TableChange.TableContents.empty(
+          List.of(new Field("n", DataType.BIGINT)),
+          new Layout(new TablePartitioning.Unpartitioned(1), List.of()));
+
   private final Catalog catalog = new InMemoryCatalog(InstantSource.system());
   private final Set<WorkerId> damaged = new HashSet<>();
   private final Set<WorkerId> silent = new HashSet<>();
@@ -62,15 +70,22 @@ class RepairAroundFaultsTest {
   private final CoordinatorId coordinator =
       catalog.call(
           new MembershipCatalogCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "m", "c"));
+  private Runnable whileVerifying = () -> {};
+  private int tokens;
 
   @BeforeEach
   void startFiveWorkers() {
     for (int i = 0; i < 5; i++) {
-      var spec = new WorkerSpec(w(i), NodeAddress.loopback(2 + i), "m" + i, "", 1, 1 << 30);
-      long incarnation =
-          catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, "t")).incarnation();
-      catalog.call(new MembershipCatalogCommand.ReportInventory(w(i), incarnation, List.of()));
+      catalog.call(new MembershipCatalogCommand.ReportInventory(w(i), register(i), List.of()));
     }
+  }
+
+  /** Starts a new incarnation, which does not serve until it has reported its files. */
+  private long register(int i) {
+    var spec = new WorkerSpec(w(i), NodeAddress.loopback(2 + i), "m" + i, "", 1, 1 << 30);
+    return catalog
+        .call(new MembershipCatalogCommand.RegisterWorker(spec, "t" + ++tokens))
+        .incarnation();
   }
 
   @Test
@@ -116,6 +131,45 @@ class RepairAroundFaultsTest {
     assertThat(holders()).containsExactly(w(2));
   }
 
+  /** The one that returns may be damaged for good, and the other readable again in a minute. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLastReplicaIsNotGivenUpForAHolderThatReturnsWhileItIsRead(boolean byScrubber) {
+    write(w(0), w(1));
+    damaged.addAll(List.of(w(0), w(1)));
+    long incarnation = register(1);
+    whileVerifying =
+        () ->
+            catalog.call(
+                new MembershipCatalogCommand.ReportInventory(
+                    w(1), incarnation, List.of(file().id())));
+    if (byScrubber) {
+      scrub();
+    } else {
+      rounds(1);
+    }
+    assertThat(catalog.topology().serves(w(1))).isTrue();
+    assertThat(holders()).containsExactlyInAnyOrder(w(0), w(1));
+  }
+
+  @Test
+  void theLastReplicaOfASecondLayoutIsGivenUp() {
+    write(w(0), w(1), w(2));
+    long version =
+        catalog.call(new CatalogQuery.ReadManifest("t")).orElseThrow().table().layoutVersion();
+    var table = new TableVersionAssumption("t", version, OptionalLong.empty(), Map.of());
+    commit(
+        JobReadWriteSet.forMaintenance(table, JobPurpose.SECOND_LAYOUT),
+        new TableChange.BuildLayout(
+            "l", OptionalLong.empty(), List.of(0), List.of(), false, EMPTY, Optional.empty()),
+        w(3),
+        w(4));
+    var _ = register(4);
+    damaged.add(w(3));
+    scrub();
+    assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker())).doesNotContainKey(w(3));
+  }
+
   @Test
   void aThirdCopyGoesElsewhereWhileItsTargetCannotWrite() {
     write(w(0), w(1));
@@ -146,18 +200,23 @@ class RepairAroundFaultsTest {
   }
 
   private List<WorkerId> holders() {
-    return catalog
-        .call(new CatalogQuery.ReadManifest("t"))
-        .orElseThrow()
-        .files()
-        .getFirst()
-        .holders();
+    return file().holders();
+  }
+
+  private DataFile file() {
+    return catalog.call(new CatalogQuery.ReadManifest("t")).orElseThrow().files().getFirst();
   }
 
   private void write(WorkerId... holders) {
+    commit(
+        new JobReadWriteSet(List.of(), Optional.of("t")), new TableChange.Create(EMPTY), holders);
+  }
+
+  /** Commits the change with one file. */
+  private void commit(JobReadWriteSet plan, TableChange empty, WorkerId... holders) {
     var submission =
         new JobSubmission(
-            "job",
+            "job " + ++tokens,
             coordinator,
             Optional.empty(),
             SubmissionFingerprint.NONE,
@@ -169,7 +228,6 @@ class RepairAroundFaultsTest {
             Map.of(),
             Optional.empty(),
             Optional.empty());
-    var plan = new JobReadWriteSet(List.of(), Optional.of("t"));
     var recorded =
         (SubmitReply.Recorded)
             catalog.call(new JobCatalogCommand.Submit(submission, Optional.of(plan)));
@@ -177,11 +235,7 @@ class RepairAroundFaultsTest {
     var file =
         new DataFile(
             new FileId(attempt, 0, 0), RoutingInterval.ALL, 0, 1, 100, 0, List.of(holders));
-    var empty =
-        TableChange.TableContents.empty(
-            List.of(new Field("n", DataType.BIGINT)),
-            new Layout(new TablePartitioning.Unpartitioned(1), List.of()));
-    TableChange change = new TableChange.Create(empty).withFiles(List.of(file));
+    TableChange change = empty.withFiles(List.of(file));
     catalog.call(
         new JobCatalogCommand.Commit(
             recorded.job().id(), attempt, change, Map.of(), JobMetrics.NONE));
@@ -196,6 +250,9 @@ class RepairAroundFaultsTest {
               if (silent.contains(self)) {
                 return CompletableFuture.failedFuture(
                     new StowageException(SqlState.CONNECTION_FAILURE, "no answer"));
+              }
+              if (method.getName().equals("verify")) {
+                whileVerifying.run();
               }
               if (method.getName().equals("copy") && damaged.contains(self)) {
                 FileId file = ((DataFile) ((List<?>) arguments[0]).getFirst()).id();

@@ -1,11 +1,11 @@
-# A worker that starts while the catalog has stopped for having lost its disks exits, and does not join when they are back
+# A worker that started while the catalog had stopped itself exited
 
 **Scripts.** `raft-worker-exits-at-stopped-catalog`
 
-**How it showed.** The promise check's seed 360. Three workers that restarted during `amnesia` ended with exit code 1 and the catalog's error. Those that were running waited, and joined again. No file was lost.
+**How it showed.** In the promise check's seed 360, a worker restarted while the catalog waited for its right disks. It ended with status 1, and so never joined again.
 
-**Cause.** `CoordinatorDiscovery.ask` passes on every error but a failed connection, and `WorkerNodeRunner.awaitCoordinators` does not catch the catalog's 57P03.
+**Cause.** A member that has stopped answers the search for coordinators with 57P03, and `CoordinatorDiscovery` passed over failed connections only.
 
-**Fix.** None yet; the bug is open.
+**Fix.** It passes over that answer too, and asks the next member. Errors that waiting cannot mend still end the worker. A coordinator had no such bug.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script. Its check is unchanged, and it has two more: a coordinator that restarts waits too, and both join once the right disk is back.

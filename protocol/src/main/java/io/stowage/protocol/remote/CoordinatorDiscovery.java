@@ -16,7 +16,10 @@ import java.util.List;
 public record CoordinatorDiscovery(RpcTransport transport, List<NodeAddress> members) {
   private static final Duration DEADLINE = Duration.ofSeconds(2);
 
-  /** None if the catalog has no leader, or no coordinator has registered yet. */
+  /**
+   * None if the catalog has no leader, has stopped until its disks are back, or no coordinator has
+   * registered yet.
+   */
   public List<NodeAddress> coordinators() {
     return members.stream()
         .map(this::ask)
@@ -34,7 +37,8 @@ public record CoordinatorDiscovery(RpcTransport transport, List<NodeAddress> mem
               .map(NodeAddress::parse)
               .toList();
     } catch (StowageException failure) {
-      if (failure.state() != SqlState.CONNECTION_FAILURE) {
+      if (failure.state() != SqlState.CONNECTION_FAILURE
+          && failure.state() != SqlState.CANNOT_CONNECT_NOW) {
         throw failure;
       }
       return List.of();

@@ -38,6 +38,7 @@ import io.stowage.worker.replica.HungReadGuard;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicaReceiver;
 import io.stowage.worker.replica.ReplicaSender;
+import io.stowage.worker.slot.StalledThreadDetector;
 import io.stowage.worker.slot.TaskSlotPool;
 import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.QueuedCopyChunk;
@@ -97,6 +98,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final AtomicInteger unfinishedTasks = new AtomicInteger();
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("sweeper").factory());
+  private volatile int lostSlots;
   private volatile boolean closed;
 
   public Worker(
@@ -163,7 +165,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
     int busyCores = services.slots().busyThreads();
     Map<WorkerStageExecution, Integer> stalled = new LinkedHashMap<>();
     runningStages.forEach(stage -> stalled.put(stage, stage.countStalledTasks()));
-    boolean allStalled = stalled.values().stream().reduce(0, Integer::sum) >= cores;
+    boolean allStalled = stalled.values().stream().reduce(lostSlots, Integer::sum) >= cores;
     return new WorkerLoad(
         services.transfers().load(),
         (double) unfinishedTasks.get() / cores,
@@ -214,10 +216,17 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () -> {
           WorkerAttemptState attempt = attempts.join(number);
           QueuedCopyChunk waiting = new QueuedCopyChunk(chunk, services.space());
-          return CompletableFuture.supplyAsync(
-                  () -> keep(attempt, parse(attempt, number, task, fields, waiting)),
-                  services.slots().of(number))
-              .exceptionally(failure -> new TaskOutcome.Failed(services.faultOf(failure)));
+          StalledThreadDetector thread = new StalledThreadDetector();
+          CompletableFuture<TaskOutcome> loaded =
+              CompletableFuture.supplyAsync(
+                  () ->
+                      thread.watching(
+                          () -> keep(attempt, parse(attempt, number, task, fields, waiting))),
+                  services.slots().of(number));
+          CompletableFuture<TaskOutcome> outcome =
+              loaded.exceptionally(failure -> new TaskOutcome.Failed(services.faultOf(failure)));
+          var _ = outcome.whenComplete((_, _) -> services.slots().abandon(number, thread, loaded));
+          return outcome;
         });
   }
 
@@ -322,8 +331,12 @@ public final class Worker implements WorkerApi, AutoCloseable {
     return answerNow(() -> attempts.end(attempt));
   }
 
-  /** Frees whatever has outlived its lease. It runs by itself every few seconds. */
+  /**
+   * Frees whatever has outlived its lease, and the slots of tasks that cannot stop because their
+   * disk hangs. It runs by itself every few seconds.
+   */
   public void sweep() {
+    lostSlots = services.slots().replaceHungThreads();
     Instant cutoff = clock.instant().minus(LEASE);
     attempts.expire(cutoff);
     replicaReceiver.expire(cutoff);

@@ -103,6 +103,7 @@ final class WorkerStageExecution {
             (_, _) -> {
               cancellation.cancel();
               inputs.stopDownloads();
+              services.slots().abandon(stage.attempt(), threads, freed);
             });
     return attempt.watch(result);
   }

@@ -13,18 +13,31 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Receives replicas of files from other workers, one chunk at a time. Between two chunks, a
  * transfer has at most one file open.
+ *
+ * <p>Chunks are written by a limited number of platform threads. A virtual thread whose write hangs
+ * would keep its carrier, and the worker needs those to answer calls.
  */
 public final class ReplicaReceiver implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 1024;
+  private static final int MOST_WRITES = 64;
+  private static final long LONGEST_WAIT_SECONDS = 60;
 
   private final LocalDataFileStore store;
   private final InstantSource clock;
   private final Map<Long, Unfinished> unfinished = new ConcurrentHashMap<>();
+  private final Semaphore writes = new Semaphore(MOST_WRITES, true);
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("replica-write").daemon().factory());
 
   private record Unfinished(FileId file, long offset, ReplicaFileWriter copy, Instant since) {}
 
@@ -35,6 +48,28 @@ public final class ReplicaReceiver implements AutoCloseable {
 
   /** Writes a chunk, and returns once the files that it completes have been synced. */
   public void take(FileTransferChunk chunk) {
+    if (!awaitTurn()) {
+      throw new StowageException(
+          SqlState.IO_ERROR,
+          "the disk does not finish its writes; check it, and restart the worker");
+    }
+    try {
+      CompletableFuture.runAsync(() -> writeAndSync(chunk), threads).join();
+    } finally {
+      writes.release();
+    }
+  }
+
+  private boolean awaitTurn() {
+    try {
+      return writes.tryAcquire(LONGEST_WAIT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StowageException(SqlState.CONNECTION_FAILURE, "the worker is stopping", e);
+    }
+  }
+
+  private void writeAndSync(FileTransferChunk chunk) {
     List<FileId> completed = new ArrayList<>();
     try {
       for (FileTransferChunk.Part part : chunk.parts()) {
@@ -107,6 +142,7 @@ public final class ReplicaReceiver implements AutoCloseable {
 
   @Override
   public void close() {
+    threads.shutdown();
     expire(Instant.MAX);
   }
 }

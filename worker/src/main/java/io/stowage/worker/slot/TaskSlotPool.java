@@ -5,6 +5,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.engine.ExecutionEngine;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -36,15 +37,21 @@ public final class TaskSlotPool implements AutoCloseable {
   /** More than two coordinators admit. Only those that are used take memory. */
   private static final int SIDE_QUERIES = 96;
 
+  /** Each keeps its stack and its task's memory. */
+  private static final int MOST_REPLACED_THREADS = 256;
+
+  private final int slots;
   private final ThreadPoolExecutor jobs;
   private final ThreadPoolExecutor sideQueries;
 
   /** The end of each side query's latest work, while it has any. */
   private final Map<Long, CompletableFuture<?>> latestSideWork = new ConcurrentHashMap<>();
 
+  private final Set<StalledThreadDetector> abandoned = ConcurrentHashMap.newKeySet();
   private final AtomicLong arrivals = new AtomicLong();
 
   public TaskSlotPool(String name, int count) {
+    slots = count;
     jobs = pool(name, count);
     sideQueries = pool(name + "-side", SIDE_QUERIES);
   }
@@ -113,8 +120,31 @@ public final class TaskSlotPool implements AutoCloseable {
     };
   }
 
+  /** Takes note that nobody waits for the work of these threads any more, until it has stopped. */
+  public void abandon(long attempt, StalledThreadDetector threads, CompletableFuture<?> stopped) {
+    if (attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT) {
+      abandoned.add(threads);
+      var _ = stopped.whenComplete((_, _) -> abandoned.remove(threads));
+    }
+  }
+
+  /**
+   * Runs another thread for each abandoned one that has not computed since the previous call, as
+   * when its disk hangs. Returns how many are too many for that, and still cost a slot.
+   */
+  public synchronized int replaceHungThreads() {
+    int hung = abandoned.stream().mapToInt(StalledThreadDetector::countStalled).sum();
+    int replaced = Math.min(hung, MOST_REPLACED_THREADS);
+    // The executor insists that its core size never exceeds its maximum.
+    jobs.setMaximumPoolSize(Math.max(jobs.getCorePoolSize(), slots + replaced));
+    jobs.setCorePoolSize(slots + replaced);
+    jobs.setMaximumPoolSize(slots + replaced);
+    return hung - replaced;
+  }
+
+  /** Hung threads that have been replaced do not count. */
   public int busyThreads() {
-    return jobs.getActiveCount();
+    return Math.max(0, jobs.getActiveCount() - (jobs.getCorePoolSize() - slots));
   }
 
   /** Whether work is waiting for a thread. */

@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.mockito.MockSettings;
@@ -24,6 +26,7 @@ import org.mockito.MockSettings;
 final class LimitedSpaceFileSystem {
   private final Map<Object, Object> originals =
       Collections.synchronizedMap(new IdentityHashMap<>());
+  private final Set<Thread> writers = ConcurrentHashMap.newKeySet();
   private final AtomicLong room = new AtomicLong(Long.MAX_VALUE);
   private final FileSystem fileSystem =
       standIn(FileSystem.class, FileSystems.getDefault(), withSettings());
@@ -36,6 +39,10 @@ final class LimitedSpaceFileSystem {
 
   void leaveRoomFor(long bytes) {
     room.set(bytes);
+  }
+
+  Set<Thread> writers() {
+    return writers;
   }
 
   private <T> T standIn(Class<T> type, T original, MockSettings settings) {
@@ -57,9 +64,11 @@ final class LimitedSpaceFileSystem {
         channel.close();
         return null;
       }
-      if (method.getName().equals("write")
-          && room.addAndGet(-((ByteBuffer) arguments[0]).remaining()) < 0) {
-        throw new IOException("No space left on device");
+      if (method.getName().equals("write")) {
+        writers.add(Thread.currentThread());
+        if (room.addAndGet(-((ByteBuffer) arguments[0]).remaining()) < 0) {
+          throw new IOException("No space left on device");
+        }
       }
     }
     Object[] real = Arrays.stream(arguments).map(it -> originals.getOrDefault(it, it)).toArray();

@@ -14,12 +14,14 @@ import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.core.TestStageRunner.Ran;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,10 +78,7 @@ class ReplicationTest {
     List<DataFile> files = stages.execution().finishCopies().join();
     FileId hung = files.getFirst().id();
     Worker holder = worker(WRITER);
-    // Opening a named pipe waits for a writer.
-    Path pipe = holder.store().pathOf(hung);
-    Files.delete(pipe);
-    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Path pipe = replaceWithPipe(holder, hung);
 
     try {
       var damaged = holder.verify(files);
@@ -93,6 +92,66 @@ class ReplicationTest {
     } finally {
       FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
     }
+  }
+
+  @Test
+  void aTaskWhoseReadHangsGivesUpItsCoreOnceItsAttemptHasEnded() throws Exception {
+    var _ = stages.write(1000, 1, ALL.subList(1, 3), List.of());
+    List<DataFile> files = stages.execution().finishCopies().join();
+    Worker holder = worker(WRITER);
+    Path pipe = replaceWithPipe(holder, files.getFirst().id());
+
+    try {
+      var _ =
+          CompletableFuture.runAsync(
+              () -> new TestStageRunner(engine, 8, ALL).scan(WRITER, files),
+              Thread::startVirtualThread);
+      while (Thread.getAllStackTraces().entrySet().stream().noneMatch(ReplicationTest::isOpening)) {
+        Thread.sleep(10);
+      }
+      holder.end(8).join();
+
+      assertThat(new TestStageRunner(engine, 9, ALL).generate(10, 1).reports()).hasSize(1);
+    } finally {
+      FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+    }
+  }
+
+  private static boolean isOpening(Map.Entry<Thread, StackTraceElement[]> thread) {
+    return thread.getKey().getName().startsWith(WRITER + "-task")
+        && Arrays.stream(thread.getValue())
+            .anyMatch(frame -> frame.getMethodName().equals("openIfPresent"));
+  }
+
+  /** Opening a named pipe waits for a writer. */
+  private static Path replaceWithPipe(Worker holder, FileId file) throws Exception {
+    Path pipe = holder.store().pathOf(file);
+    Files.delete(pipe);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    return pipe;
+  }
+
+  /** In the kernel, a virtual thread would keep its carrier, and so hold up all other calls. */
+  @Test
+  void aReplicaIsNotWrittenByAVirtualThread() {
+    var _ = stages.write(10, ALL.subList(1, 2), List.of());
+    List<DataFile> files = stages.execution().finishCopies().join();
+    LimitedSpaceFileSystem disk = new LimitedSpaceFileSystem();
+    var spec = new WorkerResourceSpec(ALL.getLast(), disk.at(folder.resolve("other")), 1, 64 << 20);
+    try (Worker target =
+        new Worker(spec, this::worker, InstantSource.system(), OperatorObserverFactory.NONE)) {
+      DataFile file = files.getFirst();
+      ByteBuffer bytes;
+      try (var source = worker(WRITER).store().send(file)) {
+        bytes = source.next(1 << 20);
+      }
+      var chunk =
+          new FileTransferChunk(
+              1, List.of(new FileTransferChunk.Part(file, 0, bytes.remaining(), bytes)));
+      CompletableFuture.runAsync(() -> target.store(chunk).join(), Thread::startVirtualThread)
+          .join();
+    }
+    assertThat(disk.writers()).isNotEmpty().noneMatch(Thread::isVirtual);
   }
 
   @Test

@@ -24,7 +24,5 @@ hashes of names, and a search found no narrowing cast.
   another message, probably because the member with the writes stopped. `OLD_DISK` now also checks the writes before that member returns.
 
 **Only read.** The recovery of segments and snapshots, the gate, and the stepping down of a leader. These limits remain, and none was reproduced:
-- A leader cannot send a segment that is damaged on disk and has left its cache, which takes a snapshot of about 100 MB. The follower then waits for the
-  next snapshot or leader.
 - A file that somebody puts on a worker under a skipped attempt's number stops the catalog, since it is exactly what a rollback leaves behind.
 - If every coordinator's folder is old or empty too, a rollback is noticed only if the forgotten writes left files.

@@ -43,6 +43,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -82,6 +83,7 @@ public final class RaftReplica implements AutoCloseable {
 
   private final Supplier<RejoinStatus> status;
   private final RatisStateMachine machine;
+  private final UnreadableLogReplacer unreadableLog;
   private final RatisTransportAdapter rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -115,7 +117,10 @@ public final class RaftReplica implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       throw explain(e, folder);
     }
-    rpc = new RatisTransportAdapter(group, transport, status, snapshots::doubtLatest);
+    unreadableLog = new UnreadableLogReplacer(machine);
+    rpc =
+        new RatisTransportAdapter(
+            group, transport, status, snapshots::doubtLatest, unreadableLog::doubt);
     server =
         RaftServer.newBuilder()
             .setServerId(group.peer(group.self()))
@@ -242,13 +247,15 @@ public final class RaftReplica implements AutoCloseable {
 
   /**
    * Stops this replica if its folder has gone, since writes to an open file would still succeed.
-   * Replaces a snapshot that has turned out to be damaged. To be called a few times a second.
+   * Replaces a snapshot or a log that has turned out to be damaged. To be called a few times a
+   * second.
    */
   public void checkFiles() {
     if (Files.notExists(termFile)) {
       machine.fail(new NoSuchFileException(termFile.toString()));
     }
     machine.replaceSnapshotIfDamaged();
+    unreadableLog.step(division.getRaftLog());
   }
 
   /**
@@ -259,13 +266,18 @@ public final class RaftReplica implements AutoCloseable {
   }
 
   public void sendLogTo(int receiver, RejoinStatus.CatchingUp transfer) throws IOException {
-    new RejoinLogSender(
-            division,
-            group,
-            receiver,
-            transfer.fence(),
-            () -> status.get().maySendLog(transfer, term(), logEnd()))
-        .sendUpTo(logEnd().index());
+    try {
+      new RejoinLogSender(
+              division,
+              group,
+              receiver,
+              transfer.fence(),
+              () -> status.get().maySendLog(transfer, term(), logEnd()))
+          .sendUpTo(logEnd().index());
+    } catch (RaftLogIOException e) {
+      unreadableLog.doubt();
+      throw e;
+    }
   }
 
   /**

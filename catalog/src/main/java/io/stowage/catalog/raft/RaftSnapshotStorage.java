@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
@@ -189,6 +190,11 @@ final class RaftSnapshotStorage implements StateMachineStorage {
   long latestBytes() {
     SingleFileSnapshotInfo snapshot = latest;
     return snapshot == null ? 0 : snapshot.getFile().getFileSize();
+  }
+
+  long latestIndex() {
+    SingleFileSnapshotInfo snapshot = latest;
+    return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
   }
 
   boolean isDrafting() {

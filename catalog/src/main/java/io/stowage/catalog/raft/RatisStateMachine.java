@@ -76,6 +76,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile CatalogState state = new CatalogState();
   private volatile Optional<Throwable> failure = Optional.empty();
   private long bytesSinceSnapshot;
+  private long snapshotMustReach = RaftLog.INVALID_LOG_INDEX;
 
   RatisStateMachine(RaftSnapshotStorage snapshots, Path logFolder, HighWaterMarkFile applied) {
     this.logFolder = logFolder;
@@ -234,11 +235,19 @@ final class RatisStateMachine extends BaseStateMachine {
     }
     if (!snapshots.isDrafting()
         && (snapshots.isLatestDamaged()
+            || snapshots.latestIndex() < snapshotMustReach
             || bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, snapshots.latestBytes() / 4))) {
       snapshots.startDraft(state.image(), getLastAppliedTermIndex());
       bytesSinceSnapshot = 0;
     }
     return snapshots.publishDraft().orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  /** Takes a step towards a snapshot with this applied entry, and tells whether there is one. */
+  synchronized boolean snapshotUpTo(long index) throws IOException {
+    snapshotMustReach = index;
+    takeSnapshot();
+    return snapshots.latestIndex() >= index;
   }
 
   /** Ratis asks for a snapshot only after a command, and there may be none for a long time. */

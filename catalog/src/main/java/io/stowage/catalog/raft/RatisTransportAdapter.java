@@ -12,9 +12,12 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -34,6 +37,9 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -64,13 +70,20 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   private final RpcTransport transport;
   private final Supplier<RejoinStatus> status;
   private final Runnable onSnapshotRefused;
+  private final Runnable onSenderFailed;
+
+  /** The term in which this member last began to send its log to each of the others. */
+  private final Map<RaftPeerId, Long> senderTerms = new ConcurrentHashMap<>();
+
   private volatile long abstainsUntil = System.nanoTime();
 
   RatisTransportAdapter(
       CatalogRaftGroup group,
       RpcTransport transport,
       Supplier<RejoinStatus> status,
-      Runnable onSnapshotRefused) {
+      Runnable onSnapshotRefused,
+      Runnable onSenderFailed) {
+    this.onSenderFailed = onSenderFailed;
     this.onSnapshotRefused = onSnapshotRefused;
     this.group = group;
     this.transport = transport;
@@ -187,6 +200,17 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
   @Override
   public RaftServerRpc newRaftServerRpc(RaftServer server) {
     return this;
+  }
+
+  /** Ratis replaces a sender that has failed, and tells of the failure in no other way. */
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    long term = division.getInfo().getCurrentTerm();
+    if (Objects.equals(senderTerms.put(follower.getId(), term), term)) {
+      onSenderFailed.run();
+    }
+    return ServerFactory.super.newLogAppender(division, leader, follower);
   }
 
   @Override

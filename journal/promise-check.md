@@ -110,6 +110,7 @@ it fell silent for the remaining two minutes. Its process lived, but sent no hea
 
 **The cause is not known, and the present build may share it.** No stacks were taken; the check now takes them. No class of the worker has a cycle of static initializers. Neither seed 355
 nor 132 further restarts under load, half of them of the old build, brought it back, so it has no script. A guess is that both carriers of its virtual threads were pinned while classes were first loaded.
+Such a deadlock [has since been reproduced in the JVM alone, and nodes now get out of it](bugs/job-node-freezes-without-carriers.md). That it was this one is likely, and not proved.
 
 ## The upgrade in seed 404
 It was the first upgrade with the workload `sessions`, which aims at bugs of 9b87dbd5. Of the 72 writes behind its breaches, 70 were sent only to coordinators that still ran that build.

@@ -18,8 +18,11 @@
 **Only read.** The recovery of segments and snapshots, the gate and stepping down; pages of manifests, commits and inventories across a change of leader, whose state is in the log or in the request;
 and whether members that loaded a snapshot compute the same sizes as the others.
 
-**Limits that remain, read from the code and not reproduced.**
-- A leader still cannot send a damaged segment that has left its cache. The follower waits for the next snapshot or leader.
-- A query with a WHERE may read a second layout, and then returns an ordered table's rows in the layout's order. This one was seen. Only reads of the whole table are promised their order.
-- A task whose read hangs keeps its core until the worker restarts. A hung write of a replica can leave a worker unable to answer calls. Jobs go round such a worker, but a drain that needs it to keep a file stalls.
-- The scrubber lists a page's holders once. If a replica's other holders were away then and have come back since, it can be given up as damaged before they have read theirs.
+**Found by reading, and reproduced and fixed later.**
+- [A leader could not send a damaged segment](raft-leader-cannot-send-damaged-segment.md).
+- [A hung task kept its core](job-hung-task-keeps-its-core.md), and [a hung write stalled a drain](replica-hung-write-stalls-drain.md).
+- [A last copy could be given up for an unread one](replica-last-copy-dropped-for-unread-holder.md).
+
+**Not a bug.** A query with a WHERE may read a second layout, and then returns an ordered table's rows in the layout's order, as one in PostgreSQL does when it reads an index. The order is promised for
+`SELECT * FROM t`, COPY and `export`, and docs/sql.md names the exception. `OrderedTableReadsTest` shows that views, subqueries, WITH, computed columns and OFFSET keep it too.
+A table that is filled by a query without ORDER BY is promised no order.

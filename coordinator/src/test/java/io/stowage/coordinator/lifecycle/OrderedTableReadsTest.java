@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table made with ORDER BY leaves the cluster in that order, whatever second layouts it has. */
 class OrderedTableReadsTest extends ExternalFilesTestBase {
@@ -46,6 +48,25 @@ class OrderedTableReadsTest extends ExternalFilesTestBase {
     for (String query : List.of("ORDER BY code", "ORDER BY code LIMIT 2", "WHERE code < 9")) {
       assertThat(run("EXPLAIN SELECT * FROM scans " + query)).contains("layout by_code");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n, code FROM scans",
+        "TABLE scans",
+        "SELECT * FROM scans WHERE true",
+        "SELECT * FROM all_scans",
+        "SELECT * FROM (SELECT n, code + 1 FROM scans) s",
+        "WITH s AS MATERIALIZED (SELECT * FROM scans) SELECT * FROM s",
+        "SELECT * FROM scans FETCH FIRST 100000 ROWS ONLY",
+        "SELECT * FROM scans OFFSET 0"
+      })
+  void otherWaysToReadTheWholeTableKeepItsOrder(String query) {
+    makeScans(IN_RANGES, "n", IN_ONE_PARTITION);
+    run("CREATE VIEW all_scans AS SELECT * FROM scans");
+
+    assertInOrder(run(query).replace('|', ',').lines().toList());
   }
 
   private void makeScans(String layout, String order, String secondLayout) {

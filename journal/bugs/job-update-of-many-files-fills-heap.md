@@ -8,6 +8,8 @@ with full heaps. They neither ended nor reported themselves healthy. No answer w
 **Cause.** `DeletionTaskPlanner.groups` starts a task wherever two neighbouring files have different holders, and the scan has a task for nearly each file too. Each task of the one stage asks each of the other,
 and `StageShuffleInputs` makes all these requests at once, without charging them. The stacks of the full workers were in `ShuffleDownloader.start`; the rest was read from the code.
 
-**Fix.** None yet; the bug is open.
+**Fix.** An exchange goes through [relays](../relays.md) also when its workers would each make over 131,072 requests. Every task then asks a few relays, so the requests grow with the sum of the tasks and not with their product.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, and `ExchangeRelayPlanTest`.
+
+**Cost.** The rows of such an exchange cross the network twice, and on a few workers they may all pass through one.

@@ -1,4 +1,3 @@
-# Open: rank 2, by a race.
 """Crash: an UPDATE of a few thousand rows in thousands of small files fills the heaps of the workers, which then answer nobody.
 
 Promise: P43 and P49. The promise check found it in seed 401. It shows unless the files are merged first.

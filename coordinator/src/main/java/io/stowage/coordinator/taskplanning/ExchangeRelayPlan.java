@@ -39,6 +39,12 @@ public record ExchangeRelayPlan(
   private static final long RELAY_BYTES = 512 << 10;
 
   /**
+   * A worker keeps several hundred bytes for each output that each of its tasks reads, however few
+   * rows it has. A table of thousands of small files can have thousands of tasks on both sides.
+   */
+  private static final long MOST_REQUESTS_PER_WORKER = 1 << 17;
+
+  /**
    * The relays for an exchange, or empty if it is cheaper without them.
    *
    * @param senders all task outputs of its input
@@ -72,7 +78,9 @@ public record ExchangeRelayPlan(
     boolean manyCalls =
         pairs > (long) maxExchangePeers * maxExchangePeers && pairBytes < CALL_BYTES;
     boolean fewSources = broadcast && to.size() > maxExchangePeers && to.size() > 4 * from;
-    if (!manyCalls && !fewSources) {
+    boolean manyRequests =
+        (long) filled.size() * receivers.size() / to.size() > MOST_REQUESTS_PER_WORKER;
+    if (!manyCalls && !fewSources && !manyRequests) {
       return Optional.empty();
     }
 

@@ -46,7 +46,7 @@ final class TaskPlacementTest {
   }
 
   /** A worker's rack is the first letter of its name. */
-  private static TaskPlacement homesOf(String... names) {
+  static TaskPlacement homesOf(String... names) {
     SortedMap<WorkerId, RegisteredWorker> workers = new TreeMap<>();
     for (String name : names) {
       WorkerSpec spec =

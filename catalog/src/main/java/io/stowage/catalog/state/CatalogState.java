@@ -578,7 +578,7 @@ public final class CatalogState {
       repairFinder = new ReplicaRepairFinder(nodes.topology());
     }
     ReplicaRepairFinder current = repairFinder;
-    List<TableVersionSet> versionSets = List.copyOf(allVersionSets().values());
+    Map<String, TableVersionSet> versionSets = allVersionSets();
     var obstacles = new RepairObstacles(replicas.barred(), Set.copyOf(failedRoutes));
     long asOf = sequence.last();
     return () ->

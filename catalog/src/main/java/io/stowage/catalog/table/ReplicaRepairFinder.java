@@ -1,6 +1,7 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.MapMaker;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -68,7 +69,12 @@ public final class ReplicaRepairFinder {
    * @param current whether they are those of the table's current version
    */
   private record FilesToKeep(
-      String table, StoredFileSet files, Layout layout, boolean derived, boolean current) {}
+      String key,
+      String table,
+      StoredFileSet files,
+      Layout layout,
+      boolean derived,
+      boolean current) {}
 
   private final ClusterTopology topology;
   private final Set<WorkerId> placed;
@@ -91,15 +97,20 @@ public final class ReplicaRepairFinder {
 
   /** Returns up to {@code limit} repairs, the files with the fewest replicas first. */
   public List<ReplicaRepairList.FileRepair> find(
-      List<TableVersionSet> versionSets, int limit, RepairObstacles obstacles) {
-    record Ranked(TableVersionSet versionSet, Urgency urgency) {}
+      Map<String, TableVersionSet> versionSets, int limit, RepairObstacles obstacles) {
+    record Ranked(String key, TableVersionSet versionSet, Urgency urgency) {}
     if (goals.size() > MOST_GOALS) {
       goals.clear();
       servingHolders.clear();
     }
     List<Ranked> unsettled =
-        versionSets.stream()
-            .map(set -> new Ranked(set, urgencies.computeIfAbsent(set, this::greatestUrgency)))
+        versionSets.entrySet().stream()
+            .map(
+                each ->
+                    new Ranked(
+                        each.getKey(),
+                        each.getValue(),
+                        greatestUrgency(each.getKey(), each.getValue())))
             .filter(ranked -> !ranked.urgency().equals(HEALTHY))
             .sorted(Comparator.comparing(Ranked::urgency))
             .toList();
@@ -111,7 +122,7 @@ public final class ReplicaRepairFinder {
           && (limit == 0 || found.getLast().urgency().compareTo(next.urgency()) <= 0)) {
         break;
       }
-      repairs(next.versionSet(), obstacles).stream()
+      repairs(next.key(), next.versionSet(), obstacles).stream()
           .filter(ranked -> seen.add(ranked.repair().file().id()))
           .forEach(found::add);
       found.sort(Comparator.comparing(RankedRepair::urgency));
@@ -121,22 +132,26 @@ public final class ReplicaRepairFinder {
   }
 
   /** Obstacles make nothing more urgent, so this holds whatever they are. */
-  private Urgency greatestUrgency(TableVersionSet versionSet) {
-    return repairs(versionSet, RepairObstacles.NONE).stream()
-        .map(RankedRepair::urgency)
-        .min(Comparator.naturalOrder())
-        .orElse(HEALTHY);
+  private Urgency greatestUrgency(String key, TableVersionSet versionSet) {
+    return urgencies.computeIfAbsent(
+        versionSet,
+        _ ->
+            repairs(key, versionSet, RepairObstacles.NONE).stream()
+                .map(RankedRepair::urgency)
+                .min(Comparator.naturalOrder())
+                .orElse(HEALTHY));
   }
 
   /** A file of several versions belongs where the newest of them wants it. */
-  private List<RankedRepair> repairs(TableVersionSet versionSet, RepairObstacles obstacles) {
+  private List<RankedRepair> repairs(
+      String key, TableVersionSet versionSet, RepairObstacles obstacles) {
     List<RankedRepair> repairs = new ArrayList<>();
     List<TableVersion> newer = new ArrayList<>();
     boolean hasVectors =
         versionSet.versions().stream().anyMatch(version -> !version.deletionVectors().isEmpty());
     for (TableVersion version : versionSet.versions()) {
       for (FilesToKeep kept :
-          filesToKeep(version, newer.isEmpty() && versionSet.current().isPresent())) {
+          filesToKeep(key, version, newer.isEmpty() && versionSet.current().isPresent())) {
         Map<List<?>, List<WorkerId>> holdersOfRuns = new HashMap<>();
         kept.files()
             .map(versionSet::group, this::storedFile)
@@ -160,14 +175,14 @@ public final class ReplicaRepairFinder {
     return repairs;
   }
 
-  private static List<FilesToKeep> filesToKeep(TableVersion version, boolean current) {
+  private static List<FilesToKeep> filesToKeep(String key, TableVersion version, boolean current) {
     Table table = version.table();
     List<FilesToKeep> all = new ArrayList<>();
-    all.add(new FilesToKeep(table.name(), version.files(), table.layout(), false, current));
+    all.add(new FilesToKeep(key, table.name(), version.files(), table.layout(), false, current));
     for (SecondLayout layout : table.secondLayouts()) {
       all.add(
           new FilesToKeep(
-              table.name(), version.filesOf(layout).files(), layout.layout(), true, current));
+              key, table.name(), version.filesOf(layout).files(), layout.layout(), true, current));
     }
     return all;
   }
@@ -267,14 +282,15 @@ public final class ReplicaRepairFinder {
         kept.current()
             ? home(kept.layout().partitioning(), data.group(), data.index())
             : Optional.empty();
+    // A file of an old version stays where it is. It may be current under another name, and the
+    // two must not pull it to and fro. So does one of a transaction, which may follow another file.
+    boolean stays = !kept.current() || (StorageKeys.isPrivate(kept.key()) && declared.isEmpty());
     return goals.computeIfAbsent(
-        List.of(holders, sources, declared, kept.derived(), kept.current()),
+        List.of(holders, sources, declared, kept.derived(), stays),
         _ -> {
           List<WorkerId> copyset = declared.orElseGet(() -> homeAround(holders));
-          // A file of an old version stays where it is. It may be current under another name, and
-          // the two must not pull it to and fro.
           Stream<WorkerId> staying =
-              data.sources().stream().filter(source -> !kept.current() && placed.contains(source));
+              data.sources().stream().filter(source -> stays && placed.contains(source));
           List<WorkerId> home =
               Stream.concat(
                       (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream(), staying)

@@ -28,6 +28,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
@@ -53,6 +54,9 @@ public final class CatalogTestDriver {
 
   public final Catalog catalog;
   public final CoordinatorId coordinator;
+
+  /** That of the jobs which are submitted from now on. */
+  public Optional<SessionScope> scope = Optional.empty();
 
   /** A job that has begun. */
   public record RunningJob(long job, long attempt, BeginReply.Begun begun) {}
@@ -106,7 +110,7 @@ public final class CatalogTestDriver {
         false,
         Map.of("planner", "aware"),
         Optional.empty(),
-        Optional.empty());
+        scope);
   }
 
   public JobReadWriteSet intent(String target, String... inputs) {

@@ -17,10 +17,14 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
@@ -193,6 +197,46 @@ class ReplicaTrackerTest {
 
   @Test
   void theFilesOfOneTaskAreBroughtTogetherSoThatTheyCanBeCompacted() {
+    DataFile first = writeTwoFilesApart();
+    repair();
+    repair();
+
+    assertThat(s.files("t"))
+        .hasSize(2)
+        .allSatisfy(file -> assertThat(file.holders()).hasSameElementsAs(first.holders()));
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs()).isEmpty();
+  }
+
+  @Test
+  void aTransactionThatHasDeletedTheFirstOfThemDoesNotPullTheOtherBack() {
+    DataFile first = writeTwoFilesApart();
+    Table table = s.table("t");
+    long workspace = catalog.call(new WorkspaceCommand.OpenWorkspace("open", s.coordinator));
+    s.scope = Optional.of(new SessionScope(0, workspace));
+    s.commit(
+        s.start("t", "t"),
+        new TableChange.ChangeRows(
+            new TableChange.Append(
+                table.layoutVersion(),
+                table.layout(),
+                List.of(),
+                CatalogTestDriver.statistics(0, 9),
+                List.of()),
+            List.of(),
+            List.of(first.id()),
+            List.of(),
+            List.of(Privilege.DELETE)));
+    repair();
+    repair();
+
+    assertThat(s.files("t"))
+        .hasSize(2)
+        .allSatisfy(file -> assertThat(file.holders()).hasSameElementsAs(first.holders()));
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs()).isEmpty();
+  }
+
+  /** Returns the first. */
+  private DataFile writeTwoFilesApart() {
     s.join(spec(5, "m5"), List.of());
     catalog.call(new MembershipCatalogCommand.Rebalance(0));
     CatalogTestDriver.RunningJob job = s.start("t");
@@ -207,13 +251,7 @@ class ReplicaTrackerTest {
             0,
             List.of(w(3), w(4), w(5)));
     s.commit(job, new TableChange.Replace(CatalogTestDriver.unpartitioned(first, second)));
-    repair();
-    repair();
-
-    assertThat(s.files("t"))
-        .hasSize(2)
-        .allSatisfy(file -> assertThat(file.holders()).hasSameElementsAs(first.holders()));
-    assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs()).isEmpty();
+    return first;
   }
 
   @Test

@@ -326,10 +326,18 @@ final class TransactionWrites {
         && compact.erasesDeletedRows()) {
       erasures.put(compact.table(), done.jobSettings());
     } else if (done.statement() instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.RenameObject rename
-        && erasures.containsKey(rename.name())) {
-      erasures.put(rename.newName(), erasures.remove(rename.name()));
+        && change.command() instanceof SchemaCommand.RenameObject rename) {
+      Map<String, JobSettings> before = new LinkedHashMap<>(erasures);
+      erasures.clear();
+      before.forEach((table, settings) -> erasures.put(nameAfter(rename, table), settings));
     }
+  }
+
+  private static String nameAfter(SchemaCommand.RenameObject rename, String table) {
+    if (rename.name().equals(ObjectNames.ofSchema(ObjectNames.schemaOf(table)))) {
+      return ObjectNames.of(ObjectNames.schemaOf(rename.newName()), ObjectNames.localName(table));
+    }
+    return rename.name().equals(table) ? rename.newName() : table;
   }
 
   private StatementReply writeOrSkip(StatementRequest request) {

@@ -325,6 +325,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
         "ALTER TABLE shipments SET PARTITIONED BY HASH (id) PARTITIONS 3; ALTER TABLE shipments RENAME TO old; COMMIT; DELETE FROM old WHERE id = 7; ALTER TABLE old COMPACT",
         "BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ALTER TABLE shipments RENAME TO old; ALTER TABLE old RENAME TO older; COMMIT",
         "CREATE SCHEMA yard; BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ALTER TABLE shipments SET SCHEMA yard; COMMIT",
+        "CREATE SCHEMA yard; BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments SET SCHEMA yard; ALTER TABLE yard.shipments COMPACT; ALTER SCHEMA yard RENAME TO dock; COMMIT",
         "BEGIN; DELETE FROM legs; ALTER TABLE legs COMPACT; ALTER TABLE legs RENAME TO old; COMMIT; ALTER TABLE old RENAME TO legs"
       })
   void thePartnersRowsAreErasedAlsoInATransactionOrUnderAnotherName(String erasure) {

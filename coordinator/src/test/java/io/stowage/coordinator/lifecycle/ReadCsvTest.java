@@ -177,4 +177,27 @@ class ReadCsvTest extends ExternalFilesTestBase {
           .isEqualTo("1000001");
     }
   }
+
+  @Test
+  void aFirstValueThatStartsWithAByteOrderMarkKeepsIt() {
+    run("COPY (SELECT chr(65279) || 'a') TO '@/one.csv'");
+    assertThat(run("SELECT length(column1) FROM read_csv('@/one.csv', header => false)"))
+        .isEqualTo("2");
+  }
+
+  @Test
+  void csvThatOnlyStartsLikeAnotherFormatIsRead() throws IOException {
+    for (String value : List.of("PAR1", "{}", "[1]", "[2027-01-05 10:00] left")) {
+      write("a.csv", value + ",1\n");
+      assertThat(run("SELECT * FROM read_csv('@/a.csv', header => false)")).isEqualTo(value + "|1");
+    }
+  }
+
+  @Test
+  void aTimeThatEndsInZIsThatInstantInEveryZone() throws IOException {
+    write("a.csv", "at\n2027-01-05T10:00:00Z\n");
+    run("SET timezone = 'Asia/Tokyo'");
+    assertThat(run("SELECT at FROM read_csv('@/a.csv', types => 'at TIMESTAMPTZ')"))
+        .isEqualTo("2027-01-05 19:00:00+09");
+  }
 }

@@ -27,11 +27,20 @@ public enum ImportFileFormat {
   /** Optionally a byte order mark, and then white space. */
   private static final String LEAD = "(?:\\xEF\\xBB\\xBF)?\\s*+";
 
+  /** Values such as {@code [2027-01-05]} are none, nor is {@code []} before a delimiter. */
+  private static final String JSON =
+      "(?:\\{\\s*+\"|\\[\\s*+(?:[\"{\\[]|%1$s,)|(?:\\{\\s*+}|\\[\\s*+(?:%1$s)?])(?![,;|\\t]))"
+          .formatted("-?[\\d.]++(?:[eE][-+]?\\d++)?\\s*+");
+
+  /** Its magic is also a plausible value, so the binary data that follows must be seen too. */
+  private static final Pattern PARQUET_START =
+      Pattern.compile("(?s)PAR1.*[\\x00-\\x08\\x0E-\\x1A]");
+
   private static final List<Unsupported> UNSUPPORTED =
       List.of(
-          new Unsupported("JSON", LEAD + "(?:\\{\\s*+[\"}]|\\[\\s*+[-\\d\"{\\[\\]])", CONVERT),
+          new Unsupported("JSON", LEAD + JSON, CONVERT),
           new Unsupported("XML or HTML", LEAD + "<(?i:\\?xml|!doctype|html)", CONVERT),
-          new Unsupported("Parquet", "PAR1", "use read_parquet"),
+          new Unsupported("Parquet", PARQUET_START.pattern(), "use read_parquet"),
           new Unsupported("ORC", "ORC.*\\x00", CONVERT),
           new Unsupported("Avro", "Obj\\x01", CONVERT),
           new Unsupported("a ZIP archive or a spreadsheet", "PK\\x03\\x04", CONVERT),
@@ -49,7 +58,7 @@ public enum ImportFileFormat {
 
   static ImportFileFormat of(Path file) {
     String head = headOf(file);
-    if (file.toString().endsWith(".parquet") || head.startsWith("PAR1")) {
+    if (file.toString().endsWith(".parquet") || PARQUET_START.matcher(head).lookingAt()) {
       return PARQUET;
     }
     requireCsv(file.toString(), head);

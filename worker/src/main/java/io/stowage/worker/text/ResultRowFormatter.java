@@ -55,9 +55,19 @@ public final class ResultRowFormatter {
   public static void writeCsv(
       Batch rows, List<DataType> types, ExternalFileFormat.Csv csv, OutputStream out)
       throws IOException {
+    // The rows may start a file, where readers take an unquoted U+FEFF for a byte order mark.
+    boolean startsWithMark =
+        !types.isEmpty()
+            && rows.column(0).value(0, types.getFirst()) instanceof Value.Text(String text)
+            && text.startsWith("\uFEFF");
     var form =
         new ResultRowFormat.Lines(
-            true, csv.delimiter(), csv.quote(), csv.escape(), csv.nullText(), List.of());
+            true,
+            csv.delimiter(),
+            csv.quote(),
+            csv.escape(),
+            csv.nullText(),
+            startsWithMark ? List.of(0) : List.of());
     of(types, List.of(rows), form).forEach(out::write);
   }
 

@@ -54,7 +54,7 @@ record CommitDescription(List<String> lines) {
 
   void write(Location location, String url) {
     ObjectStore store = ObjectStore.of(location);
-    store.publish(url, store.prepare(url, String.join("\n", lines).getBytes(UTF_8)));
+    store.publishUnderOwnName(url, store.prepare(url, String.join("\n", lines).getBytes(UTF_8)));
   }
 
   String folder() {

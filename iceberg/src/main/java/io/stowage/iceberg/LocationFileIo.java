@@ -208,7 +208,7 @@ final class LocationFileIo implements FileIO {
       if (!closed) {
         closed = true;
         try (pending) {
-          store.publish(url, pending.finish());
+          store.publishUnderOwnName(url, pending.finish());
         }
       }
     }

@@ -32,6 +32,7 @@ public final class CopyToSink implements ExternalSink {
 
   private List<WrittenObject> files = List.of();
   private String witness = "";
+  private String replacedVersion = "";
 
   /**
    * Fails at once if the folder is taken, or its store cannot fence a publication.
@@ -80,14 +81,14 @@ public final class CopyToSink implements ExternalSink {
     if (!copy.isSingleFile()) {
       return Optional.of(ofFolder());
     }
-    String version = FilePublication.versionAt(store, copy.url());
+    replacedVersion = FilePublication.versionAt(store, copy.url());
     if (witness.isEmpty()) {
       witness = FilePublication.newWitness(store, Iterables.getOnlyElement(files));
     }
-    return Optional.of(ofFile(version).file());
+    return Optional.of(ofFile().file());
   }
 
-  private FilePublication ofFile(String replacedVersion) {
+  private FilePublication ofFile() {
     return new FilePublication(
         new Publication.SingleFile(
             target.location().name(),
@@ -118,7 +119,7 @@ public final class CopyToSink implements ExternalSink {
   @Override
   public StartedPublication.Outcome publish(Runnable requireOwner) {
     return copy.isSingleFile()
-        ? ofFile("").publish()
+        ? ofFile().publish(requireOwner)
         : new FolderPublication(ofFolder(), store, job, requireOwner)
             .publish(files, copy.overwrite());
   }
@@ -126,7 +127,7 @@ public final class CopyToSink implements ExternalSink {
   @Override
   public void abandon() {
     if (copy.isSingleFile() && !files.isEmpty()) {
-      ConcurrentFileActions.cleanUp(ofFile("")::discard);
+      ConcurrentFileActions.cleanUp(ofFile()::discard);
     }
   }
 

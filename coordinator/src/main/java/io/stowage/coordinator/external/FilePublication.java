@@ -46,22 +46,47 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     return store.find(url).map(found -> found.size() + " " + found.version()).orElse("");
   }
 
-  Outcome publish() {
-    store.publish(file.url(), file.token());
-    return Outcome.PUBLISHED;
+  /** The first try, before which no other owner can have published the file. */
+  Outcome publish(Runnable requireOwner) {
+    try {
+      if (store.publishUnlessGone(file.url(), file.token())) {
+        return Outcome.PUBLISHED;
+      }
+    } catch (StowageException e) {
+      // The answer was lost. Settling would miss a file with the same bytes as the one before it.
+      if (e.state() == SqlState.UNDEFINED_FILE && hasWitness()) {
+        return Outcome.PUBLISHED;
+      }
+      throw e;
+    }
+    requireOwner.run();
+    forget();
+    return file.replacedVersion().equals(UNREADABLE)
+            || outcomeSince(file.replacedVersion()).equals(Outcome.INTERRUPTED)
+        ? new Outcome.NotPublished(
+            new StowageException(
+                SqlState.UNDEFINED_FILE,
+                "somebody deleted the pending file of %s before it could be published"
+                    .formatted(file.url())))
+        : Outcome.PUBLISHED;
   }
 
   @Override
   public Outcome settle() {
     try {
-      return publish();
+      store.publish(file.url(), file.token());
+      return Outcome.PUBLISHED;
     } catch (StowageException e) {
       if (store.isPending(file.url(), file.token())) {
         return withdraw(e);
       }
     }
-    if (!file.witness().isEmpty() && store.isPending(file.url(), file.witness())) {
-      return Outcome.PUBLISHED;
+    if (hasWitness()) {
+      if (!isOldFileInPlace()) {
+        return Outcome.PUBLISHED;
+      }
+      forget();
+      return Outcome.INTERRUPTED;
     }
     if (file.replacedVersion().equals(UNREADABLE)) {
       return new Outcome.Unknowable(
@@ -71,6 +96,16 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
                   .formatted(file.url())));
     }
     return outcomeSince(file.replacedVersion());
+  }
+
+  private boolean hasWitness() {
+    return !file.witness().isEmpty() && store.isPending(file.url(), file.witness());
+  }
+
+  /** That outweighs the witness, which is younger, so that a clearing by age may have spared it. */
+  private boolean isOldFileInPlace() {
+    String old = file.replacedVersion();
+    return !old.isEmpty() && !old.equals(UNREADABLE) && old.equals(versionAt(store, file.url()));
   }
 
   /** An earlier request may yet publish the file, which only reading it would show. */

@@ -4,6 +4,8 @@ import static io.stowage.storage.external.FolderMarkers.INCOMPLETE;
 import static io.stowage.storage.external.FolderMarkers.SUCCESS;
 
 import io.stowage.catalog.job.Publication;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectStore;
@@ -75,17 +77,30 @@ final class FolderPublication implements StartedPublication {
             Integer.toString(publication.files()));
     Optional<Runnable> deleteSuccess = success.map(old -> store.prepareDeletion(old.file()));
     requireOwner.run();
-    if (incomplete.isPresent()) {
+    try {
+      publishClaim(claim, incomplete);
+    } catch (StowageException e) {
+      // The refusal may be that of a repeated request, after the answer to the first was lost.
+      if (e.state() == SqlState.IO_ERROR
+          || folder.marker(INCOMPLETE).filter(this::isOwn).isEmpty()) {
+        throw e;
+      }
+    }
+    folder.requireReplaceable(mayReplace);
+    deleteSuccess.ifPresent(Runnable::run);
+    ConcurrentFileActions.forEach(
+        files, file -> store.publishUnderOwnName(file.url(), file.token()));
+    return finishOrUndo();
+  }
+
+  private void publishClaim(String claim, Optional<CopyFolder.Marker> earlier) {
+    if (earlier.isPresent()) {
       // No job that the catalog knows of is publishing here.
-      store.discardPending(folder.partPrefix(incomplete.get().id()));
+      store.discardPending(folder.partPrefix(earlier.get().id()));
       store.publish(folder.urlOf(INCOMPLETE), claim);
     } else if (!store.publishIfAbsent(folder.urlOf(INCOMPLETE), claim)) {
       throw folder.inUse();
     }
-    folder.requireReplaceable(mayReplace);
-    deleteSuccess.ifPresent(Runnable::run);
-    ConcurrentFileActions.forEach(files, file -> store.publish(file.url(), file.token()));
-    return finishOrUndo();
   }
 
   /**

@@ -260,7 +260,7 @@ class FolderPublicationTest {
       } catch (InvocationTargetException e) {
         throw e.getCause();
       }
-      if (method.getName().equals("publish") && arguments[0].toString().endsWith(".csv")) {
+      if (method.getName().startsWith("publish") && arguments[0].toString().endsWith(".csv")) {
         dead = --dieAfterFiles == 0;
       }
       return result instanceof Runnable deletion

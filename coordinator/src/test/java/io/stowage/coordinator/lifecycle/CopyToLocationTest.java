@@ -13,6 +13,7 @@ import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.stage.Task;
 import io.stowage.storage.external.ExternalFileWriter;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -246,6 +247,31 @@ class CopyToLocationTest extends ExternalFilesTestBase {
     InMemoryTestCluster.eventually(() -> Objects.requireNonNull(lake.toFile().list()).length == 0);
     assertThat(client.lastJob("state, retries")).isEqualTo("done|0");
     assertThat(namesIn("")).isEmpty();
+  }
+
+  @Test
+  void aFileWhosePendingFileWasDeletedIsNotConfirmed() throws IOException {
+    cluster.first().before(JobCatalogCommand.StartPublishing.class, this::deleteThePendingRows);
+    assertThat(error("COPY t TO '@/one.csv'")).startsWith("58P01");
+    assertThat(namesIn("")).isEmpty();
+  }
+
+  @Test
+  void norIsItAfterATakeoverWhileTheOldFileIsInPlace() throws IOException {
+    Path file = write("report.csv", "old\n");
+    String copy = "SET job_key = 'k'; COPY (SELECT 'new') TO '@/report.csv'";
+    takeOverAsPublishingStarts(this::deleteThePendingRows, other -> other.run(at(copy)));
+    assertThat(run(copy)).isEqualTo("COPY 1");
+    assertThat(file).hasContent("new");
+  }
+
+  /** As a clearing by age or by size does, it spares the witness. */
+  private void deleteThePendingRows() {
+    for (File file : Objects.requireNonNull(lake.toFile().listFiles())) {
+      if (file.isHidden() && file.length() > 0) {
+        assertThat(file.delete()).isTrue();
+      }
+    }
   }
 
   @Test

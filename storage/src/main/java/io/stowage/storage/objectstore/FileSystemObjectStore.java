@@ -155,6 +155,19 @@ final class FileSystemObjectStore implements ObjectStore {
         });
   }
 
+  @Override
+  public boolean publishUnlessGone(String url, String token) {
+    try {
+      publish(url, token);
+      return true;
+    } catch (StowageException e) {
+      if (e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   private static String newToken(String url) {
     return "." + ExternalUrls.nameOf(url) + "." + UUID.randomUUID() + PENDING;
   }

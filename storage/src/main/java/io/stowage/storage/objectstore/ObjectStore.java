@@ -1,5 +1,7 @@
 package io.stowage.storage.objectstore;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
@@ -37,9 +39,24 @@ public interface ObjectStore {
   PendingObject create(String url);
 
   /**
-   * Makes a finished file appear whole, in place of any other at its URL. A token works only once.
+   * Makes a finished file appear whole, in place of any other at its URL. A token works only once,
+   * so a request that is repeated because its answer was lost fails with 58P01.
    */
   void publish(String url, String token);
+
+  /** As {@link #publish}, for a URL that is used once, and so shows that a lost answer was yes. */
+  default void publishUnderOwnName(String url, String token) {
+    try {
+      publish(url, token);
+    } catch (StowageException e) {
+      if (e.state() != SqlState.UNDEFINED_FILE || find(url).isEmpty()) {
+        throw e;
+      }
+    }
+  }
+
+  /** As {@link #publish}, but returns false if the pending file was gone before this call. */
+  boolean publishUnlessGone(String url, String token);
 
   /** As {@link #publish}, unless there is a file. Of several that try at once, one gets true. */
   boolean publishIfAbsent(String url, String token);

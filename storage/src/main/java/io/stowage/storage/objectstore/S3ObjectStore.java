@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -163,6 +164,24 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean publishUnlessGone(String url, String token) {
+    return request(
+        "write",
+        url,
+        key -> {
+          try {
+            client.completeMultipartUpload(completion(key, token).build());
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() != NOT_FOUND || !Objects.equals(e.numAttempts(), 1)) {
+              throw e;
+            }
+            return false;
+          }
+        });
+  }
+
+  @Override
   public boolean publishIfAbsent(String url, String token) {
     return succeeds(
         "write",
@@ -186,17 +205,14 @@ final class S3ObjectStore implements ObjectStore {
         .multipartUpload(upload -> upload.parts(parts));
   }
 
-  /** Credentials that may only write can still add a part, which publishing leaves out. */
+  /** Whoever cannot list uploads can still add a part, which publishing leaves out. */
   @Override
   public boolean isPending(String url, String token) {
     List<String> lines = token.lines().toList();
     String id = lines.getFirst();
     try {
       return uploadsFrom(url).stream().anyMatch(upload -> upload.uploadId().equals(id));
-    } catch (StowageException e) {
-      if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE) {
-        throw e;
-      }
+    } catch (StowageException _) {
       return succeeds(
           "write",
           url,

@@ -9,9 +9,16 @@
 **Fix.** In a JDBC catalog the table is created under a name that is used once, and publishing renames it, which can succeed only once. A late creation makes only a provisional table, which
 its coordinator drops. The job's end drops any that a dead coordinator has left. This also keeps a new owner from creating a table again that was created and dropped before the takeover.
 
-**Attempt.** It is still open for REST catalogs, and the script now shows that. The same steps were considered there and rejected. Renaming is an optional part of the protocol, and a server may let a user create tables
-who can neither rename nor drop them. That shows only once the provisional table exists, and each CREATE would then leave one behind for good. The protocol has no other condition for a new table than that its name is free.
+A REST catalog need not allow a rename, which shows only once a provisional table exists. There the table is registered from a metadata file, which the server must read when the request arrives.
+Before the job ends, three commits move the table on to other files, and the first is deleted, so a late request fails. If registering fails for any reason, the table is created as before.
 
-**Test.** The JDBC script is the first one unchanged, and stays: only a real pause within the commit shows the bug. The new steps are covered by `IcebergWriteTest.aCoordinatorThatWakesDoesNotCreateADroppedTableAgain` and `aTableWhoseNameIsTakenAtTheLastMomentLeavesNothingBehind`. The REST script is expected to fail.
+**Why no fix is possible** in a REST catalog that does not let Stowage register a table, or change its properties, and allows only creating. A creation may carry no condition but that its name is free, and after the drop the catalog is
+as it was before. So it must answer the late request as it would have answered it in time. The script shows such a catalog. One that allows renaming but not registering could be served like a JDBC catalog, which has not been built.
 
-**Cost.** Other engines can see the provisional table for a moment. It stays if its coordinator dies just then and the job never gets to publish. `Publication` has the case `IcebergRename` (version 5).
+**Test.** The JDBC script is the first one unchanged, and stays: only a real pause within the commit shows the bug. The new steps are covered by `IcebergWriteTest.aCoordinatorThatWakesDoesNotCreateADroppedTableAgain` and `aTableWhoseNameIsTakenAtTheLastMomentLeavesNothingBehind`. For Iceberg's own REST server there are `aLateRequestDoesNotCreateADroppedTableAgain`, `aTableIsCreatedAlikeWhetherOrNotItCanBeRegistered` and
+`aTableThatIsRenamedAsItAppearsKeepsItsMetadata`. No other server was tried. The REST script is expected to fail.
+
+**Changed tests.** The test catalog strikes a registration as it does a commit. The REST script refuses registrations, and is otherwise as it was.
+
+**Cost.** Other engines can see the provisional table for a moment. [It stays](external-provisional-table-left.md) if its coordinator dies just then and the job never gets to publish. `Publication` has the case `IcebergRename` (version 5).
+In a REST catalog a CREATE takes one more file and three more commits, which change only properties, and its description ends in `.create`.

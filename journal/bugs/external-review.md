@@ -27,7 +27,7 @@ The helper of `S3LocationTest` still requires that its conditional write succeed
 | No hard links | [A new refusal](external-copy-needs-hard-links.md). |
 | A store that ignores conditions | [Is now refused](external-store-ignores-conditions.md). |
 | Six COPY FROMs at once with lines of 32 MB, on nodes of 640 MB | All succeeded. |
-| A paused Iceberg CREATE that wakes after its table was dropped | Creates it again: `external-iceberg-create-after-drop`, which is open for REST catalogs. A catalog checks only that the name is free. |
+| A paused Iceberg CREATE that wakes after its table was dropped | Creates it again: `external-iceberg-create-after-drop`, which is open for REST catalogs that only create tables. A catalog checks only that the name is free. |
 
 Iceberg's other commits and the listers were only read. The fixes to types, time travel, deletes and CSV were left to [a second review](#a-second-review).
 
@@ -45,15 +45,11 @@ Iceberg's other commits and the listers were only read. The fixes to types, time
 | Paused, at the first 25 of those steps at once | It stopped at the sixth job, which had failed with 58P01 and published nothing. That step held in the run of 8. |
 | Killed and paused, at the 64 steps of COPY and the first 26 of an append, with an earlier form of the script | In each, one COPY failed with 58P01 and left the old output whole. No other check failed. That step held in the first run above. |
 
-All three failures were at the answer to a completed upload, early in a round that took long to set up. The likely cause, which was not proven, is that the answer was held for more than the S3 client's minute before the fault,
+All three failures were at the answer to a completed upload, early in a round that took long to set up. The cause, which [was proven and fixed later](external-lost-answer-fails-write.md), is that the answer was held for more than the S3 client's minute before the fault,
 so that the client repeated the request. Steps that were held so long were not struck as intended.
 
 **Attacked.** Twelve partition specs were written in a zone other than UTC and read back under 31 conditions, with long, empty and astral texts and dates before 1970. So were equality deletes under
 two filters and after widening, tags, branches and times, name mappings, and some 50 CSV files by `read_csv` and both ways of importing. That found [a file listed twice](external-iceberg-file-appended-twice.md),
 [a namesake](external-iceberg-namesake-in-file-without-ids.md), [a file that is no CSV](external-other-format-read-as-nulls.md) and [a refused import](external-import-refuses-carriage-returns.md).
 
-**Leads that remain.**
-- A lost answer to the completion of a marker or of an Iceberg data file seems to fail the job with 58P01, where it could go on. Nothing is published.
-- Iceberg's library refuses, with 58030, to read an old snapshot once a partition field has the name that another column had then.
-- A CSV time that ends in `Z` is inferred as a TIMESTAMP, so a cast in another zone shifts it. A `name=value` folder that is declared TIMESTAMPTZ is read in the session's zone, and a file's text in UTC.
-- A first value that begins with U+FEFF loses that character when a CSV file without a header is read back.
+Its leads were settled by [a later review](external-later-review.md).

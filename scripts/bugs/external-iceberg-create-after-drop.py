@@ -1,10 +1,10 @@
 # Open: rank 3, by a race.
-"""Broken promise: in a REST catalog, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
+"""Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
 
 Promise: docs/guarantees.md: an attempt that was taken over publishes nothing else.
 Shown: the commit is delayed, and its coordinator is killed. Another finishes the job, another engine drops the table, and the commit arrives.
 Cause: the only condition that an Iceberg catalog checks for a new table is that its name is free, and it keeps no trace of a dropped one.
-Fix: none is known that every REST catalog allows. In a JDBC catalog the table is created under another name, and renamed.
+Fix: none is possible by creating alone. Elsewhere the table is registered from a file that is then deleted, or in a JDBC catalog renamed.
 """
 import http.server
 import json
@@ -26,6 +26,8 @@ def rest_catalog(tables, late, answered):
     def answer(method, name, body):
         if name == 'config':
             return 200, {'defaults': {}, 'overrides': {}}
+        if name == 'register':
+            return 403, {'error': {'message': 'not allowed', 'type': 'ForbiddenException', 'code': 403}}
         if method == 'POST' and name == 'tables':
             staged[body['name']] = {
                 'format-version': 2, 'table-uuid': str(uuid.uuid4()), 'location': f's3://b/n/{body["name"]}', 'last-sequence-number': 0,

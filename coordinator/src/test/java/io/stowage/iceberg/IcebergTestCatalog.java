@@ -40,7 +40,10 @@ import org.eclipse.jetty.server.Server;
 public final class IcebergTestCatalog implements AutoCloseable {
   public static final String TOKEN = "a-secret-token";
 
-  /** Stands around the handling of each POST to a table, and may fail it. */
+  /**
+   * Stands around the handling of each POST that commits to a table or registers one, and may fail
+   * it.
+   */
   public interface CommitInterceptor {
     CommitInterceptor NONE = Runnable::run;
 
@@ -53,6 +56,9 @@ public final class IcebergTestCatalog implements AutoCloseable {
   public volatile boolean down;
 
   public volatile int statusOfFailedCommit = 500;
+
+  /** Unless it is zero, no table can be registered. */
+  public volatile int statusOfRegistration;
 
   private final String jdbcUri;
   private final CatalogConnection connection;
@@ -91,6 +97,10 @@ public final class IcebergTestCatalog implements AutoCloseable {
     } catch (NoSuchNamespaceException _) {
       return List.of();
     }
+  }
+
+  public void rename(String name, String to) {
+    connection.catalog().renameTable(TableIdentifier.parse(name), TableIdentifier.parse(to));
   }
 
   public void drop(String name) {
@@ -169,7 +179,12 @@ public final class IcebergTestCatalog implements AutoCloseable {
     @Override
     protected void doPost(HttpServletRequest request, HttpServletResponse response)
         throws IOException {
-      boolean commits = request.getRequestURI().contains("/tables/");
+      boolean registers = request.getRequestURI().endsWith("/register");
+      if (registers && statusOfRegistration != 0) {
+        response.setStatus(statusOfRegistration);
+        return;
+      }
+      boolean commits = registers || request.getRequestURI().contains("/tables/");
       StringWriter answer = new StringWriter();
       HttpServletResponse heldBack =
           new HttpServletResponseWrapper(response) {

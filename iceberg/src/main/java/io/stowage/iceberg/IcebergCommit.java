@@ -111,6 +111,65 @@ public record IcebergCommit(
     } catch (RuntimeException e) {
       return recorded().orElseThrow(() -> e);
     }
+    return registration()
+        .map(it -> register(it, connection, transaction))
+        .orElseGet(() -> send(transaction));
+  }
+
+  private Optional<TableRegistration> registration() {
+    return TableRegistration.of(name, description);
+  }
+
+  /** Writes what the commit needs besides its description, before anybody tries it. */
+  void prepareRegistration(CommitDescription described) {
+    if (registration().isPresent()) {
+      try (CatalogConnection connection = CatalogConnection.open(name.location())) {
+        registration().get().write(prepare(connection, described, 0));
+      } catch (RuntimeException e) {
+        // If the name is taken, each try will say by whom.
+        if (name.pin().isEmpty()) {
+          throw name.translate(e);
+        }
+      }
+    }
+  }
+
+  /** Not every catalog registers tables, so after any failure the table is created as usual. */
+  private Outcome register(
+      TableRegistration registration, CatalogConnection connection, Transaction creation) {
+    Outcome registered;
+    try {
+      registration.send(connection);
+      return new Outcome.Committed();
+    } catch (UnsupportedOperationException _) {
+      return send(creation);
+    } catch (RuntimeException e) {
+      registered = outcomeAfter(e);
+    }
+    try {
+      if (!(registered instanceof Outcome.Unknown || registered instanceof Outcome.Refused)) {
+        return registered;
+      }
+      if (!registration.isWritten()) {
+        return recorded().orElseGet(() -> new Outcome.Forgotten(replaced()));
+      }
+    } catch (StowageException e) {
+      return new Outcome.Unknown(e);
+    }
+    Outcome created = send(creation);
+    return registered instanceof Outcome.Unknown
+            && (created instanceof Outcome.Refused || created instanceof Outcome.LostRace)
+        ? registered
+        : created;
+  }
+
+  /** Once it is committed, keeps a late request from making it again after the table is dropped. */
+  public void refuseLateRequests() {
+    registration()
+        .ifPresent(it -> it.retire(table -> snapshotOf(job, table.snapshots()).isPresent()));
+  }
+
+  private Outcome send(Transaction transaction) {
     try {
       transaction.commitTransaction();
       return new Outcome.Committed();

@@ -67,7 +67,7 @@ public final class IcebergWrite {
     return folder(TableProperties.WRITE_METADATA_LOCATION, "metadata")
         + "/stowage-"
         + attempt
-        + ".commit";
+        + (creates && TableRegistration.suits(name) ? TableRegistration.ENDING : ".commit");
   }
 
   private String folder(String property, String usual) {
@@ -88,16 +88,20 @@ public final class IcebergWrite {
    * table may be given another name.
    */
   public IcebergCommit describe(List<WrittenObject> files, String job, IcebergTableName under) {
-    CommitDescription.of(
-            target.table(), files.stream().map(new WrittenFileConverter(target)::convert))
-        .write(name.location(), descriptionUrl());
+    CommitDescription described =
+        CommitDescription.of(
+            target.table(), files.stream().map(new WrittenFileConverter(target)::convert));
+    described.write(name.location(), descriptionUrl());
     Optional<Table> current = creates ? Optional.empty() : name.pin();
-    return new IcebergCommit(
-        under,
-        job,
-        urlPrefix(),
-        creates ? "" : IcebergCommit.idOf(target.table()),
-        IcebergCommit.currentSnapshotOf(current),
-        descriptionUrl());
+    IcebergCommit commit =
+        new IcebergCommit(
+            under,
+            job,
+            urlPrefix(),
+            creates ? "" : IcebergCommit.idOf(target.table()),
+            IcebergCommit.currentSnapshotOf(current),
+            descriptionUrl());
+    commit.prepareRegistration(described);
+    return commit;
   }
 }

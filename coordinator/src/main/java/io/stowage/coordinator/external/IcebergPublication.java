@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.job.Publication;
 import io.stowage.iceberg.IcebergCommit;
 import io.stowage.iceberg.IcebergTableName;
+import io.stowage.iceberg.TableRegistration;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.storage.objectstore.ObjectStore;
@@ -72,6 +73,7 @@ final class IcebergPublication implements StartedPublication {
     if (outcome instanceof IcebergCommit.Outcome.CommittedByAnother) {
       deleteFiles(store, commit.filePrefix());
     }
+    ConcurrentFileActions.cleanUp(commit::refuseLateRequests);
     return Outcome.PUBLISHED;
   }
 
@@ -80,6 +82,7 @@ final class IcebergPublication implements StartedPublication {
     requireOwner.run();
     store.delete(commit.description());
     requireOwner.run();
+    TableRegistration.of(commit.name(), commit.description()).ifPresent(TableRegistration::delete);
     deleteFiles(store, commit.filePrefix());
     return new Outcome.NotPublished(reason);
   }

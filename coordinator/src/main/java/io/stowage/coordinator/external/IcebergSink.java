@@ -4,6 +4,7 @@ import io.stowage.catalog.job.Publication;
 import io.stowage.iceberg.IcebergCommit;
 import io.stowage.iceberg.IcebergWrite;
 import io.stowage.iceberg.ProvisionalTable;
+import io.stowage.iceberg.TableRegistration;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalOutput;
@@ -57,7 +58,8 @@ public final class IcebergSink implements ExternalSink {
     preparing.lock();
     try {
       if (write.creates() || !files.isEmpty()) {
-        ConcurrentFileActions.forEach(files, file -> store.publish(file.url(), file.token()));
+        ConcurrentFileActions.forEach(
+            files, file -> store.publishUnderOwnName(file.url(), file.token()));
         prepared = Optional.of(publicationOf(files));
       }
       return prepared;
@@ -107,6 +109,10 @@ public final class IcebergSink implements ExternalSink {
     try {
       ConcurrentFileActions.cleanUp(() -> provisional.ifPresent(ProvisionalTable::drop));
       ConcurrentFileActions.cleanUp(() -> store.delete(write.descriptionUrl()));
+      ConcurrentFileActions.cleanUp(
+          () ->
+              TableRegistration.of(write.name(), write.descriptionUrl())
+                  .ifPresent(TableRegistration::delete));
       IcebergPublication.deleteFiles(store, urlPrefix);
     } finally {
       preparing.unlock();

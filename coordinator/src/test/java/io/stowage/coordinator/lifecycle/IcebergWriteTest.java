@@ -13,11 +13,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits to Iceberg under faults, and the rights that reading and writing take. */
@@ -45,8 +49,9 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aCommitWhoseAnswerIsLostHappensOnce(boolean wasApplied) throws IOException {
+  @CsvSource({"true, 0", "false, 0", "true, 403", "false, 403"})
+  void aCommitWhoseAnswerIsLostHappensOnce(boolean wasApplied, int statusOfRegistration) throws IOException {
+    lake.statusOfRegistration = statusOfRegistration;
     for (String statement : List.of(CREATE, APPEND)) {
       onNextCommit(
           commit -> {
@@ -96,8 +101,9 @@ class IcebergWriteTest extends IcebergClusterTestBase {
 
   /** The first coordinator is paused just before or just after its commit, and declared dead. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aJobThatIsTakenOverWritesItsRowsOnce(boolean hasCommitted) throws IOException {
+  @CsvSource({"true, 0", "false, 0", "true, 403", "false, 403"})
+  void aJobThatIsTakenOverWritesItsRowsOnce(boolean hasCommitted, int statusOfRegistration) throws IOException {
+    lake.statusOfRegistration = statusOfRegistration;
     for (String statement : List.of(CREATE, APPEND)) {
       InMemoryTestCluster.TestCoordinator first =
           cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
@@ -249,8 +255,10 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertTableHas(100, 1);
   }
 
-  @Test
-  void ofTwoJobsThatCreateATableOneFails() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 403})
+  void ofTwoJobsThatCreateATableOneFails(int statusOfRegistration) throws IOException {
+    lake.statusOfRegistration = statusOfRegistration;
     onNextCommit(
         commit -> {
           cluster.connect().run(CREATE.replace("100", "7"));
@@ -458,5 +466,56 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertThat(client.error(CREATE)).startsWith("42P07");
     assertThat(lake.tablesIn("db")).containsExactly("t");
     assertTableHas(7, 1);
+  }
+
+  /** The request is on its way when its coordinator loses the job. */
+  @Test
+  void aLateRequestDoesNotCreateADroppedTableAgain() {
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    String create = "SET job_key = 'k'; " + CREATE;
+    AtomicReference<String> rows = new AtomicReference<>();
+    onNextCommit(
+        commit -> {
+          cluster
+              .catalog()
+              .call(
+                  new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+          other.tick();
+          other.connect("ann").run(create);
+          rows.set(other.connect("ann").run(COUNT));
+          lake.drop("db.t");
+          commit.run();
+        });
+    assertThat(client.run(create)).isEqualTo("SELECT 100");
+    assertThat(rows.get()).isEqualTo("100");
+    assertThat(lake.tablesIn("db")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400, 403, 404, 406, 500, 501})
+  void aTableIsCreatedAlikeWhetherOrNotItCanBeRegistered(int status) throws IOException {
+    lake.statusOfRegistration = status;
+    client.run(CREATE);
+    assertTableHas(100, 1);
+    TableMetadata table = ((HasTableOperations) lake.table("db.t")).operations().current();
+    assertThat(table.properties())
+        .doesNotContainKeys("stowage.step", TableProperties.METADATA_PREVIOUS_VERSIONS_MAX);
+    assertThat(table.previousFiles())
+        .allMatch(entry -> lake.table("db.t").io().newInputFile(entry.file()).exists());
+    assertThat(warehouse.resolve("db/t/metadata").toFile().list())
+        .noneMatch(name -> name.contains("stowage-"));
+  }
+
+  @Test
+  void aTableThatIsRenamedAsItAppearsKeepsItsMetadata() {
+    onNextCommit(
+        commit -> {
+          commit.run();
+          lake.rename("db.t", "db.u");
+          cluster.connect().run(CREATE.replace("100", "7"));
+        });
+    client.run(CREATE);
+    assertThat(client.run("SELECT count(*) FROM lake.db.u")).isEqualTo("100");
   }
 }

@@ -50,7 +50,8 @@ class IcebergWriteTest extends IcebergClusterTestBase {
 
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 0", "true, 403", "false, 403"})
-  void aCommitWhoseAnswerIsLostHappensOnce(boolean wasApplied, int statusOfRegistration) throws IOException {
+  void aCommitWhoseAnswerIsLostHappensOnce(boolean wasApplied, int statusOfRegistration)
+      throws IOException {
     lake.statusOfRegistration = statusOfRegistration;
     for (String statement : List.of(CREATE, APPEND)) {
       onNextCommit(
@@ -102,7 +103,8 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   /** The first coordinator is paused just before or just after its commit, and declared dead. */
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 0", "true, 403", "false, 403"})
-  void aJobThatIsTakenOverWritesItsRowsOnce(boolean hasCommitted, int statusOfRegistration) throws IOException {
+  void aJobThatIsTakenOverWritesItsRowsOnce(boolean hasCommitted, int statusOfRegistration)
+      throws IOException {
     lake.statusOfRegistration = statusOfRegistration;
     for (String statement : List.of(CREATE, APPEND)) {
       InMemoryTestCluster.TestCoordinator first =

@@ -1,4 +1,4 @@
-# DROP and ALTER in a schema that does not exist fail with 42P01, where PostgreSQL gives 3F000
+# DROP and ALTER in a schema that does not exist failed with 42P01, where PostgreSQL gives 3F000
 
 **Scripts.** `sql-missing-schema-has-other-code`
 
@@ -6,6 +6,9 @@
 
 **Cause.** These statements look up the whole name and do not ask whether its schema exists. That is right only for queries, INSERT, UPDATE and DELETE.
 
-**Fix.** None yet; the bug is open.
+**Fix.** The catalog's commands on tables, views and rights first ask for the schema (`Namespace.requireSchemaOf`), and so does the planner when the table that a statement alters, empties or drops is missing.
+IF EXISTS still passes. COPY still says 42P01.
 
-**Test.** The script, which is expected to fail.
+**Test.** `rare-forms.sql`, beside PostgreSQL.
+
+**Cost.** The error of a command is recorded, so the catalog gives the new one from cluster version 5.

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.protocol.version.SoftwareRelease;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
@@ -151,6 +152,16 @@ public final class Namespace {
 
   boolean hasLostTemporaryTables() {
     return scope.temporary() != 0 && !hasTemporaryWorkspace();
+  }
+
+  /** Throws if the schema that a name needs does not exist. DDL says that before anything else. */
+  void requireSchemaOf(String name) {
+    Optional<String> missing = ObjectNames.requiredSchema(name).filter(schema -> !has(schema));
+    if (missing.isPresent()
+        && !ObjectNames.isReserved(ObjectNames.schemaOf(name))
+        && objects.clusterVersion().getAsInt() >= SoftwareRelease.MISSING_SCHEMA_ERRORS_VERSION) {
+      throw ObjectKind.SCHEMA.missing(missing.get());
+    }
   }
 
   public boolean has(String name) {

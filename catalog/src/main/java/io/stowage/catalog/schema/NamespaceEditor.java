@@ -69,6 +69,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
    *     table's files, so none is made for a command that is refused.
    */
   public Optional<AccessCommand> onKeys(AccessCommand command, Consumer<AccessCommand> check) {
+    command.objects().forEach(names::requireSchemaOf);
     if (names.transaction().isPresent() && names.objects().hasStrictRights()) {
       withKeys(command, names::keyOf).ifPresent(check);
     }

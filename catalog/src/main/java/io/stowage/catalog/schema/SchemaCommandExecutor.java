@@ -168,6 +168,7 @@ public final class SchemaCommandExecutor {
   }
 
   private void requireOwned(String name, ObjectKind kind) {
+    names.requireSchemaOf(name);
     ObjectKind actual = names.kindOf(name).orElseThrow(() -> kind.missing(name));
     if (actual != kind) {
       throw actual.isNot(kind, name);

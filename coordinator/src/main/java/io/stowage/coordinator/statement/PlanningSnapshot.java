@@ -1,5 +1,7 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.ObjectKind;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -128,6 +130,29 @@ public record PlanningSnapshot(
         now,
         user.name(),
         topology.clusterVersion() >= SoftwareRelease.TYPE_DETAILS_VERSION);
+  }
+
+  /**
+   * Throws if the table that a statement changes is missing because its schema is. As in
+   * PostgreSQL, a statement that only changes rows does not tell that from any other missing table.
+   */
+  void requireSchemaOfTarget(SqlStatement statement, Catalog catalog) {
+    Optional<String> schema =
+        statement
+            .writes()
+            .filter(_ -> RequiredPrivileges.needsWholeTable(statement))
+            .filter(table -> tables.find(table).isEmpty())
+            .filter(table -> !ObjectNames.isReserved(ObjectNames.schemaOf(table)))
+            .flatMap(ObjectNames::requiredSchema);
+    if (schema.isPresent() && topology.clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION) {
+      List<String> path = List.of(ObjectNames.schemaOf(schema.get()));
+      if (catalog
+          .call(new CatalogQuery.ResolveNames(UserIdentity.ADMIN, path, List.of()))
+          .currentSchema()
+          .isEmpty()) {
+        throw ObjectKind.SCHEMA.missing(schema.get());
+      }
+    }
   }
 
   /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */

@@ -32,6 +32,14 @@ final class RequiredPrivileges {
     return Stream.concat(toCreate.stream(), onTables(statement)).toList();
   }
 
+  /** Whether a statement alters, empties or drops a table that must exist. */
+  static boolean needsWholeTable(SqlStatement statement) {
+    return !(statement instanceof SqlStatement.ChangeRows || statement instanceof SqlStatement.Explain)
+        && TableChangeBuilder.ifExists(statement).isEmpty()
+        && (statement instanceof SqlStatement.Truncate
+            || toWrite(statement) == RequiredPrivilege.Right.OWNERSHIP);
+  }
+
   private static Stream<RequiredPrivilege> onTables(SqlStatement statement) {
     return Stream.concat(
         statement.writes().map(table -> new RequiredPrivilege(table, toWrite(statement))).stream(),

@@ -79,6 +79,7 @@ public final class StatementPlanner {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
     TableChangeBuilder.rejectView(statement, snapshot.tables());
+    snapshot.requireSchemaOfTarget(statement, catalog);
     if (statement instanceof SqlStatement.Explain) {
       snapshot.requireRightToSeePlan();
     }

@@ -83,6 +83,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a query of system tables reads one state of the catalog. */
   public static final int LISTING_SNAPSHOTS_VERSION = 5;
 
+  /** The cluster version from which a command on an object of a missing schema fails with 3F000. */
+  public static final int MISSING_SCHEMA_ERRORS_VERSION = 5;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 5;
 

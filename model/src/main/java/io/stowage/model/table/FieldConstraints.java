@@ -1,5 +1,7 @@
 package io.stowage.model.table;
 
+import io.stowage.model.type.DataType;
+import java.util.Optional;
 import io.stowage.model.type.Value;
 import java.util.OptionalInt;
 
@@ -14,13 +16,19 @@ import java.util.OptionalInt;
  *     with them.
  * @param fewestPlaces present for a DECIMAL whose scale the user did not write. No value is rounded
  *     to that scale, and trailing zeros are shown only up to so many places.
+ * @param zonedDefault present if it takes a time zone to convert the DEFAULT. Each write then does
+ *     that in its own zone, and {@code fallback} is the result in the zone that declared it.
  */
 public record FieldConstraints(
     boolean required,
     OptionalInt length,
     Value fallback,
     boolean padded,
-    OptionalInt fewestPlaces) {
+    OptionalInt fewestPlaces,
+    Optional<ZonedDefault> zonedDefault) {
+  /** A DEFAULT as it was written, in another type than its column's. */
+  public record ZonedDefault(Value value, DataType type) {}
+
   public static final FieldConstraints NONE =
       new FieldConstraints(false, OptionalInt.empty(), Value.NULL);
 
@@ -36,12 +44,21 @@ public record FieldConstraints(
     this(required, length, fallback, false, OptionalInt.empty());
   }
 
+  public FieldConstraints(
+      boolean required, OptionalInt length, Value fallback, boolean padded, OptionalInt fewestPlaces) {
+    this(required, length, fallback, padded, fewestPlaces, Optional.empty());
+  }
+
   public FieldConstraints withRequired(boolean other) {
-    return new FieldConstraints(other, length, fallback, padded, fewestPlaces);
+    return new FieldConstraints(other, length, fallback, padded, fewestPlaces, zonedDefault);
   }
 
   public FieldConstraints withFallback(Value other) {
     return new FieldConstraints(required, length, other, padded, fewestPlaces);
+  }
+
+  public FieldConstraints withZonedDefault(Optional<ZonedDefault> other) {
+    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, other);
   }
 
   /** As a cluster before version 5 can store them. */

@@ -33,6 +33,15 @@ public final class TableMessageCodec {
             .setRequired(field.rules().required())
             .setPadded(field.rules().padded())
             .setFallback(ValueMessageCodec.encode(field.rules().fallback()));
+    field
+        .rules()
+        .zonedDefault()
+        .ifPresent(
+            written ->
+                message
+                    .getZonedDefaultBuilder()
+                    .setValue(ValueMessageCodec.encode(written.value()))
+                    .setType(ValueMessageCodec.encode(written.type())));
     field.rules().length().ifPresent(message::setLength);
     field.rules().fewestPlaces().ifPresent(message::setFewestPlaces);
     field
@@ -55,7 +64,13 @@ public final class TableMessageCodec {
             message.getPadded(),
             message.hasFewestPlaces()
                 ? OptionalInt.of(message.getFewestPlaces())
-                : OptionalInt.empty());
+                : OptionalInt.empty(),
+            message.hasZonedDefault()
+                ? Optional.of(
+                    new FieldConstraints.ZonedDefault(
+                        ValueMessageCodec.decode(message.getZonedDefault().getValue()),
+                        ValueMessageCodec.decode(message.getZonedDefault().getType())))
+                : Optional.empty());
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(

@@ -89,8 +89,9 @@ public final class ColumnActionBinder {
   }
 
   private static Field withDefault(Field field, Optional<UntypedConstant> written) {
-    Value value = written.map(constant -> constant.assignedTo(field)).orElse(Value.NULL);
-    return field.withRules(field.rules().withFallback(value));
+    return written
+        .map(constant -> constant.asDefaultOf(field))
+        .orElseGet(() -> field.withRules(field.rules().withFallback(Value.NULL)));
   }
 
   private void change(SqlToken name, UnaryOperator<Field> change) {

@@ -23,7 +23,6 @@ public record ColumnDefinition(
             type.padded(),
             type.bare() ? OptionalInt.of(0) : OptionalInt.empty());
     Field field = new Field(name, type.type(), rules);
-    return field.withRules(
-        rules.withFallback(byDefault.map(value -> value.assignedTo(field)).orElse(Value.NULL)));
+    return byDefault.map(value -> value.asDefaultOf(field)).orElse(field);
   }
 }

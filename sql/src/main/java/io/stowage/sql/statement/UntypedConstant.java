@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
@@ -53,9 +54,25 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
                 new Field("the key", type)));
   }
 
-  /** As the DEFAULT of a field. */
-  public Value assignedTo(Field field) {
-    return token.locateErrors(() -> valueOf(term(), field));
+  /** The field with this as its DEFAULT. */
+  public Field asDefaultOf(Field field) {
+    Value value = token.locateErrors(() -> valueOf(term(), field));
+    return field.withRules(
+        field.rules().withFallback(value).withZonedDefault(beforeZonedCast(field.type())));
+  }
+
+  /** The constant, if it is cast to or from a TIMESTAMPTZ on its way into the column. */
+  private Optional<FieldConstraints.ZonedDefault> beforeZonedCast(DataType column) {
+    if (casts.size() > 1 && casts.getLast().type().equals(column)) {
+      return new UntypedConstant(token, text, List.of(casts.getFirst())).beforeZonedCast(column);
+    }
+    if (casts.isEmpty()
+        || casts.getLast().type().equals(DataType.TIMESTAMPTZ)
+            == column.equals(DataType.TIMESTAMPTZ)) {
+      return Optional.empty();
+    }
+    Literal written = LiteralTyping.require(term().value(), "a DEFAULT");
+    return Optional.of(new FieldConstraints.ZonedDefault(written.value(), written.type()));
   }
 
   private static Value valueOf(BoundExpression term, Field field) {

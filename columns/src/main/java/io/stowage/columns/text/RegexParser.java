@@ -31,6 +31,8 @@ final class RegexParser {
   private static final Pattern CODE_POINT =
       Pattern.compile(
           "x\\p{XDigit}{1,7}+(?!\\p{XDigit})|x\\{\\p{XDigit}{1,6}}|u\\p{XDigit}{4}|U00\\p{XDigit}{6}");
+  private static final Pattern OCTAL = Pattern.compile("[0-3][0-7]{0,2}|[4-7][0-7]?");
+  private static final Pattern GROUP_NUMBER = Pattern.compile("[1-9]\\d{0,8}");
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:([a-z]+):\\]");
   private static final Pattern COLLATING_ELEMENT = Pattern.compile("(?s)\\[([.=])(.)\\1\\]");
 
@@ -200,6 +202,12 @@ final class RegexParser {
   }
 
   private int escapedCharacter() {
+    if (!isAtBackReference()) {
+      Optional<Matcher> octal = take(OCTAL);
+      if (octal.isPresent()) {
+        return Integer.parseInt(octal.get().group(), 8);
+      }
+    }
     Optional<Integer> code =
         take(CODE_POINT)
             .map(digits -> Integer.parseInt(digits.group().replaceAll("[xuU{}]", ""), 16));
@@ -215,6 +223,12 @@ final class RegexParser {
       throw invalid("the escape \\%c is not supported".formatted(character));
     }
     return character;
+  }
+
+  /** One digit always refers to a group, and more do if so many groups have been opened. */
+  private boolean isAtBackReference() {
+    Matcher number = GROUP_NUMBER.matcher(source).region(next, source.length());
+    return number.lookingAt() && Integer.parseInt(number.group()) <= Math.max(9, groups);
   }
 
   private RegexNode bracketed() {

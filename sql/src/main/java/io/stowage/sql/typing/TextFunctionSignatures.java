@@ -4,6 +4,7 @@ import static io.stowage.model.type.DataType.BOOLEAN;
 import static io.stowage.model.type.DataType.INTEGER;
 import static io.stowage.model.type.DataType.TEXT;
 
+import io.stowage.model.type.Value;
 import io.stowage.columns.text.RegexMatcher;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 final class TextFunctionSignatures {
 
   private static final Literal EMPTY = Literal.text("");
+  private static final Literal CAPITALS = Literal.text("ABCDEFGHIJKLMNOPQRSTUVWXYZ");
 
   private TextFunctionSignatures() {}
 
@@ -256,13 +258,31 @@ final class TextFunctionSignatures {
   }
 
   private static Expr likeInAnyCase(FunctionArguments a) {
-    // Folding the pattern would make an escape of a letter in the other case.
-    if (a.size() == 3 && a.constantText(2).matches("[a-zA-Z]")) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "ILIKE with a letter for its ESCAPE is not supported; use another character");
+    UnaryOperator<Expr> lower = text -> FunctionCall.of(ScalarFunction.LOWER, TEXT, text);
+    if (a.size() < 3
+        || (a.text(2) instanceof Literal(Value.Text(String escape), _)
+            && !escape.matches("[a-zA-Z]"))) {
+      return like(a, lower);
     }
-    return like(a, text -> FunctionCall.of(ScalarFunction.LOWER, TEXT, text));
+    // A letter escapes only in its own case. So it becomes the pattern's only capital.
+    Expr capital = FunctionCall.of(ScalarFunction.UPPER, TEXT, a.text(2));
+    Expr escaped = joined(capital, lower.apply(capital));
+    Expr pattern = translated(a.text(1), joined(a.text(2), capital), escaped);
+    pattern =
+        FunctionCall.of(ScalarFunction.REPLACE, TEXT, pattern, joined(capital, capital), escaped);
+    pattern =
+        translated(
+            pattern, joined(capital, CAPITALS), joined(capital, lower.apply(CAPITALS)));
+    return FunctionCall.predicate(
+        ScalarFunction.LIKE, lower.apply(a.paddedText(0)), pattern, capital);
+  }
+
+  private static Expr translated(Expr text, Expr from, Expr to) {
+    return FunctionCall.of(ScalarFunction.TRANSLATE, TEXT, text, from, to);
+  }
+
+  private static Expr joined(Expr first, Expr second) {
+    return FunctionCall.of(ScalarFunction.CONCAT, TEXT, first, second);
   }
 
   private static Expr matches(FunctionArguments a, String flags) {

@@ -4,6 +4,7 @@ import static io.stowage.sql.typing.BoundExpression.text;
 import static io.stowage.sql.typing.BoundExpression.whole;
 import static io.stowage.sql.typing.ScalarFunctionResolver.call;
 
+import io.stowage.model.type.Value;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
@@ -18,6 +19,8 @@ import java.util.regex.Pattern;
 
 /** Declares the SQL functions that construct dates, timestamps and intervals. */
 final class DateTimeConstructorSignatures {
+  private static final long SECONDS_TO_2000 = 946_684_800;
+
   /** The fields that a pattern may have, in the order in which a timestamp is written. */
   private static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS");
 
@@ -65,12 +68,18 @@ final class DateTimeConstructorSignatures {
         DataType.TIMESTAMP);
   }
 
+  /** A fraction is rounded as in PostgreSQL: as a DOUBLE that counts from the year 2000. */
   private static Expr fromEpoch(FunctionArguments a) {
+    Expr seconds =
+        ArithmeticOperatorResolver.numbers(
+            ScalarFunction.SUBTRACT,
+            a.number(0).type().isInteger() ? a.number(0) : a.real(0),
+            Literal.bigint(SECONDS_TO_2000));
     Expr micros =
         ArithmeticOperatorResolver.numbers(
-            ScalarFunction.MULTIPLY, a.number(0), Literal.bigint(IntervalArithmetic.SECOND));
+            ScalarFunction.MULTIPLY, seconds, Literal.bigint(IntervalArithmetic.SECOND));
     return IntervalArithmetic.after(
-        new Literal(IntervalArithmetic.EPOCH.value(), DataType.TIMESTAMPTZ),
+        new Literal(new Value.Whole(SECONDS_TO_2000 * IntervalArithmetic.SECOND), DataType.TIMESTAMPTZ),
         BoundExpression.Interval.ofMicros(TypeCoercion.to(micros, DataType.BIGINT)));
   }
 

@@ -1,11 +1,23 @@
-# Five rare forms still give another value than PostgreSQL
+# Five rare forms gave another value than PostgreSQL
 
-**Scripts.** `sql-rare-readings-differ`, which is open. [The second review](sql-second-review.md) found them. No code was tried for any; this is what a fix has to deal with.
+**Scripts.** `sql-rare-readings-differ`
 
-- **A parameter without a declared type that is used twice.** PostgreSQL takes the type of its first use, and here each use reads the text. The binder goes through WHERE before the
-  select list, so fixing the type at its own first use would be wrong in other statements, and would refuse `$1 IS NULL OR k = $1`, which works today.
-- **Grouping sets with both `x` and `f(x)`,** and an output that the binder writes in terms of `f(x)`, as ILIKE with `lower` or `date_part` with `extract`. Keys would have to be matched
-  before that. PostgreSQL itself matches within BETWEEN and implicit casts, so a rule that ignores everything that was not written would be wrong too.
-- **A REAL in a list with a subquery or an aggregate.** PostgreSQL gives those the list's common type, as it does the constants.
-- **A TIMESTAMPTZ literal in a prepared statement** is read in the zone of each execution. A view already keeps the zone for its literals.
-- **A DEFAULT of another type than its column,** if converting it needs a zone. PostgreSQL converts it for each INSERT, and the catalog keeps only a value.
+**How it showed.** [The second review](sql-second-review.md) found them beside PostgreSQL 15.
+
+**Cause and fix.**
+
+- **A parameter without a declared type** was read anew in each place. `UntypedReadings` notes the readings, with the select list before WHERE as in PostgreSQL. If they differ, the statement is bound again
+  with the first type. If that type does not fit every place, PostgreSQL refuses the statement, and the first plan is kept, so `$1 IS NULL OR k = $1` still works.
+- **Grouping sets with both `x` and `f(x)`** took an output that the binder writes in terms of `f(x)`, as ILIKE with `lower`, for that key. A function's own definition is now not searched for such keys.
+  BETWEEN and implicit casts still are, as in PostgreSQL. Two spellings of one function still count as one key.
+- **A REAL in a list** got the list's common type only with constants. Now any item that reads no column of its query counts, such as a subquery, an outer column or `count(*)`.
+- **A TIMESTAMPTZ literal in a prepared statement** was read in the zone of each execution. After a change of zone, the statement now runs with those literals written with their offsets, so a coordinator that takes
+  the job over reads the same. Literals inside an array, and queries of pg_catalog, are still read in the zone of the execution.
+- **A DEFAULT whose cast needs a zone** was converted once. The column now also keeps it as it was written, and each write converts it. `information_schema` shows it as converted when it was declared.
+
+`to_timestamp` also rounds half a microsecond as PostgreSQL does.
+
+**Test.** `prepared.sql` and `rare-forms.sql`, beside PostgreSQL.
+
+**Cost.** A statement whose parameter is read as two types is bound twice, and a prepared one is described again for each execution in another zone. Cluster version 5 adds `Field.zoned_default`.
+A DEFAULT that was declared before the upgrade keeps its value, since the catalog does not know how it was written.

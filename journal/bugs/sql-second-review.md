@@ -16,15 +16,12 @@ Most of these also ran on the release before, to find what is newly refused. Pru
 - Caused by the fixes: [keys of GROUP BY](sql-grouping-key-not-recognized.md), [computed columns in intervals](sql-computed-column-refused-in-interval.md), [jsonb in a UNION](sql-union-changes-jsonb.md).
 - Siblings: [USING of two integers](sql-using-keeps-narrow-integer.md), [quoted strings and units](sql-text-read-another-way.md), [fractions of intervals](sql-interval-fractions-differ.md).
 
-**Open.** [Five rare forms](sql-rare-readings-differ.md).
+**Found, and fixed later.** [Five rare forms](sql-rare-readings-differ.md).
+
+**Open.** [Odd texts and casts](sql-odd-texts-differ.md), and two of the [forms that were newly refused](sql-sometimes-right-forms-refused.md).
 
 **Other values that were left**, without a script:
 
 - What SQL leaves open: the order in `string_agg` without any ORDER BY, which of two equal INTERVALs `greatest` gives, and the zone in which a cursor's rows are shown after SET.
 - Where PostgreSQL 15 is itself at fault: `right(s, -2147483648)`, `'1:00 1.5 days'`, and grouping sets of two aliases of one column or of constants.
-- Half a microsecond in `to_timestamp` and in an INTERVAL's text; MSK and EST5EDT in the 19th century and before; a backslash as the last byte of a COPY; spaces around a whole json under `#> '{}'`;
-  one empty capture among 9,000 regular expressions; casts to `"char"` and of negative numbers to `oid`; a user's table named `pg_class`. A jsonb that is stored is TEXT, as documented.
-- A DATE or TIMESTAMP ignores any word that looks like a zone, where PostgreSQL checks it against its list.
-
-**Newly refused, and left so.** Each is a clear error for a form that was right only for some values: the order of jsonb, `sum(DISTINCT ...)` of INTERVALs with days, a RANGE of days where the
-clocks change, ILIKE with a column as its ESCAPE, and a series beside DISTINCT ON. So is an octal escape such as `\141` in a regular expression, which looks like a back-reference.
+- A jsonb that is stored is TEXT, as documented.

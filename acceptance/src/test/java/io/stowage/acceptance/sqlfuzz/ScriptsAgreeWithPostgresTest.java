@@ -72,6 +72,8 @@ class ScriptsAgreeWithPostgresTest {
     "json.sql, false",
     "names.sql, false",
     "untyped.sql, false",
+    "rare-forms.sql, false",
+    "prepared.sql, false",
     "numeric.sql, false",
     "char.sql, false",
     "intervals.sql, false",

@@ -1,6 +1,5 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.protocol.version.SoftwareRelease;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
@@ -10,6 +9,7 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.View;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -149,7 +149,9 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
               Duration.ZERO));
     } catch (StowageException e) {
       // It may have been dropped meanwhile, as the system does with stale joins of its own.
-      if (e.state() != SqlState.UNDEFINED_OBJECT && e.state() != SqlState.UNDEFINED_TABLE && e.state() != SqlState.INVALID_SCHEMA_NAME) {
+      if (e.state() != SqlState.UNDEFINED_OBJECT
+          && e.state() != SqlState.UNDEFINED_TABLE
+          && e.state() != SqlState.INVALID_SCHEMA_NAME) {
         throw e;
       }
     }

@@ -195,7 +195,9 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             : StatementDescription.NOTHING;
     return statement instanceof SqlStatement.Explain
         ? new StatementDescription(
-            bound.parameters(), Optional.of(ResultColumn.of(StatementRows.PLAN_FIELDS)))
+            bound.parameters(),
+            Optional.of(ResultColumn.of(StatementRows.PLAN_FIELDS)),
+            bound.instants())
         : bound;
   }
 

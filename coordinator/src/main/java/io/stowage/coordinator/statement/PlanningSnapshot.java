@@ -1,7 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.schema.ObjectKind;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -23,6 +21,8 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.schema.ObjectKind;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.Table;

@@ -34,7 +34,8 @@ final class RequiredPrivileges {
 
   /** Whether a statement alters, empties or drops a table that must exist. */
   static boolean needsWholeTable(SqlStatement statement) {
-    return !(statement instanceof SqlStatement.ChangeRows || statement instanceof SqlStatement.Explain)
+    return !(statement instanceof SqlStatement.ChangeRows
+            || statement instanceof SqlStatement.Explain)
         && TableChangeBuilder.ifExists(statement).isEmpty()
         && (statement instanceof SqlStatement.Truncate
             || toWrite(statement) == RequiredPrivilege.Right.OWNERSHIP);

@@ -61,7 +61,7 @@ final class ConnectionObjects {
     return new StatementPortal(
         client,
         this,
-        new PreparedSqlStatement(statement, List.of()),
+        new PreparedSqlStatement(statement, List.of(), client.session().timeZone()),
         parameters,
         ValueFormatCodes.TEXT);
   }
@@ -100,7 +100,9 @@ final class ConnectionObjects {
     }
     StatementReply reply =
         session.execute(
-            statement, parameters, new ParameterOrigin(sent.describedTypes(), Optional.empty()));
+            sent.statementFor(session),
+            parameters,
+            new ParameterOrigin(sent.describedTypes(), Optional.empty()));
     if (wasInTransaction && !session.inTransaction()) {
       portals.removeIf(portal -> !portal.equals(running) && !portal.outlivesTransaction());
     }
@@ -111,7 +113,7 @@ final class ConnectionObjects {
           Optional<EvaluatedArguments> arguments =
               execute.arguments().map(list -> prepared.evaluate(list, session));
           return session.execute(
-              prepared.statement(),
+              prepared.statementFor(session),
               prepared.parameters(
                   arguments.map(EvaluatedArguments::values).orElse(List.of()), session),
               new ParameterOrigin(
@@ -165,7 +167,8 @@ final class ConnectionObjects {
             detached(prepare.statement()),
             prepare.types().stream()
                 .map(type -> Optional.of(type.withModifier(PgType.NO_MODIFIER)))
-                .toList());
+                .toList(),
+            client.session().timeZone());
 
     var _ = prepared.parameterTypes(prepared.describe(client.session(), true));
     statements.put(

@@ -53,7 +53,8 @@ final class ExtendedQueryProtocol {
       throw new StowageException(
           SqlState.SYNTAX_ERROR, "a prepared statement cannot hold several; send them one by one");
     }
-    PreparedSqlStatement prepared = new PreparedSqlStatement(parsed.getFirst(), declared);
+    PreparedSqlStatement prepared =
+        new PreparedSqlStatement(parsed.getFirst(), declared, client.session().timeZone());
     statements.put(
         name,
         prepared,

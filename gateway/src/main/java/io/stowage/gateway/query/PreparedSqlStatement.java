@@ -14,9 +14,12 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
+import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -38,6 +41,7 @@ final class PreparedSqlStatement {
 
   private final SqlStatement statement;
   private final List<Optional<PgType>> declared;
+  private final SqlTimeZone preparedIn;
 
   /**
    * The types that the parameters were first found to have. The client encodes its values for them.
@@ -47,7 +51,9 @@ final class PreparedSqlStatement {
   /** A hash of the result's columns as they were last described. Their names may take megabytes. */
   private Optional<HashCode> announced = Optional.empty();
 
-  PreparedSqlStatement(SqlStatement statement, List<Optional<PgType>> declared) {
+  PreparedSqlStatement(
+      SqlStatement statement, List<Optional<PgType>> declared, SqlTimeZone preparedIn) {
+    this.preparedIn = preparedIn;
     this.statement = statement;
     SqlStatement explained =
         statement instanceof SqlStatement.Explain explain
@@ -64,6 +70,40 @@ final class PreparedSqlStatement {
     return statement;
   }
 
+  /**
+   * The statement to run. As in PostgreSQL, a TIMESTAMPTZ literal keeps the instant that it meant
+   * when it was prepared, so after a change of zone it is written with its offset.
+   */
+  SqlStatement statementFor(ClientSession session) {
+    if (session.timeZone().equals(preparedIn)
+        || !(statement instanceof SqlStatement.Planned
+            || statement instanceof SqlStatement.Explain)) {
+      return statement;
+    }
+    // A write is described in full only if it has parameters, so it gets one to spare.
+    List<Optional<DataType>> types =
+        declared.isEmpty() ? List.of(Optional.empty()) : declaredTypes();
+    List<SqlToken> instants = session.describe(statement, types, false).instants();
+    if (instants.isEmpty()) {
+      return statement;
+    }
+    StringBuilder text = new StringBuilder(instants.getFirst().source());
+    for (SqlToken literal : instants.reversed()) {
+      Value instant =
+          preparedIn.apply(() -> ValueTextFormat.parse(DataType.TIMESTAMPTZ, literal.value()));
+      String withOffset =
+          SqlTimeZone.UTC.apply(() -> ValueTextFormat.format(DataType.TIMESTAMPTZ, instant));
+      text.replace(literal.start(), literal.end(), "'" + withOffset + "'");
+    }
+    return session.parse(text.toString()).getFirst();
+  }
+
+  private List<Optional<DataType>> declaredTypes() {
+    return declared.stream()
+        .map(type -> type.filter(known -> !known.isArray()).map(PgType::dataType))
+        .toList();
+  }
+
   int parameterCount() {
     return declared.size();
   }
@@ -72,9 +112,7 @@ final class PreparedSqlStatement {
     StatementDescription description =
         session.describe(
             withoutDeclare(statement),
-            declared.stream()
-                .map(type -> type.filter(known -> !known.isArray()).map(PgType::dataType))
-                .toList(),
+            declaredTypes(),
             withParameters
                 && parameterTypes.isEmpty()
                 && declared.contains(Optional.<PgType>empty()));

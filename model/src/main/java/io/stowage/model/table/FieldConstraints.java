@@ -1,8 +1,8 @@
 package io.stowage.model.table;
 
 import io.stowage.model.type.DataType;
-import java.util.Optional;
 import io.stowage.model.type.Value;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -45,7 +45,11 @@ public record FieldConstraints(
   }
 
   public FieldConstraints(
-      boolean required, OptionalInt length, Value fallback, boolean padded, OptionalInt fewestPlaces) {
+      boolean required,
+      OptionalInt length,
+      Value fallback,
+      boolean padded,
+      OptionalInt fewestPlaces) {
     this(required, length, fallback, padded, fewestPlaces, Optional.empty());
   }
 

@@ -1,5 +1,8 @@
 package io.stowage.sql.analyzer;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * the key in place of {@code a + b}, and any column of FROM that is left is an error.
  */
 final class AggregationAnalyzer {
+  private static final Traverser<Expr> SUBEXPRESSIONS =
+      Traverser.forTree(expr -> expr instanceof FunctionCall call ? call.arguments() : List.of());
+
   private final SubqueryPlaceholders subqueries;
   private final LogicalPlanBuilder input;
   private final FromClauseNamespace from;
@@ -51,6 +58,11 @@ final class AggregationAnalyzer {
   private final Map<List<?>, BoundExpression> results = new HashMap<>();
   private final Map<Expr, Integer> firstKeyWithValue = new HashMap<>();
   private final Map<Expr, Expr> partsOfKeys = new HashMap<>();
+  private final Set<Column> ofConstants = new HashSet<>();
+
+  /** The keys that can be NULL where the other keys that they are computed from are not. */
+  private final Set<Expr> derivedKeys = new HashSet<>();
+
   private Map<Expr, Integer> keys = Map.of();
 
   private @Nullable GroupByPlanner grouping;
@@ -97,6 +109,12 @@ final class AggregationAnalyzer {
             List.copyOf(positions.keySet()),
             clause.distinct() ? sets.stream().distinct().toList() : sets);
     for (Expr key : positions.keySet()) {
+      if (sets.size() > 1
+          && key instanceof FunctionCall
+          && key.columns().findAny().isPresent()
+          && key.columns().allMatch(positions::containsKey)) {
+        derivedKeys.add(key);
+      }
       // The cast of such a key to DATE goes around the time zone, and so does not contain the key.
       if (TimeZoneFunctionSignatures.truncatedDate(key).isPresent()) {
         partsOfKeys.put(
@@ -132,6 +150,42 @@ final class AggregationAnalyzer {
     return results.values().stream().flatMap(BoundExpression::columns).anyMatch(columns::contains);
   }
 
+  /** Whether this is the result of an aggregate that reads no column. */
+  boolean isOfConstants(Column column) {
+    return ofConstants.contains(column);
+  }
+
+  /**
+   * Keeps a function from being taken for a key that only its definition contains. With the
+   * grouping sets {@code (name, lower(name))}, {@code name ILIKE 'a'} reads the first key, although
+   * it is bound as {@code lower(name) LIKE 'a'}.
+   */
+  BoundExpression withoutUnwrittenKeys(BoundExpression call, List<BoundExpression> operands) {
+    if (derivedKeys.isEmpty()
+        || Streams.stream(SUBEXPRESSIONS.breadthFirst(keys.keySet()))
+            .anyMatch(call.parts()::contains)) {
+      return call;
+    }
+    List<Expr> written = operands.stream().flatMap(operand -> operand.parts().stream()).toList();
+    Set<Expr> kept = Sets.newHashSet(SUBEXPRESSIONS.breadthFirst(written));
+    return call.map(part -> withoutUnwrittenKeys(part, kept));
+  }
+
+  private Expr withoutUnwrittenKeys(Expr expr, Set<Expr> written) {
+    // PostgreSQL finds a key in the implicit cast of an operand too.
+    if (!(expr instanceof FunctionCall call)
+        || written.contains(call)
+        || (call.function() == ScalarFunction.CAST && written.containsAll(call.arguments()))) {
+      return expr;
+    }
+    return derivedKeys.contains(call)
+        ? withRegroupedArguments(call)
+        : new FunctionCall(
+            call.function(),
+            call.arguments().stream().map(each -> withoutUnwrittenKeys(each, written)).toList(),
+            call.type());
+  }
+
   void noteReference(FromClauseNamespace.VisibleColumn column, SqlToken token) {
     column
         .value()
@@ -152,18 +206,15 @@ final class AggregationAnalyzer {
               AggregateFunctionResolver.inOrder(name, arguments, inputOrder).stream()
                   .map(a -> a.map(value -> guarded(value, passes)))
                   .toList();
-          if (distinct
-              && Set.of("sum", "avg").contains(name)
-              && arguments.stream()
-                  .anyMatch(
-                      a -> a instanceof BoundExpression.Interval interval && interval.hasDays())) {
-            throw new StowageException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                name
-                    + "(DISTINCT ...) of INTERVALs with days is not supported; use SELECT DISTINCT in a subquery");
+          AggregateFunctionResolver.Accumulator into = grouping().accumulator(distinct, passes);
+          BoundExpression result =
+              distinct
+                  ? AggregateFunctionResolver.applyToDistinct(name, guarded, into)
+                  : AggregateFunctionResolver.apply(name, guarded, into);
+          if (filter.isEmpty() && arguments.stream().allMatch(BoundExpression::isConstant)) {
+            result.columns().forEach(ofConstants::add);
           }
-          return AggregateFunctionResolver.apply(
-              name, guarded, grouping().accumulator(distinct, passes));
+          return result;
         });
   }
 

@@ -20,8 +20,17 @@ import java.util.function.Supplier;
  * @param parameters the values of the parameters, starting with {@code $1}
  */
 public record BindingEnvironment(
-    TableLookup tables, List<BoundExpression> parameters, Instant now, String user) {
+    TableLookup tables,
+    List<BoundExpression> parameters,
+    Instant now,
+    String user,
+    UntypedReadings readings) {
   private static final ScopedValue<Instant> STATEMENT_START = ScopedValue.newInstance();
+
+  public BindingEnvironment(
+      TableLookup tables, List<BoundExpression> parameters, Instant now, String user) {
+    this(tables, parameters, now, user, new UntypedReadings(false));
+  }
 
   /**
    * Does some binding for a statement that began later than {@code now}, its transaction's start.

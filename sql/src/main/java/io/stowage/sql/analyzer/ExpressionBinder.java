@@ -51,6 +51,16 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
                     BoundExpression.of(TypeCoercion.assign(bindNode(expression), target), target));
   }
 
+  /** Binds a scalar function or an operator as the user wrote it. */
+  BoundExpression call(String function, List<BoundExpression> operands) {
+    BoundExpression result = ScalarFunctionResolver.apply(function, operands);
+    return scope
+        .clause()
+        .aggregation()
+        .map(grouping -> grouping.withoutUnwrittenKeys(result, operands))
+        .orElse(result);
+  }
+
   ExpressionBinder in(ClauseContext clause) {
     return new ExpressionBinder(context, scope.in(clause));
   }
@@ -61,7 +71,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.Constant _ -> constant(token);
       case ExpressionSyntax.ColumnName column -> scope.column(column.parts());
       case ExpressionSyntax.Operation operation ->
-          ScalarFunctionResolver.apply(operation.function(), bind(operation.operands()));
+          call(operation.function(), bind(operation.operands()));
       case ExpressionSyntax.FunctionCall call -> new FunctionCallBinder(this, call).bind();
       case ExpressionSyntax.Cast cast -> cast(bind(cast.operand()), cast.type());
       case ExpressionSyntax.PgCast cast -> cast(cast);
@@ -91,9 +101,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
   private BoundExpression constant(SqlToken token) {
     return switch (token.kind()) {
       case NUMBER -> LiteralTyping.term(token.value());
-      case STRING ->
-          new BoundExpression.Untyped(
-              Optional.of(token.value()), Optional.empty(), context.zoneOfView());
+      case STRING -> context.environment.readings().string(token, context.zoneOfView());
       case PARAMETER -> context.environment.parameter(token);
       case WORD ->
           token.is("null")

@@ -82,7 +82,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
     }
     return sessionValue
         .filter(_ -> arguments.isEmpty())
-        .orElseGet(() -> ScalarFunctionResolver.apply(name, arguments));
+        .orElseGet(() -> expressions.call(name, arguments));
   }
 
   private BoundExpression grouping() {

@@ -39,10 +39,23 @@ record PredicateBinder(ExpressionBinder expressions) {
       return anyOf(
           any.operator(),
           left.getFirst(),
-          TypeCoercion.inList(left.getFirst(), expressions.bind(any.candidates())));
+          TypeCoercion.inList(
+              left.getFirst(), expressions.bind(any.candidates()), this::readsNoRow));
     }
     return ScalarFunctionResolver.apply(
         "or", any.candidates().stream().map(c -> compare(any.operator(), left, row(c))).toList());
+  }
+
+  /** True of a subquery that is not correlated, of an outer column, and of {@code count(*)}. */
+  private boolean readsNoRow(BoundExpression item) {
+    NameScope scope = expressions.scope();
+    return item.columns()
+        .flatMap(subqueries()::reads)
+        .allMatch(
+            column ->
+                scope.clause().aggregation().filter(it -> it.isOfConstants(column)).isPresent()
+                    || (!scope.names().hasAnyOf(Set.of(column))
+                        && scope.outwards().anyMatch(it -> it.names().hasAnyOf(Set.of(column)))));
   }
 
   BoundExpression anyOfArray(ExpressionSyntax.AnyOfArray any) {

@@ -93,6 +93,8 @@ final class SelectBinder {
 
   /** Binds the SELECT with the ORDER BY, LIMIT and OFFSET of the query that it is the body of. */
   BoundQuery bind(QueryExpression query) {
+    UntypedReadings readings = context.environment.readings();
+    int beforeWhere = readings.count();
     select
         .where()
         .ifPresent(where -> plan.filter(binder(scope.clause()).condition(where).conjuncts()));
@@ -110,7 +112,10 @@ final class SelectBinder {
             Optional.of(windows),
             Optional.of(series),
             _ -> Optional.empty());
+    int beforeOutputs = readings.count();
     List<BoundExpression> outputs = list.bind(binder(selectList));
+    // PostgreSQL reads the select list before WHERE.
+    readings.reorder(beforeWhere, beforeOutputs);
     Function<SqlToken, Optional<BoundExpression>> byName =
         name -> list.named(name, outputs::get).map(outputs::get);
     ClauseContext havingClause =
@@ -124,6 +129,10 @@ final class SelectBinder {
     List<BoundExpression> sortKeys =
         query.orderBy().stream().map(OrderByItem::key).map(key).toList();
     List<BoundExpression> distinctOn = select.distinctOn().stream().map(key).toList();
+    if (!distinctOn.isEmpty() && !sortKeys.isEmpty()) {
+      // PostgreSQL would make its rows only after it has kept the first row of each key.
+      series.requireAbsentOrAmong(Stream.concat(distinctOn.stream(), sortKeys.stream()));
+    }
     if (select.distinct()) {
       requireSelected(query.orderBy(), sortKeys, outputs);
     }
@@ -151,7 +160,7 @@ final class SelectBinder {
    */
   private UnaryOperator<BoundExpression> group(Optional<BoundExpression> having) {
     boolean grouped = having.isPresent() || aggregation.isUsed();
-    if (grouped || windows.isUsed() || !select.distinctOn().isEmpty()) {
+    if (grouped || windows.isUsed()) {
       series.requireAbsent();
     }
     if (!grouped) {

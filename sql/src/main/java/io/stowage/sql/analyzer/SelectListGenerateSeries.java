@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
@@ -9,6 +10,7 @@ import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.ValuesAndSeriesPlanner;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,16 @@ final class SelectListGenerateSeries {
   void requireAbsent() {
     if (selected != null) {
       throw refusal(selected.token());
+    }
+  }
+
+  /** Likewise, unless one of these keys reads the series. */
+  void requireAbsentOrAmong(Stream<BoundExpression> keys) {
+    if (selected != null) {
+      List<Column> values = selected.value().columns().toList();
+      if (keys.flatMap(BoundExpression::columns).noneMatch(values::contains)) {
+        requireAbsent();
+      }
     }
   }
 

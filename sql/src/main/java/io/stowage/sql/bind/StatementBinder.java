@@ -19,6 +19,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.analyzer.UniqueKeyEffects;
+import io.stowage.sql.analyzer.UntypedReadings;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -32,6 +33,7 @@ import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.TypeCoercion;
 import io.stowage.sql.typing.TypeDetail;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,13 +94,43 @@ public record StatementBinder(
   }
 
   private LogicalQuery normalized(SqlStatement.Planned statement, List<ParameterValue> parameters) {
-    LogicalQuery plan = plan(statement, parameters.stream().map(StatementBinder::term).toList());
+    LogicalQuery plan = planWithOneTypeEach(statement, parameters);
     try {
       LogicalQuery normal = PlanNormalizer.normalize(plan);
       PlanComplexityLimit.check(normal);
       return normal;
     } catch (StackOverflowError e) {
       throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP, e);
+    }
+  }
+
+  /** Binds again if a parameter without a declared type was read as more than one. */
+  private LogicalQuery planWithOneTypeEach(
+      SqlStatement.Planned statement, List<ParameterValue> parameters) {
+    UntypedReadings readings = new UntypedReadings(false);
+    List<BoundExpression> terms = new ArrayList<>();
+    for (ParameterValue parameter : parameters) {
+      terms.add(
+          parameter instanceof ParameterValue.Untyped(Optional<String> text) && text.isPresent()
+              ? readings.parameter(terms.size(), text)
+              : term(parameter));
+    }
+    LogicalQuery eachAnew = plan(statement, terms, readings);
+    Map<Integer, DataType> first = readings.firstTypesThatWereLeft();
+    if (first.isEmpty()) {
+      return eachAnew;
+    }
+    first.forEach(
+        (index, type) ->
+            terms.set(index, BoundExpression.of(TypeCoercion.typedLike(terms.get(index), type))));
+    try {
+      return plan(statement, terms);
+    } catch (StowageException e) {
+      // No one type fits all places, so PostgreSQL has no answer that this one could differ from.
+      if (e.state().code().startsWith("42") || e.state() == SqlState.FEATURE_NOT_SUPPORTED) {
+        return eachAnew;
+      }
+      throw e;
     }
   }
 
@@ -113,6 +145,7 @@ public record StatementBinder(
       return StatementDescription.NOTHING;
     }
     int count = Math.max(declared.size(), planned.parameters());
+    UntypedReadings readings = new UntypedReadings(true);
     Map<Integer, PgType> types = new HashMap<>();
     List<BoundExpression> parameters = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -121,18 +154,19 @@ public record StatementBinder(
       type.ifPresent(known -> types.put(index, PgType.of(known)));
       parameters.add(
           type.map(known -> BoundExpression.of(Literal.nullOf(known)))
-              .orElse(
-                  new BoundExpression.Untyped(
-                      Optional.empty(), Optional.of(found -> types.putIfAbsent(index, found)))));
+              .orElse(readings.parameter(index, Optional.empty())));
     }
-    LogicalOperator root = PlanningClock.timed(() -> plan(planned, parameters)).root().operator();
+    LogicalOperator root =
+        PlanningClock.timed(() -> plan(planned, parameters, readings)).root().operator();
+    types.putAll(readings.firstTypes());
     return new StatementDescription(
         IntStream.range(0, count)
             .mapToObj(i -> types.getOrDefault(i, PgBaseType.TEXT.type()))
             .toList(),
         root instanceof ResultSink result && statement instanceof SqlStatement.Select
             ? Optional.of(ResultColumn.of(result.fields()))
-            : Optional.empty());
+            : Optional.empty(),
+        readings.instants());
   }
 
   /** For a statement that has been bound without an error. */
@@ -158,14 +192,19 @@ public record StatementBinder(
 
   /** The plan as it is before normalization. */
   LogicalQuery plan(SqlStatement.Planned statement, List<BoundExpression> parameters) {
-    BindingEnvironment environment = new BindingEnvironment(tables, parameters, now, user);
+    return plan(statement, parameters, new UntypedReadings(false));
+  }
+
+  private LogicalQuery plan(
+      SqlStatement.Planned statement, List<BoundExpression> parameters, UntypedReadings readings) {
+    var environment = new BindingEnvironment(tables, parameters, now, user, readings);
     SinkOperatorBuilder roots = new SinkOperatorBuilder(cluster, storesTypeDetails);
     return switch (statement) {
       case SqlStatement.Select select ->
           analyze(select.query(), environment, List.of(), roots::result);
       case SqlStatement.CopyOut copy ->
           analyze(copy.query(), environment, List.of(), roots::result);
-      case SqlStatement.WriteToIceberg iceberg -> plan(iceberg.write(), parameters);
+      case SqlStatement.WriteToIceberg iceberg -> plan(iceberg.write(), parameters, readings);
       case SqlStatement.CopyToLocation copy ->
           analyze(copy.query(), environment, List.of(), query -> roots.export(copy, query));
       case SqlStatement.CreateTableAs create ->

@@ -143,6 +143,22 @@ public final class AggregateFunctionResolver {
         : a.decimalResult(result, Math::max);
   }
 
+  /** As {@link #apply}, for an accumulator that leaves out the duplicates of each argument. */
+  public static BoundExpression applyToDistinct(
+      String name, List<BoundExpression> arguments, Accumulator into) {
+    if (Set.of("sum", "avg").contains(name)
+        && arguments.size() == 1
+        && arguments.getFirst() instanceof BoundExpression.Interval interval
+        && interval.hasDays()) {
+      BoundExpression.Interval total = IntervalArithmetic.distinctTotal(interval, into);
+      return name.equals("sum")
+          ? total
+          : IntervalArithmetic.scaled(
+              total, ScalarFunction.DIVIDE, into.count(Optional.of(interval.micros())));
+    }
+    return apply(name, arguments, into);
+  }
+
   private static Expr extreme(BoundExpression term, UnaryOperator<Expr> aggregate) {
     return PaddedText.holdsSpaces(term)
         ? PaddedText.extreme(List.of(term.value()), values -> aggregate.apply(values.getFirst()))

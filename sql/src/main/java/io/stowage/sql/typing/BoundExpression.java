@@ -49,6 +49,10 @@ public sealed interface BoundExpression {
       return new Untyped(text, Optional.empty());
     }
 
+    Untyped unobserved() {
+      return new Untyped(text, Optional.empty(), writtenIn);
+    }
+
     Literal as(DataType type) {
       onTyped.ifPresent(listener -> listener.accept(PgType.of(type)));
       SqlTimeZone zone = writtenIn.orElseGet(SqlTimeZone::current);
@@ -113,7 +117,15 @@ public sealed interface BoundExpression {
   }
 
   static BoundExpression defaultOf(Field field) {
-    return of(new Literal(field.rules().fallback(), field.type()), field);
+    return of(
+        field
+            .rules()
+            .zonedDefault()
+            .map(
+                written ->
+                    TypeCoercion.assign(of(new Literal(written.value(), written.type())), field))
+            .orElse(new Literal(field.rules().fallback(), field.type())),
+        field);
   }
 
   static BoundExpression text(String text) {

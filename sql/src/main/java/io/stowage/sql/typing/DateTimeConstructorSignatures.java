@@ -4,13 +4,13 @@ import static io.stowage.sql.typing.BoundExpression.text;
 import static io.stowage.sql.typing.BoundExpression.whole;
 import static io.stowage.sql.typing.ScalarFunctionResolver.call;
 
-import io.stowage.model.type.Value;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -79,7 +79,8 @@ final class DateTimeConstructorSignatures {
         ArithmeticOperatorResolver.numbers(
             ScalarFunction.MULTIPLY, seconds, Literal.bigint(IntervalArithmetic.SECOND));
     return IntervalArithmetic.after(
-        new Literal(new Value.Whole(SECONDS_TO_2000 * IntervalArithmetic.SECOND), DataType.TIMESTAMPTZ),
+        new Literal(
+            new Value.Whole(SECONDS_TO_2000 * IntervalArithmetic.SECOND), DataType.TIMESTAMPTZ),
         BoundExpression.Interval.ofMicros(TypeCoercion.to(micros, DataType.BIGINT)));
   }
 

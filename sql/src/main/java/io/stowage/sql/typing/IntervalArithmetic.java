@@ -137,11 +137,7 @@ public final class IntervalArithmetic {
     }
     Expr picked = pick.apply(intervals.stream().map(IntervalArithmetic::packed).toList());
     Expr micros = TypeCoercion.to(picked, DataType.BIGINT);
-    Expr days =
-        product(
-            ArithmeticOperatorResolver.numbers(ScalarFunction.SUBTRACT, picked, micros),
-            DAYS_PER_PACKED_UNIT);
-    return new Interval(Interval.ZERO, micros, TypeCoercion.to(days, DataType.BIGINT));
+    return new Interval(Interval.ZERO, micros, daysOf(picked, micros));
   }
 
   /** One number, with the microseconds before the point and the days after it. */
@@ -150,6 +146,34 @@ public final class IntervalArithmetic {
         ArithmeticOperatorResolver.numbers(
             ScalarFunction.ADD, micros(interval), product(interval.days(), PACKED_DAY)),
         DataType.decimal(29, 10));
+  }
+
+  /**
+   * The sum of distinct INTERVALs. If {@code 1 day} and {@code 24 hours} are both among them,
+   * PostgreSQL takes either. The sum is then given in as many days as it holds.
+   */
+  static Interval distinctTotal(Interval interval, AggregateFunctionResolver.Accumulator distinct) {
+    Expr packed = packed(interval);
+    Interval total = ofDifference(TypeCoercion.to(distinct.sum(micros(interval)), DataType.BIGINT));
+    Expr eachHasOneForm =
+        FunctionCall.predicate(
+            ScalarFunction.EQUAL,
+            distinct.count(Optional.of(packed)),
+            distinct.count(Optional.of(micros(interval))));
+    Expr days =
+        ConditionalFunctionResolver.when(
+            eachHasOneForm,
+            daysOf(TypeCoercion.to(distinct.sum(packed), packed.type()), total.micros()));
+    return new Interval(
+        Interval.ZERO, total.micros(), ConditionalFunctionResolver.coalesce(days, total.days()));
+  }
+
+  private static Expr daysOf(Expr packed, Expr micros) {
+    return TypeCoercion.to(
+        product(
+            ArithmeticOperatorResolver.numbers(ScalarFunction.SUBTRACT, packed, micros),
+            DAYS_PER_PACKED_UNIT),
+        DataType.BIGINT);
   }
 
   private static Expr product(Expr a, Expr b) {

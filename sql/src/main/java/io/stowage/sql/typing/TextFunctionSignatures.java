@@ -4,7 +4,6 @@ import static io.stowage.model.type.DataType.BOOLEAN;
 import static io.stowage.model.type.DataType.INTEGER;
 import static io.stowage.model.type.DataType.TEXT;
 
-import io.stowage.model.type.Value;
 import io.stowage.columns.text.RegexMatcher;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -13,6 +12,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -271,8 +271,7 @@ final class TextFunctionSignatures {
     pattern =
         FunctionCall.of(ScalarFunction.REPLACE, TEXT, pattern, joined(capital, capital), escaped);
     pattern =
-        translated(
-            pattern, joined(capital, CAPITALS), joined(capital, lower.apply(CAPITALS)));
+        translated(pattern, joined(capital, CAPITALS), joined(capital, lower.apply(CAPITALS)));
     return FunctionCall.predicate(
         ScalarFunction.LIKE, lower.apply(a.paddedText(0)), pattern, capital);
   }

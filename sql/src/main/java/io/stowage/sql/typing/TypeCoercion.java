@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 
 /**
  * PostgreSQL's rules for type conversions: explicit casts, assignment casts, and the implicit casts
@@ -156,7 +157,7 @@ public final class TypeCoercion {
    * Gives an untyped constant the type of the other operand. A number is never rounded to fit that
    * type.
    */
-  static Expr typedLike(BoundExpression term, DataType neighbour) {
+  public static Expr typedLike(BoundExpression term, DataType neighbour) {
     if (term instanceof BoundExpression.Untyped untyped) {
       if (neighbour.kind() != Kind.DECIMAL) {
         return untyped.as(neighbour);
@@ -219,7 +220,10 @@ public final class TypeCoercion {
     DataType type = typed.get().value().type();
     for (BoundExpression term : terms) {
       Expr sofar = Literal.nullOf(type);
-      Expr next = typedLike(term, type);
+      // This reading is only a trial, so nobody is told of it.
+      Expr next =
+          typedLike(
+              term instanceof BoundExpression.Untyped untyped ? untyped.unobserved() : term, type);
       type =
           common(sofar, next)
               .orElseThrow(
@@ -234,9 +238,12 @@ public final class TypeCoercion {
   /**
    * The constants of an IN list, which take one type together with the value that is sought if
    * there are two or more. So a REAL can be in {@code (0.1, 0.2)}, although it equals neither.
+   *
+   * @param isConstant whether an item reads no column of the query that the list stands in
    */
-  public static List<BoundExpression> inList(BoundExpression sought, List<BoundExpression> list) {
-    List<BoundExpression> constants = list.stream().filter(BoundExpression::isConstant).toList();
+  public static List<BoundExpression> inList(
+      BoundExpression sought, List<BoundExpression> list, Predicate<BoundExpression> isConstant) {
+    List<BoundExpression> constants = list.stream().filter(isConstant).toList();
     BoundExpression first =
         sought instanceof BoundExpression.Untyped
             ? constants.stream()
@@ -262,7 +269,7 @@ public final class TypeCoercion {
                       when !sought.is(type.kind()) && type.kind() != Kind.TEXT ->
                       BoundExpression.of(typedLike(term, type));
                   case BoundExpression.Typed(Expr expr, _)
-                      when term.isConstant()
+                      when isConstant.test(term)
                           && (type.isFloatingPoint() || type.equals(DataType.TIMESTAMPTZ))
                           && common(Literal.nullOf(type), expr).isPresent() ->
                       BoundExpression.of(to(expr, type));

@@ -1,0 +1,115 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.typing.BoundExpression;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Notes the types that binding gives to parameters and quoted strings, which have none of their
+ * own. PostgreSQL settles these once, so in {@code day = $1 AND at = $1} the second {@code $1} is a
+ * DATE too.
+ */
+public final class UntypedReadings {
+  private record Reading(int parameter, PgType type) {}
+
+  private final boolean notesInstants;
+
+  /** In the order in which PostgreSQL would have made them. */
+  private final List<Reading> readings = new ArrayList<>();
+
+  private final SortedSet<SqlToken> instants =
+      new TreeSet<>(Comparator.comparingInt(SqlToken::start));
+
+  public UntypedReadings(boolean notesInstants) {
+    this.notesInstants = notesInstants;
+  }
+
+  /** A parameter, counted from 0, whose readings are noted. */
+  public BoundExpression.Untyped parameter(int index, Optional<String> text) {
+    return new BoundExpression.Untyped(
+        text, Optional.of(type -> readings.add(new Reading(index, type))));
+  }
+
+  /** The type that each parameter was first read as. */
+  public Map<Integer, PgType> firstTypes() {
+    Map<Integer, PgType> first = new HashMap<>();
+    readings.forEach(reading -> first.putIfAbsent(reading.parameter(), reading.type()));
+    return first;
+  }
+
+  /** The same, for those whose value that type changes, and that were later read as another. */
+  public Map<Integer, DataType> firstTypesThatWereLeft() {
+    Map<Integer, PgType> first = firstTypes();
+    Map<Integer, DataType> left = new HashMap<>();
+    for (Reading reading : readings) {
+      PgType type = first.getOrDefault(reading.parameter(), reading.type());
+      if (!type.isArray()
+          && !type.dataType().equals(DataType.TEXT)
+          && type.base() != reading.type().base()) {
+        left.put(reading.parameter(), type.dataType());
+      }
+    }
+    return left;
+  }
+
+  /** The statement's own strings that were read as a TIMESTAMPTZ, in the order of its text. */
+  public List<SqlToken> instants() {
+    return List.copyOf(instants);
+  }
+
+  BoundExpression.Untyped string(SqlToken token, Optional<SqlTimeZone> zoneOfView) {
+    return new BoundExpression.Untyped(
+        Optional.of(token.value()),
+        notesInstants && zoneOfView.isEmpty()
+            ? Optional.of(new StringListener(token))
+            : Optional.empty(),
+        zoneOfView);
+  }
+
+  int count() {
+    return readings.size();
+  }
+
+  /** Has the readings since {@code later} count as made before those since {@code earlier}. */
+  void reorder(int earlier, int later) {
+    Collections.rotate(readings.subList(earlier, readings.size()), earlier - later);
+  }
+
+  /** All are equal, since equal strings are the same expression wherever they stand. */
+  private final class StringListener implements Consumer<PgType> {
+    private final SqlToken token;
+
+    StringListener(SqlToken token) {
+      this.token = token;
+    }
+
+    @Override
+    public void accept(PgType type) {
+      if (type.equals(PgType.of(DataType.TIMESTAMPTZ))) {
+        instants.add(token);
+      }
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof StringListener;
+    }
+
+    @Override
+    public int hashCode() {
+      return 0;
+    }
+  }
+}

@@ -14,6 +14,7 @@
 | Other formats | CSV that starts like one | [It was refused](external-csv-taken-for-other-format.md). |
 
 `scripts/publishing-faults` then ran once, with the fix for lost answers, at a load of about 100. Killed at all 114 steps of an Iceberg append and CREATE, 342 of 342 checks held.
+Paused at all 178 steps of those and of a COPY to a file and to a folder, 712 of 712 held.
 
 ## Only read
 - `stowage.committed.*`: a commit removes those of ended jobs, so one stays only for each job that ended with an unknown outcome, or whose coordinator died just after its end. Each writer sets a key of its own.

@@ -22,6 +22,12 @@ class LocationsTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aUrlMayBePutTogetherFromItsSchemeAndTheRest() {
+    assertThat(run("SELECT * FROM read_csv('file' || '://@/a.csv')")).isEqualTo("1");
+    assertThat(run("SELECT * FROM read_csv(format('%s://@/a.csv', 'file'))")).isEqualTo("1");
+  }
+
+  @Test
   void onlySuperusersChangeLocations() {
     for (String sql :
         List.of(

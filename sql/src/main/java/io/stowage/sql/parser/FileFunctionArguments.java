@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * the catalog keeps it.
  */
 final class FileFunctionArguments {
-  private static final Pattern START_OF_URL = Pattern.compile("/|file:|s3a?:");
+  private static final Pattern START_OF_URL = Pattern.compile("/|(?:file|s3a?)(?::|$)");
 
   private FileFunctionArguments() {}
 

@@ -8,8 +8,8 @@ a sum of a few bytes divided four times by 1024, `avg(x - mean)`, and `abs(a / b
 **Cause.** Each value was checked on its own, although it did not matter to the result or was only an error of rounding. Some shares had just ten places.
 
 **Fix.** `SumsOfRoundedTerms` rounds such a term, and fails only if a term was too small and the sum has fewer than ten digits. The average of rounded numbers and a quotient of their
-difference may be 0. What is divided by a sum has 16 places, and a constant divisor frees a place of a wide dividend for each of its zeros.
+difference may be 0. What is divided by a sum has 16 places, unless it is wide and the sum is of narrow numbers, and a constant divisor frees a place of a wide dividend for each of its zeros.
 
 **Test.** `turnover` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`. `SessionStatementsTest` checks that a sum of nothing but tiny terms still fails.
 
-**Cost.** Such a sum needs a second aggregate. What is divided by a sum has 22 whole digits, not 28. Plans have the new functions `ROUNDED_MULTIPLY` and `ROUNDED_DIVIDE`.
+**Cost.** Such a sum needs a second aggregate. Such a share has 22 whole digits, not 28. Plans have the new functions `ROUNDED_MULTIPLY` and `ROUNDED_DIVIDE`.

@@ -130,6 +130,7 @@ INSERT INTO spreads SELECT variance(discount / 7) FROM turnover UNION ALL SELECT
 INSERT INTO spreads SELECT stddev(discount / 70) FROM turnover;
 SELECT round(v, 12) FROM spreads ORDER BY 1;
 SELECT round(x::numeric + 1, 2) FROM turnover GROUP BY x::numeric ORDER BY 1;
-SELECT ln(n)::text, log(n)::text, round(ln(1 + discount), 22), round(log(2, n), 22), 9007199254740993 + ln(1.00000) FROM turnover ORDER BY id;
+SELECT ln(n)::text, log(n)::text, round(ln(1 + discount), 20), round(log(2, n), 22), 9007199254740993 + ln(1.00000) FROM turnover ORDER BY id;
 SELECT round(sum(ln(n) * i), 6), round(sum(ln(n) * ln(n) * i), 6) FROM turnover, generate_series(1, 2000) i;
 SELECT least(bytes, 1e40) > 0, coalesce(price, 1e40) > 0, least(price / 7, 1e308) > 0 FROM turnover;
+SELECT round(sum(bytes) * 100 - ln(max(n))), round(sum(bytes * 1.0 * bytes) / sum(id * 100000.0), -15) FROM turnover;

@@ -80,7 +80,7 @@ final class DecimalTypeRules {
     }
     boolean isShare =
         isTotal
-            || divisor.detail() == TypeDetail.Simple.TOTAL
+            || (divisor.detail() == TypeDetail.Simple.TOTAL && TypeDetail.isNarrowOrTotal(dividend))
             || divisor.detail() == TypeDetail.Simple.WIDE_TOTAL
             || (dividend.detail() instanceof TypeDetail.OpenScale
                 && a.scale() >= FEWEST_PLACES

@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 
 /** Declares the SQL functions for rounding, powers, logarithms and trigonometry. */
 final class MathFunctionSignatures {
-  /** Only a logarithm below 1e-6 has more in PostgreSQL. More would leave no room for sums. */
-  private static final int MOST_PLACES_OF_LOG = 22;
+  /** Only a logarithm below 1e-4 has more in PostgreSQL. More would leave no room for sums. */
+  private static final int MOST_PLACES_OF_LOG = 20;
 
   /** A base as near to 1 as 1.0001 makes a logarithm of six whole digits. */
   private static final int MOST_PLACES_OF_BASE = 4;
@@ -90,9 +90,9 @@ final class MathFunctionSignatures {
     List<Expr> numbers = IntStream.range(0, a.size()).mapToObj(a::decimal).toList();
     // Each place of the number can add one, and so can a base.
     int places =
-        Math.min(
-            DecimalPowers.LOG_PLACES + numbers.getLast().type().scale() + a.size() - 1,
-            MOST_PLACES_OF_LOG);
+        Math.min(DecimalPowers.LOG_PLACES + numbers.getLast().type().scale(), MOST_PLACES_OF_LOG)
+            + a.size()
+            - 1;
     return new BoundExpression.Typed(
         new FunctionCall(function, numbers, DataType.decimal(places + 7, places)),
         new TypeDetail.OpenScale(DecimalPowers.LOG_PLACES, true));

@@ -13,4 +13,4 @@ A worker that has left 256 threads behind refuses such reads with an error.
 
 **Test.** `ReplicationTest.aReplicaWhoseReadHangsIsDamagedAndHoldsUpNoOther`.
 
-**Cost.** A disk that stalls and recovers has one replica copied again for each ten seconds. A copy that repair or another worker asks for takes a platform thread while it lasts.
+**Cost.** A disk that stalls and recovers [keeps its replicas](replica-stalled-disks-drop-good-copies.md). A copy that repair or another worker asks for takes a platform thread while it lasts.

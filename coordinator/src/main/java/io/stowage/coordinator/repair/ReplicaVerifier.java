@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Has a worker read its replicas, and finds out which of the damaged ones can be replaced. A read
  * may fail for a reason that passes, so the replica that is given up may be the last good one. It
- * is therefore given up only when another holder has just read its own.
+ * is therefore given up only when another holder has just read its own, and its own holder then
+ * fails again.
  */
 record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
   /**
@@ -40,14 +41,12 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
               for (WorkerId other : otherHolders(damaged, holder)) {
                 kept = kept.thenCompose(rest -> notIntactOn(other, rest));
               }
-              return kept.thenApply(
-                  rest ->
-                      new Damage(
-                          found,
-                          damaged.stream()
-                              .filter(file -> !rest.contains(file))
-                              .map(DataFile::id)
-                              .toList()));
+              return kept.thenCompose(
+                      rest ->
+                          stillUnreadableOn(
+                              holder,
+                              damaged.stream().filter(file -> !rest.contains(file)).toList()))
+                  .thenApply(toReport -> new Damage(found, toReport));
             });
   }
 
@@ -58,6 +57,14 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
             || catalog.topology().clusterVersion() < SoftwareRelease.SAFE_REPAIR_VERSION
         ? Set.of()
         : Set.copyOf(catalog.call(new CatalogQuery.FindSecondLayoutFiles(last)));
+  }
+
+  /** Disks that stall together would otherwise each be given up in favour of the others. */
+  private CompletableFuture<List<FileId>> stillUnreadableOn(WorkerId holder, List<DataFile> files) {
+    return files.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : unreadableOn(holder, files)
+            .thenApply(bad -> files.stream().map(DataFile::id).filter(bad::contains).toList());
   }
 
   private static List<WorkerId> otherHolders(List<DataFile> files, WorkerId holder) {

@@ -63,6 +63,8 @@ class RepairAroundFaultsTest {
   private final Set<WorkerId> damaged = new HashSet<>();
   private final Set<WorkerId> silent = new HashSet<>();
   private final Set<WorkerId> full = new HashSet<>();
+  private final Set<WorkerId> stalled = new HashSet<>();
+  private final CompletableFuture<Boolean> stallEnded = new CompletableFuture<>();
   private final WorkerLoadMonitor load = new WorkerLoadMonitor();
   private final ReplicaRepairer repairer =
       new ReplicaRepairer(
@@ -170,6 +172,15 @@ class RepairAroundFaultsTest {
     assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker())).doesNotContainKey(w(3));
   }
 
+  /** Each holder gives up its read, and can then vouch for the file when the others ask. */
+  @Test
+  void noReplicaIsGivenUpAfterAllDisksHaveStalledTogether() {
+    write(w(0), w(1), w(2));
+    stalled.addAll(holders());
+    scrub();
+    assertThat(holders()).containsExactly(w(0), w(1), w(2));
+  }
+
   @Test
   void aThirdCopyGoesElsewhereWhileItsTargetCannotWrite() {
     write(w(0), w(1));
@@ -254,17 +265,23 @@ class RepairAroundFaultsTest {
               if (method.getName().equals("verify")) {
                 whileVerifying.run();
               }
+              FileId first = ((DataFile) ((List<?>) arguments[0]).getFirst()).id();
+              if (stalled.remove(self)) {
+                if (stalled.isEmpty()) {
+                  stallEnded.complete(true);
+                }
+                return stallEnded.thenApply(_ -> List.of(first));
+              }
               if (method.getName().equals("copy") && damaged.contains(self)) {
-                FileId file = ((DataFile) ((List<?>) arguments[0]).getFirst()).id();
                 return CompletableFuture.completedFuture(
-                    Optional.of(new TaskFault.BadReplica(file, "unreadable")));
+                    Optional.of(new TaskFault.BadReplica(first, "unreadable")));
               }
               return CompletableFuture.completedFuture(
                   method.getName().equals("verify")
                       ? ((List<?>) arguments[0])
                           .stream()
                               .filter(_ -> damaged.contains(self))
-                              .map(file -> ((DataFile) file).id())
+                              .map(each -> ((DataFile) each).id())
                               .toList()
                       : Optional.of(new TaskFault.Declined(SqlState.DISK_FULL, "full"))
                           .filter(_ -> full.contains((WorkerId) arguments[1])));

@@ -282,7 +282,11 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> store(FileTransferChunk fileTransferChunk) {
-    return answerNow(() -> replicaReceiver.take(fileTransferChunk));
+    return answerNow(
+        () -> {
+          replicaReceiver.take(fileTransferChunk);
+          fileTransferChunk.parts().forEach(part -> hungReads.forget(part.file().id()));
+        });
   }
 
   @Override

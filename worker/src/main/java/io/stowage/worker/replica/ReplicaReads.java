@@ -2,12 +2,14 @@ package io.stowage.worker.replica;
 
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.ReplicaFileReader;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Reads whole replicas on one thread, and shows any other which read is waiting for the disk. */
@@ -16,10 +18,12 @@ final class ReplicaReads {
   record Read(FileId file, long number) {}
 
   private final LocalDataFileStore store;
+  private final Predicate<FileId> isHung;
   private volatile Optional<Read> underWay = Optional.empty();
   private long reads;
 
-  ReplicaReads(LocalDataFileStore store) {
+  ReplicaReads(LocalDataFileStore store, Predicate<FileId> isHung) {
+    this.isHung = isHung;
     this.store = store;
   }
 
@@ -29,6 +33,9 @@ final class ReplicaReads {
 
   /** Passes the last chunk on only if the file's checksum is right. */
   void readAll(DataFile file, IntSupplier chunkBytes, Consumer<ByteBuffer> onChunk) {
+    if (isHung.test(file.id())) {
+      throw DamagedFileException.hung(file.id());
+    }
     try (ReplicaFileReader source = shown(file, () -> store.send(file))) {
       while (source.hasNext()) {
         onChunk.accept(shown(file, () -> source.next(chunkBytes.getAsInt())));

@@ -94,7 +94,7 @@ public final class ReplicaSender implements AutoCloseable {
         files,
         route,
         () -> route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated(),
-        sending -> sending.run(new ReplicaReads(store)));
+        sending -> sending.run(new ReplicaReads(store, _ -> false)));
   }
 
   private CompletableFuture<Double> send(

@@ -79,6 +79,7 @@ class ReplicationTest {
     FileId hung = files.getFirst().id();
     Worker holder = worker(WRITER);
     Path pipe = replaceWithPipe(holder, hung);
+    Path movedPipe = pipe.resolveSibling("pipe");
 
     try {
       var damaged = holder.verify(files);
@@ -89,8 +90,23 @@ class ReplicationTest {
           .get()
           .isInstanceOfSatisfying(
               TaskFault.BadReplica.class, bad -> assertThat(bad.file()).isEqualTo(hung));
+
+      // Reading it again would leave another thread behind, each time that repair tries.
+      Files.move(pipe, movedPipe);
+      Files.copy(worker(ALL.get(1)).store().pathOf(hung), pipe);
+      assertThat(holder.verify(files).get(2, TimeUnit.MINUTES)).containsExactly(hung);
+
+      Files.delete(pipe);
+      var repair =
+          worker(ALL.get(1)).copy(files.subList(0, 1), WRITER, TransferPriority.FOREGROUND);
+      assertThat(repair.get(2, TimeUnit.MINUTES)).isEmpty();
+      assertThat(holder.verify(files).get(2, TimeUnit.MINUTES)).isEmpty();
     } finally {
-      FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+      FileChannel.open(
+              Files.exists(movedPipe) ? movedPipe : pipe,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE)
+          .close();
     }
   }
 

@@ -8,7 +8,11 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Subpartitioning;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
@@ -28,11 +32,12 @@ import org.junit.jupiter.api.Test;
 class TableExcerptTest {
   private static final Scheme SCHEME = Scheme.hash(List.of(DataType.BIGINT), 3);
   private static final Layout LAYOUT = CatalogTestDriver.partitioned(SCHEME);
+  private static final FileId NO_FILE = new FileId(0, 0, 0);
 
   private final Random random = new Random(1);
   private final List<Long> losses = new ArrayList<>();
   private final List<Long> expectedLosses = new ArrayList<>();
-  private final TableMetadataStore tables = new TableMetadataStore(Map.of(), losses::add);
+  private TableMetadataStore tables = new TableMetadataStore(Map.of(), losses::add);
   private final TableMetadataStore expected = new TableMetadataStore(Map.of(), expectedLosses::add);
   private long attempt = 1;
   private int task;
@@ -43,6 +48,48 @@ class TableExcerptTest {
     for (int step = 0; step < 2000; step++) {
       apply(randomChange(manifest()));
     }
+  }
+
+  /** With slices, subpartitions and dropped keys, on a member that keeps loading snapshots. */
+  @Test
+  void randomChangesOfOtherLayoutsGiveTheSameTables() {
+    var byDay =
+        Optional.of(
+            new Subpartitioning(List.of(0), Subpartitioning.placeholder(1, DataType.BIGINT), "$1"));
+    List<TablePartitioning> partitionings =
+        List.of(
+            new TablePartitioning.Partitioned(
+                SCHEME, List.of(0), Scheme.hash(List.of(DataType.BIGINT), 4)),
+            new TablePartitioning.Unpartitioned(2),
+            new TablePartitioning.Replicated());
+    for (int round = 0; round < 60; round++) {
+      var layout =
+          new Layout(
+              partitionings.get(round % 3), List.of(), round % 2 == 0 ? byDay : Optional.empty());
+      apply(new TableChange.Replace(CatalogTestDriver.contents(layout, List.of())));
+      for (int step = 0; step < 50; step++) {
+        apply(random.nextInt(20) == 0 ? alterFields(manifest().table()) : randomChange(manifest()));
+        if (random.nextInt(10) == 0) {
+          var saved = new TableVersionSetFormat.Encoder().encode(tables.versionsOf("t"));
+          tables =
+              new TableMetadataStore(
+                  Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)), losses::add);
+        }
+      }
+    }
+  }
+
+  /** Renames the only field, or drops it for a new one. */
+  private TableChange alterFields(Table table) {
+    Field field = table.fields().getFirst();
+    FieldIdentity identity =
+        random.nextBoolean()
+            ? field.identityAt(0)
+            : FieldIdentity.added(table.layoutVersion(), 0, Value.NULL);
+    return new TableChange.AlterFields(
+        table.layoutVersion(),
+        List.of(field.withName("f" + attempt).withIdentity(Optional.of(identity))),
+        false);
   }
 
   private TableManifest manifest() {
@@ -60,7 +107,10 @@ class TableExcerptTest {
     assertThat(tables.manifest("t")).as("after %s", change).contains(manifest());
     assertThat(tables.heapBytes()).isEqualTo(expected.heapBytes());
     assertThat(tables.replicaCounts()).isEqualTo(expected.replicaCounts());
-    assertThat(losses.equals(expectedLosses)).isTrue();
+    // The catalog keeps them sorted.
+    assertThat(losses).containsExactlyInAnyOrderElementsOf(expectedLosses);
+    losses.clear();
+    expectedLosses.clear();
   }
 
   private TableChange randomChange(TableManifest now) {
@@ -69,7 +119,7 @@ class TableExcerptTest {
     Optional<SecondLayout> layout = table.findSecondLayout(name);
     int choice = random.nextInt(40);
     if (choice < 12) {
-      return append(table, someFiles());
+      return append(table, someFiles(table.layout()));
     } else if (choice < 17) {
       return changeRows(now);
     } else if (choice < 25) {
@@ -98,7 +148,7 @@ class TableExcerptTest {
   private static TableChange.Append append(Table table, List<DataFile> files) {
     return new TableChange.Append(
         table.layoutVersion(),
-        LAYOUT,
+        table.layout(),
         List.of(List.of(0)),
         CatalogTestDriver.statistics(0, 9),
         files);
@@ -113,47 +163,78 @@ class TableExcerptTest {
         dropped.add(file.id());
       } else if (choice == 1 && file.rows() > 1) {
         deletions.add(
-            new TableChange.ChangeRows.Deletion(
-                file.id(), file(file.interval(), file.deletedRows() + 1)));
+            new TableChange.ChangeRows.Deletion(file.id(), fileLike(file, file.deletedRows() + 1)));
       }
     }
     return new TableChange.ChangeRows(
-        append(now.table(), someFiles()), deletions, dropped, List.of(), List.of(Privilege.DELETE));
+        append(now.table(), someFiles(now.table().layout())),
+        deletions,
+        dropped,
+        List.of(),
+        List.of(Privilege.DELETE));
   }
 
   private TableChange compact(TableManifest now, Optional<String> layout) {
-    RoutingInterval interval = SCHEME.interval(random.nextInt(3));
+    TableManifest part = now.part(TablePart.filesOf(layout));
+    DataFile place = place(part.table().layout(), random.nextInt(3));
     List<DataFile> replaced =
-        now.part(TablePart.filesOf(layout)).files().stream()
-            .filter(file -> file.interval().equals(interval) && random.nextBoolean())
+        part.files().stream()
+            .filter(file -> file.interval().equals(place.interval()))
+            .filter(file -> file.partition() == place.partition())
+            .filter(
+                file -> file.subpartition().equals(place.subpartition()) && random.nextBoolean())
             .toList();
     return new TableChange.Compact(
         layout,
         replaced.stream().map(DataFile::id).toList(),
         replaced.isEmpty()
             ? List.of()
-            : List.of(file(interval, SecondLayoutChanges.rows(replaced))));
+            : List.of(fileLike(place, SecondLayoutChanges.rows(replaced))));
   }
 
-  private List<DataFile> someFiles() {
+  private List<DataFile> someFiles(Layout layout) {
     return random
         .ints(random.nextInt(4), 0, 3)
-        .mapToObj(i -> file(SCHEME.interval(i), 1 + random.nextInt(9)))
+        .mapToObj(i -> fileLike(place(layout, i), 1 + random.nextInt(9)))
         .toList();
   }
 
   private List<DataFile> copiesOf(List<DataFile> files) {
-    return files.stream().map(file -> file(file.interval(), file.rows())).toList();
+    return files.stream()
+        .map(
+            file ->
+                fileLike(
+                    place(LAYOUT, file.interval().from().map(SCHEME::partitionOf).orElse(0)),
+                    file.rows()))
+        .toList();
   }
 
-  private DataFile file(RoutingInterval interval, long rows) {
+  /** A file that only shows one of three places in a layout. */
+  private DataFile place(Layout layout, int number) {
+    var file =
+        layout.partitioning() instanceof TablePartitioning.Partitioned routed
+            ? new DataFile(NO_FILE, routed.cuts().interval(number), 0, 1, 1, 0, List.of())
+            : new DataFile(
+                NO_FILE,
+                RoutingInterval.ALL,
+                number % layout.partitioning().partitions(),
+                1,
+                1,
+                0,
+                List.of());
+    return file.inSubpartition(
+        layout.subpartitioning().map(_ -> new Value.Whole(random.nextInt(2))));
+  }
+
+  private DataFile fileLike(DataFile place, long rows) {
     return new DataFile(
-        new FileId(attempt, task++, 0),
-        interval,
-        0,
-        rows,
-        100,
-        0,
-        List.of(CatalogTestDriver.w(random.nextInt(3))));
+            new FileId(attempt, task++, 0),
+            place.interval(),
+            place.partition(),
+            rows,
+            100,
+            0,
+            List.of(CatalogTestDriver.w(random.nextInt(3))))
+        .inSubpartition(place.subpartition());
   }
 }

@@ -10,5 +10,4 @@
 
 **Test.** The script, which stays because it needs a real heap.
 
-**Cost.** A user can keep fewer such results open over very large tables: about 300 bytes count for each file. The one result of a simple query or an unnamed
-portal is not charged for them, as a running job is not, so that no ordinary query is refused after it has run.
+**Cost.** A user can keep fewer such results open over very large tables: about 300 bytes count for each file. [Other results](limits-unread-results-keep-their-tables.md) are now charged too.

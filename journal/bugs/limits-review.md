@@ -10,7 +10,7 @@ and the plans of TPC-H were not compared.
 **HTTP and sessions, attacked later** with a coordinator of 500 MB. It outlived 1,000 failed jobs of 250 KB, with and without keys, long settings, 3,200 abandoned
 logins with large bodies, 400 prepared statements of 1,600 long columns, and 60 running queries of a table of 6 MB. It was killed by [unread
 answers](limits-unread-http-answers.md), [prepared parameters](limits-prepared-parameters.md) and [cursors](limits-cursors-keep-their-tables.md), which are fixed.
-Not tried: hundreds of sessions that each leave the result of a simple query over a very large table unread.
+Sessions that leave the result of a simple query unread [killed it too](limits-unread-results-keep-their-tables.md).
 
 **Changed tests.** None is less strict, and no guarantee is weaker.
 

@@ -15,8 +15,10 @@ def reproduce():
         c.session().run("CREATE USER mal PASSWORD 'pw-mal-123'")
         mal, text = c.session(0, 'mal', 'pw-mal-123'), '\u20ac' * 2_000_000
         mal.run(f"CREATE TABLE t (k int, u text DEFAULT '{text}')", "INSERT INTO t VALUES (1, '')")
+        errors = [error for i in range(60) if (error := mal.outcome(f'DECLARE short{i} CURSOR WITH HOLD FOR SELECT k FROM t'))]
+        expect('cursors with one row keep no table, and are all accepted', not errors, errors[:1])
         for i in range(60):
-            if error := mal.outcome(f'DECLARE c{i} CURSOR WITH HOLD FOR SELECT k FROM t'):
+            if error := mal.outcome(f"DECLARE c{i} CURSOR WITH HOLD FOR SELECT k, repeat('x', 1000) || g FROM t, generate_series(1, 2000) g (g)"):
                 break
         expect('some cursors are accepted, and then one is refused', i > 0 and str(error).startswith('53000'), f'cursor {i}: {error}')
         expect('the coordinator outlives them', not dead(nodes), 'it died')

@@ -34,7 +34,12 @@ final class CancellableRowStream implements ResultRowStream {
           entry.end();
           rows.close();
         });
-    return new CancellableRowStream(rows, entry);
+    return ReadAheadRowStream.of(new CancellableRowStream(rows, entry));
+  }
+
+  static StowageException closedEarly() {
+    return new StowageException(
+        SqlState.QUERY_CANCELED, "the result was closed before it had been read");
   }
 
   @Override
@@ -54,8 +59,7 @@ final class CancellableRowStream implements ResultRowStream {
     }
     ResultRowStream open = rows;
     if (open == null) {
-      throw new StowageException(
-          SqlState.QUERY_CANCELED, "the result was closed before it had been read");
+      throw closedEarly();
     }
     Optional<EncodedResultRows> page = entry.resume(open::next);
     exhausted = page.isEmpty();

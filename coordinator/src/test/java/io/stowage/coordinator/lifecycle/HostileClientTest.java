@@ -76,6 +76,27 @@ class HostileClientTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void onlyALongResultKeepsTheMetadataOfALargeTable() {
+    client.run(
+        "CREATE TABLE t (k int, u text DEFAULT '%s'); INSERT INTO t VALUES (1, '')"
+            .formatted("x".repeat(200_000)));
+    String query = "SELECT k, repeat('y', 1000) FROM t, generate_series(1, %d)";
+    for (int count : new int[] {10, 5000}) {
+      var reply =
+          (StatementReply.Rows)
+              client.session().execute(StatementParser.parseOne(query.formatted(count)), List.of());
+      try (var rows = reply.rows()) {
+        assertThat(rows.inputBytes() > 0).isEqualTo(count > 10);
+        int read = 0;
+        for (var page = rows.next(); page.isPresent(); page = rows.next()) {
+          read += page.get().rows();
+        }
+        assertThat(read).isEqualTo(count);
+      }
+    }
+  }
+
+  @Test
   void aTimeoutEndsBindingOutsideAJob() {
     client.run("SET statement_timeout = '200ms'");
     SqlStatement select = client.session().parse(SLOW_LIMIT).getFirst();

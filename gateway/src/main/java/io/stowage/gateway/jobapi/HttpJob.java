@@ -215,7 +215,7 @@ final class HttpJob {
     switch (reply) {
       case StatementReply.Done(CommandTag tag) -> end(new HttpJobState.Done(tag));
       case StatementReply.Rows(ResultRowStream rows) -> {
-        reserve(MessageMemoryEstimator.ofKept(rows, memory));
+        reserve(MessageMemoryEstimator.of(rows, memory));
         state = new HttpJobState.Ready(rows);
         executed.complete(true);
       }

@@ -187,7 +187,6 @@ final class ConnectionObjects {
     }
     portals.makeAvailable(declare.name());
     StatementPortal portal = portalFor(detached(declare.query()), parameters);
-    portal.keep();
     if (declare.withHold()) {
       portal.hold();
     }

@@ -77,9 +77,6 @@ final class ExtendedQueryProtocol {
     var portal =
         new StatementPortal(
             client, connection, prepared, parameters, ValueFormatCodes.read(message));
-    if (!name.isEmpty()) {
-      portal.keep();
-    }
     portals.put(name, portal, bytes);
     out.signal(BackendMessageWriter.EmptyMessage.BIND_COMPLETE);
     if (portal.isQuery()) {

@@ -25,11 +25,6 @@ public final class MessageMemoryEstimator {
 
   /** What to charge for a result while it is open. */
   public static long of(ResultRowStream rows, SessionMemory memory) {
-    return rows.bufferBytes() + memory.chargeFor(rows.heldBytes());
-  }
-
-  /** Likewise, for one that stays open beside any number of others, as a cursor does. */
-  public static long ofKept(ResultRowStream rows, SessionMemory memory) {
     return rows.bufferBytes() + memory.chargeFor(rows.heldBytes() + rows.inputBytes());
   }
 

@@ -36,7 +36,6 @@ final class StatementPortal implements AutoCloseable {
   private @Nullable ResultCursor cursor;
   private boolean executed;
   private boolean outlivesTransaction;
-  private boolean named;
   private long resultBytes;
 
   /** When it was opened, as its session counts. */
@@ -84,11 +83,6 @@ final class StatementPortal implements AutoCloseable {
     return start() instanceof StatementReply.Rows(ResultRowStream rows)
         ? Optional.of(rows.columns())
         : Optional.empty();
-  }
-
-  /** Notes that it has a name, and so may stay open while its session runs other statements. */
-  void keep() {
-    named = true;
   }
 
   /** Makes this a cursor WITH HOLD. */
@@ -160,10 +154,7 @@ final class StatementPortal implements AutoCloseable {
 
   private void reserveFor(ResultRowStream rows) {
     try {
-      long bytes =
-          named
-              ? MessageMemoryEstimator.ofKept(rows, client.memory())
-              : MessageMemoryEstimator.of(rows, client.memory());
+      long bytes = MessageMemoryEstimator.of(rows, client.memory());
       client.memory().reserve(bytes);
       resultBytes = bytes;
     } catch (StowageException e) {

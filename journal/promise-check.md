@@ -56,6 +56,9 @@
 | 488592c7 | 405 | 13 | 15,971 | Held |
 | 4a68ef7d | 406 | 21 | 6,140 | Held |
 | fa6fbaeb | 407 | 11 | 6,674 | No promise was broken, but one client of the check failed at the last blackout; see below |
+| fa6fbaeb | 408 | 27 | 9,120 | Held |
+| eb15f1f8 | 409 | 14 | 10,084 | Held |
+| af3069d4 | 410 | 18 | 6,986 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -100,6 +103,8 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 404 | 130 | orders, columns, swap, values, sessions | the default, after `--upgrade-from` 9b87dbd5 |
 | 405 | 150 | revoked, intruder, rights, names, churn, ledger | all coordinators, kill (2), pause, aimed, drain, damage, worker disk |
 | 407 | 150 | orders, days, churn, ordered, imports | damage (2), drain, hung disk, power cut, pause, one worker, empty disk |
+| 408 | 150 | sessions, ledger, folder, file.parquet, values | aimed (3), pause, all coordinators, lost replies, backup, one way |
+| 409 | 150 | names, iceberg, s3-file.parquet, sessions | poison, pause (2), aimed (2), amnesia, bad store |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -23,6 +23,6 @@ It covers stored files, limits, and the fixes for the order of exports and for c
 - A cursor keeps its plan, which is charged only while it is made. That of a very large view may take much more than its text.
 - A long name that a user has got from a file can be used for new objects too. They count towards the catalog's limits.
 
-**Changed tests.** `LargeManifestTest`, the tests of lookups and `SystemTableReadLimiterTest` are at least as strict as before. `noCopyIsGivenUpByAJobThatCouldReadNone` checks the same, but reports now wait for a read,
+**Changed tests.** `scripts/large-catalog`, `LargeManifestTest`, the tests of lookups and `SystemTableReadLimiterTest` are at least as strict as before. `noCopyIsGivenUpByAJobThatCouldReadNone` checks the same, but reports now wait for a read,
 so its way of waiting for them is no longer certain to see a wrong one. This review changed two itself: `TableExcerptTest` compares hints of garbage after each step in any order, since the catalog sorts them,
 and `limits-cursors-keep-their-tables` gives its cursors long results.

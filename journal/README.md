@@ -120,6 +120,7 @@ terms. The entries also use these:
 - [Testing second layouts](testing-second-layouts.md). All three randomized tests change second layouts while other statements run, and count that those layouts were read.
 - [Faults on real processes](fault-testing.md). Clients record everything that they send and receive, and a separate checker compares the record with each promise.
 - [Power cuts](power-cuts.md). Durability was checked on separate machines whose power cuts drop unsynced writes.
+- [The long runs](long-runs.md). The simulation, the fault tests, the fuzzers and the planted bugs, on the fixed code.
 - [What the fixes cost](cost-of-fixes.md). The night before and after the fixes of bugs, and an upgrade between the two builds.
 - [The outside check](outside-check.md). People who had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
 - [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
@@ -138,40 +139,30 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The promise check](promise-check.md) records the runs that look for more.
 
 ### Open, and partly fixed or without a known fix
-- [`outcome-key-ignores-resolved-names`](bugs/outcome-key-ignores-resolved-names.md). Wrong answer: a write under a used key is acknowledged and dropped if the same text, under the same search path, has come to mean another table.
-- [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if a statement fails before the message that sets its key.
-- [`outcome-drop-user-splits-message`](bugs/outcome-drop-user-splits-message.md). Wrong answer: a message that fails after a DROP USER leaves the statements before that published.
-- [`access-insert-into-taken-name`](bugs/access-insert-into-taken-name.md). Security: until a superuser revokes CREATE on public, a user who takes a table's name first reads what others then INSERT into it.
-- [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: a local process that holds a stopped coordinator's port can ask a client for its password, and clients with their default settings send it.
-- [`access-loopback-session-relayed`](bugs/access-loopback-session-relayed.md). Security: on loopback without TLS, a local process that holds a stopped coordinator's port can take over a client's session.
-- [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: a coordinator that is paused in the commit of an Iceberg CREATE TABLE creates the table again, if it wakes after that was created and dropped.
-- [`sql-spare-places-refuse`](bugs/sql-spare-places-refuse.md). Broken promise: CREATE TABLE AS fails with 22003 for a computed DECIMAL of more than 22 whole digits, and so does sum(x::numeric) of a tiny DOUBLE.
+- [`external-pending-file-taken`](bugs/external-pending-file-taken.md). Lost data: a COPY to a new single file is confirmed without it if its coordinator dies, and somebody deletes the pending file but spares its witness before the takeover.
+- [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if its client waits for the answer to a failing statement before it sends the key.
+- [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md). Wrong answer: a product is rounded after 10 to 24 places, and powers, variances and the logarithms of numbers with over 16 places have a DOUBLE's 15 to 17 digits.
+- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
+- [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while no coordinator runs, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
+- [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague reads what others then INSERT under it.
+- [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
+- [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
+- [`outcome-drop-user-splits-message`](bugs/outcome-drop-user-splits-message.md). Broken promise: a message that writes, drops a user, creates that user again and grants to it is published in two parts. If the second fails, its client gets 40003.
 
 ### Open, for want of time
-- [`command-run-resumed-reader-sees-later-rows`](bugs/command-run-resumed-reader-sees-later-rows.md). Wrong answer: when a failed job is corrected and `stowage run --night` is resumed, it reads rows that a later INSERT of the night has added.
-- [`external-taken-file-published-again`](bugs/external-taken-file-published-again.md). Wrong answer: a COPY to a single file runs again if its coordinator dies as the file appears, and another system takes the file away before the takeover.
-- [`sql-char-loses-padding`](bugs/sql-char-loses-padding.md). Wrong answer: a CHAR(n) loses its padding in a CASE or UNION with other text and in queries of the catalogs, and a VARCHAR without a length is compared with it as TEXT.
-- [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md). Wrong answer: a quotient below 5e-11 can be 0, a product is rounded after 10 to 24 places, and roots, logarithms, variances and literals such as 1e40 have a DOUBLE's digits.
-- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5, or in an Iceberg table, still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
-- [`outcome-new-key-told-committed`](bugs/outcome-new-key-told-committed.md). Wrong answer: while a repeat is open, a job under a new key gets 40003 with the words that this key "has been committed", although it never ran.
-- [`access-granted-table-carries-bounds`](bugs/access-granted-table-carries-bounds.md). Security: a range table keeps the bounds that it took from another table, so a GRANT on it gives away a few keys of that other table.
-- [`access-taken-name-still-replaced`](bugs/access-taken-name-still-replaced.md). Security: a superuser's CREATE OR REPLACE of a table whose name a user took first is not refused if its query has LIMIT 0 or names pg_views without its schema.
-- [`access-unnamed-keys-in-job-text`](bugs/access-unnamed-keys-in-job-text.md). Security: a key that is passed to read_csv or read_parquet without a name, or joined into its URL by an expression, stays in system.jobs.
-- [`limits-large-answers-at-once`](bugs/limits-large-answers-at-once.md). Crash: many queries at once of tables whose definitions have tens of megabytes fill the heap of a small catalog's leader.
-- [`job-compact-then-rename-keeps-rows`](bugs/job-compact-then-rename-keeps-rows.md). Broken promise: if a transaction compacts a table and then renames or moves it, a stored join of another table keeps the deleted rows on disk.
-- [`command-run-reformatted-transaction`](bugs/command-run-reformatted-transaction.md). Broken promise: `stowage run --night` cannot resume a night after a finished transaction in it has been reformatted, and fails with 22023.
-- [`job-compact-misses-renamed-rewritten-partner`](bugs/job-compact-misses-renamed-rewritten-partner.md). Broken promise: COMPACT leaves a table's deleted rows in a stored join, if the table has since been both renamed and given another layout.
-- [`outcome-repeat-cannot-be-described`](bugs/outcome-repeat-cannot-be-described.md). Broken promise: through asyncpg, a published job with parameters whose table is gone gets 40003 "has been committed", and never its first outcome.
-- [`outcome-rolled-back-write-stays-done`](bugs/outcome-rolled-back-write-stays-done.md). Broken promise: system.jobs says `done` of a write whose transaction was rolled back.
-- [`replica-transaction-commits-on-dead-holder`](bugs/replica-transaction-commits-on-dead-holder.md). Broken promise: a transaction's COMMIT counts a copy on a worker that has died in the last 6 seconds, so its rows may be on only one live machine.
-- [`sql-huge-column-takes-spare-places`](bugs/sql-huge-column-takes-spare-places.md). Broken promise: a sum that CREATE TABLE AS stored refuses later values with more places (22003) if any other column of its input held a DECIMAL of 1e20 or more.
-- [`replica-large-table-stalls-catalog`](bugs/replica-large-table-stalls-catalog.md). Hang: a small change of a very large table stalls the catalog.
+- [`sql-odd-texts-differ`](bugs/sql-odd-texts-differ.md). Wrong answer: casts to "char" and of negative numbers to oid, half a microsecond in an INTERVAL's clock time, MSK and EST5EDT before 1900, and the spaces around a whole json under #> '{}' give other values than in PostgreSQL, and a DATE or TIMESTAMP ignores a word that only looks like a zone.
+- [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a tiny share, a NUMERIC without a scale that needs over 16 places, and a product of stored sums from 1e22 on fail with 22003, where the release before rounded them.
+- [`external-provisional-table-left`](bugs/external-provisional-table-left.md). Broken promise: an Iceberg CREATE TABLE in a JDBC catalog that fails after a takeover can leave a table called `_stowage_...`, with its rows.
+- [`outcome-batch-repeat-taken-for-another`](bugs/outcome-batch-repeat-taken-for-another.md). Broken promise: if the first statement of a keyed batch fails while it is prepared, a true repeat of the batch can get 22023 and not that first error. Nothing is published.
+- [`outcome-overtaken-sending-keeps-temporary-table`](bugs/outcome-overtaken-sending-keeps-temporary-table.md). Broken promise: of two sendings of a keyed transaction that overlap and keep a temporary table, the later gets 40003 once in place of the first outcome.
+- [`sql-sometimes-right-forms-refused`](bugs/sql-sometimes-right-forms-refused.md). Broken promise: the order of jsonb, and a RANGE of days over a TIMESTAMPTZ in a zone whose clocks change, are refused with 0A000 even for the values that the release before got right.
 
 ### The catalog's log
 - [`raft-candidate-never-stands-again`](bugs/raft-candidate-never-stands-again.md). A candidate that could not write its term never stood again.
 - [`raft-damaged-snapshot-spreads`](bugs/raft-damaged-snapshot-spreads.md). A leader's damaged snapshot destroyed another member's good disk.
 - [`raft-election-races-fence`](bugs/raft-election-races-fence.md). A candidate stopped itself with a false disk error.
 - [`raft-empty-disk-passes-for-intact`](bugs/raft-empty-disk-passes-for-intact.md). A member without a log counted as intact.
+- [`raft-leader-cannot-send-damaged-segment`](bugs/raft-leader-cannot-send-damaged-segment.md). A member never caught up if the leader's copy of an old segment was damaged.
 - [`raft-leader-with-hung-disk-stays-leader`](bugs/raft-leader-with-hung-disk-stays-leader.md). A leader whose disk hung stayed leader.
 - [`raft-leads`](bugs/raft-leads.md). Leads on the catalog's log.
 - [`raft-log-behind-snapshot-never-catches-up`](bugs/raft-log-behind-snapshot-never-catches-up.md). A member whose log ended before its snapshot could take no entry again.
@@ -183,6 +174,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`raft-single-member-forgets-silently`](bugs/raft-single-member-forgets-silently.md). A damaged entry silently undid every later write.
 - [`raft-stale-entries-under-snapshot`](bugs/raft-stale-entries-under-snapshot.md). A former leader passed on entries that were never committed.
 - [`raft-unreachable-leader-stays-leader`](bugs/raft-unreachable-leader-stays-leader.md). A leader that nobody could call stayed leader.
+- [`raft-worker-exits-at-stopped-catalog`](bugs/raft-worker-exits-at-stopped-catalog.md). A worker that started while the catalog had stopped itself exited.
 - [`raft-wrong-clock-stops-restored-catalog`](bugs/raft-wrong-clock-stops-restored-catalog.md). One wrong clock could make a later restore look like a rollback.
 
 ### Stored files, repair, drain and backup
@@ -194,14 +186,22 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`replica-drain-stuck-on-deletion-vector`](bugs/replica-drain-stuck-on-deletion-vector.md). A drain never ended after another worker was lost.
 - [`replica-full-disk-stops-repair`](bugs/replica-full-disk-stops-repair.md). Files that belonged on a full disk never got their third copy.
 - [`replica-good-copies-dropped-for-unverified-ones`](bugs/replica-good-copies-dropped-for-unverified-ones.md). Good copies were deleted in favour of damaged ones.
+- [`replica-hung-read-stops-drain`](bugs/replica-hung-read-stops-drain.md). One file whose read hung stopped drains, scrubbing and its whole worker.
+- [`replica-hung-write-stalls-drain`](bugs/replica-hung-write-stalls-drain.md). A hung write of a replica stopped its worker, and drains that needed it.
+- [`replica-job-drops-copies-unverified`](bugs/replica-job-drops-copies-unverified.md). A job gave up a file's copies in favour of one that it had not read.
+- [`replica-large-table-stalls-catalog`](bugs/replica-large-table-stalls-catalog.md). A table of 700,000 files stalled the catalog.
+- [`replica-last-copy-dropped-for-unread-holder`](bugs/replica-last-copy-dropped-for-unread-holder.md). A table's last readable copy could be given up for one that nobody had read.
 - [`replica-last-copy-never-repaired`](bugs/replica-last-copy-never-repaired.md). A last copy stayed alone while its copyset could not be reached.
 - [`replica-leads`](bugs/replica-leads.md). Leads about stored files.
 - [`replica-passing-fault-drops-good-copies`](bugs/replica-passing-fault-drops-good-copies.md). A fault that passed could cost a file all its good copies.
 - [`replica-rebalance-parts-file-from-vector`](bugs/replica-rebalance-parts-file-from-vector.md). A data file was moved away from its deletion vector.
 - [`replica-restore-after-compaction`](bugs/replica-restore-after-compaction.md). Restoring a backup lost tables that the system had compacted.
 - [`replica-review`](bugs/replica-review.md). What an independent review of these fixes tried and found.
+- [`replica-shared-coordinator-folder`](bugs/replica-shared-coordinator-folder.md). A second coordinator could be started on the folder of a running one.
 - [`replica-shared-worker-folder`](bugs/replica-shared-worker-folder.md). Two workers on one folder deleted every copy of a file.
+- [`replica-stalled-disks-drop-good-copies`](bugs/replica-stalled-disks-drop-good-copies.md). Disks that stalled together for ten seconds lost all but one good copy of a file.
 - [`replica-table-outgrows-its-manifest`](bugs/replica-table-outgrows-its-manifest.md). A table became unreadable once its list of files outgrew one message.
+- [`replica-transaction-commits-on-dead-holder`](bugs/replica-transaction-commits-on-dead-holder.md). A transaction's COMMIT counted a copy on a worker that had just died.
 - [`replica-undeletable-file-stops-repair`](bugs/replica-undeletable-file-stops-repair.md). One file that could not be deleted stopped all deleting on its worker.
 - [`replica-unopenable-file-counts-as-copy`](bugs/replica-unopenable-file-counts-as-copy.md). A replica that could not be opened counted as good.
 - [`replica-worker-with-many-files-cannot-rejoin`](bugs/replica-worker-with-many-files-cannot-rejoin.md). A worker with over 1.3 million files could never join again.
@@ -209,36 +209,52 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Transactions, keys and what a client is told
 - [`outcome-api-cancel-after-publishing`](bugs/outcome-api-cancel-after-publishing.md). The job API called a published write cancelled.
 - [`outcome-api-page-after-cancel`](bugs/outcome-api-page-after-cancel.md). After a late cancel, the job API answered a published write's fetch with 55000.
+- [`outcome-api-refusal-hides-outcome`](bugs/outcome-api-refusal-hides-outcome.md). An HTTP job that found no memory was called refused although its key had been committed.
 - [`outcome-batch-half-published`](bugs/outcome-batch-half-published.md). A batch of the extended protocol that failed was left half published.
 - [`outcome-committed-key-told-failed`](bugs/outcome-committed-key-told-failed.md). A committed transaction got a definite error when it was sent again.
+- [`outcome-compact-fails-after-its-key`](bugs/outcome-compact-fails-after-its-key.md). A keyed COMPACT got a definite error after its key had been committed.
 - [`outcome-cycle-of-views`](bugs/outcome-cycle-of-views.md). Two sessions could commit a cycle of views.
 - [`outcome-execute-arguments-and-cursors`](bugs/outcome-execute-arguments-and-cursors.md). EXECUTE converted its arguments by way of text, and cursors outlived a rollback.
+- [`outcome-execute-ignores-settings`](bugs/outcome-execute-ignores-settings.md). A keyed EXECUTE was dropped if its arguments read a setting that had changed.
 - [`outcome-execute-not-atomic`](bugs/outcome-execute-not-atomic.md). A message that wrote by EXECUTE was not one transaction.
+- [`outcome-execute-of-now-told-other-job`](bugs/outcome-execute-of-now-told-other-job.md). The repeat of `EXECUTE p(now())` was told that it is another job.
 - [`outcome-failed-copy-leaves-key-open`](bugs/outcome-failed-copy-leaves-key-open.md). A transaction was told that it failed, and an earlier sending was then committed.
 - [`outcome-flush-makes-a-batch`](bugs/outcome-flush-makes-a-batch.md). A single statement became a transaction if a Flush or a Close stood before its Sync.
 - [`outcome-http-misleading-outcomes`](bugs/outcome-http-misleading-outcomes.md). The job API answered "done" to statements that do nothing there.
 - [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md). A write under a used key was acknowledged and dropped, although it was another write.
+- [`outcome-key-ignores-resolved-names`](bugs/outcome-key-ignores-resolved-names.md). A write under a used key was dropped if the same text meant another table.
 - [`outcome-keyed-transaction-split`](bugs/outcome-keyed-transaction-split.md). A job key cut a transaction in two.
+- [`outcome-later-review`](bugs/outcome-later-review.md). What an independent review of the later fixes tried and found.
 - [`outcome-leads`](bugs/outcome-leads.md). Leads about outcomes.
 - [`outcome-lost-job-uses-key`](bugs/outcome-lost-job-uses-key.md). A keyed job that could not be finished without its connection used its key up.
+- [`outcome-lost-temporary-table-told-missing`](bugs/outcome-lost-temporary-table-told-missing.md). A job whose temporary table was lost with its coordinator was told that the table does not exist.
 - [`outcome-lost-transaction-answers`](bugs/outcome-lost-transaction-answers.md). A lost transaction's queries of the catalogs left out its own tables.
 - [`outcome-modes-ignored`](bugs/outcome-modes-ignored.md). READ ONLY and isolation levels were accepted and ignored, and now() moved within a transaction.
+- [`outcome-new-key-told-committed`](bugs/outcome-new-key-told-committed.md). While a repeat was open, a job under a new key was told that this key "has been committed".
 - [`outcome-older-view-reads-null`](bugs/outcome-older-view-reads-null.md). A view from an older release could still read a lost column as NULL.
+- [`outcome-overtaken-sending-told-unknown`](bugs/outcome-overtaken-sending-told-unknown.md). An overtaken sending got 40003 although it had dropped its staging table.
 - [`outcome-overtaken-sending`](bugs/outcome-overtaken-sending.md). A COMMIT succeeded although its writes to temporary tables were lost.
 - [`outcome-portal-takes-late-snapshot`](bugs/outcome-portal-takes-late-snapshot.md). A cursor that was opened with Bind saw later changes.
 - [`outcome-published-key-told-failed`](bugs/outcome-published-key-told-failed.md). A published job got a definite error when it was sent again.
 - [`outcome-query-before-key`](bugs/outcome-query-before-key.md). A published message got a definite error from a query that stood before its key.
 - [`outcome-rename-swallows-insert`](bugs/outcome-rename-swallows-insert.md). A confirmed INSERT vanished at the COMMIT of a transaction that renamed its table.
+- [`outcome-repeat-cannot-be-described`](bugs/outcome-repeat-cannot-be-described.md). A repeat whose table was gone never got its first outcome through asyncpg.
 - [`outcome-repeat-stopped-by-error`](bugs/outcome-repeat-stopped-by-error.md). After an error, a repeat was told that it was another job, or never reached its outcome.
 - [`outcome-repeated-copy-told-failed`](bugs/outcome-repeated-copy-told-failed.md). A published COPY was told that it failed when it was sent again.
 - [`outcome-repeated-job-told-table-missing`](bugs/outcome-repeated-job-told-table-missing.md). A published job with parameters was told that its table was missing when it was sent again.
+- [`outcome-replaced-user-gets-no-schema`](bugs/outcome-replaced-user-gets-no-schema.md). A message could no longer replace a user and that user's schema, and ROLLBACK TO left a user behind.
+- [`outcome-reset-all-drops-key`](bugs/outcome-reset-all-drops-key.md). RESET ALL took the key from its transaction, whose repeat doubled the rows.
 - [`outcome-review`](bugs/outcome-review.md). What an independent review of these fixes tried and found.
 - [`outcome-rolled-back-transaction-uses-key`](bugs/outcome-rolled-back-transaction-uses-key.md). A pause of its coordinator failed a keyed transaction for good.
+- [`outcome-rolled-back-write-stays-done`](bugs/outcome-rolled-back-write-stays-done.md). system.jobs said `done` of a write that was rolled back.
+- [`outcome-search-path-not-folded`](bugs/outcome-search-path-not-folded.md). `set_config('search_path', 'SALES', false)` did not find the schema `sales`.
 - [`outcome-settings-outlive-scope`](bugs/outcome-settings-outlive-scope.md). A setting that should have ended stayed in force.
 - [`outcome-stale-prepared-statement`](bugs/outcome-stale-prepared-statement.md). After its table changed, a prepared statement returned values under other names, and stored garbage.
 - [`outcome-system-split-fails-transaction`](bugs/outcome-system-split-fails-transaction.md). The system's own split of a range failed a transaction.
+- [`outcome-twin-failure-told-unknown`](bugs/outcome-twin-failure-told-unknown.md). Of two sendings that failed at the same moment, one was told that the other "is still running".
 - [`outcome-view-loses-folded-column`](bugs/outcome-view-loses-folded-column.md). A column that a view needed could be dropped, and was then read as NULL.
 - [`outcome-view-made-during-column-change`](bugs/outcome-view-made-during-column-change.md). A view that was created during a change of its table's columns read other columns, or none.
+- [`outcome-view-reads-namesake`](bugs/outcome-view-reads-namesake.md). A view read another table, which had been given the name of its dropped input.
 - [`outcome-view-reads-other-column`](bugs/outcome-view-reads-other-column.md). A private view read another column after another session's renames.
 - [`outcome-wrong-clock-forgets-key`](bugs/outcome-wrong-clock-forgets-key.md). A coordinator whose clock was a day ahead did not know a repeat.
 
@@ -250,10 +266,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`command-run-destroys-before-reading`](bugs/command-run-destroys-before-reading.md). `stowage run` moved a backup behind what destroyed its rows.
 - [`command-run-drops-statements`](bugs/command-run-drops-statements.md). `stowage run` dropped statements without a word.
 - [`command-run-ignores-transactions`](bugs/command-run-ignores-transactions.md). `stowage run` ignored BEGIN and COMMIT, and destroyed the input of a failed job.
+- [`command-run-keeps-corrected-failure`](bugs/command-run-keeps-corrected-failure.md). A failed job whose only correction was an earlier statement failed again.
 - [`command-run-misses-view-inputs`](bugs/command-run-misses-view-inputs.md). `stowage run` started a job before the table under its view was written.
+- [`command-run-new-table-before-done-insert`](bugs/command-run-new-table-before-done-insert.md). A resumed night reported success although a new table should have got the rows of a job that was done.
 - [`command-run-overtakes-unknown`](bugs/command-run-overtakes-unknown.md). `stowage run` added rows that a job of unknown outcome might still read.
 - [`command-run-reads-after-rebuild`](bugs/command-run-reads-after-rebuild.md). `stowage run` moved a reader behind a table that is made from its own rows.
+- [`command-run-reformatted-transaction`](bugs/command-run-reformatted-transaction.md). A night could not be resumed after a finished transaction had been reformatted.
 - [`command-run-repeats-night`](bugs/command-run-repeats-night.md). `stowage run --night` repeated finished jobs.
+- [`command-run-repeats-output-in-doubt`](bugs/command-run-repeats-output-in-doubt.md). A resumed night could run a job again whose output may exist.
+- [`command-run-repeats-reading-transaction`](bugs/command-run-repeats-reading-transaction.md). A night could not be resumed if one of its transactions only read.
+- [`command-run-resumed-reader-sees-later-rows`](bugs/command-run-resumed-reader-sees-later-rows.md). A corrected job of a resumed night read rows that a later INSERT had added.
 - [`command-run-skips-respelled-job`](bugs/command-run-skips-respelled-job.md). A resumed night called a job done whose spelling and search path had both changed.
 - [`command-sql-ignores-write-errors`](bugs/command-sql-ignores-write-errors.md). `stowage sql` ignored output that it could not write.
 - [`command-sql-leaves-transaction-open`](bugs/command-sql-leaves-transaction-open.md). `stowage sql` reported success for writes that it never committed.
@@ -264,39 +286,52 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-aggregate-over-spilled-join-fills-heap`](bugs/job-aggregate-over-spilled-join-fills-heap.md). A GROUP BY over a join that spills filled the heap.
 - [`job-compact-does-not-erase`](bugs/job-compact-does-not-erase.md). COMPACT left deleted rows on disk.
 - [`job-compact-fails-on-dropped-join`](bugs/job-compact-fails-on-dropped-join.md). COMPACT failed if a stored join was dropped meanwhile.
+- [`job-compact-files-share-no-holder`](bugs/job-compact-files-share-no-holder.md). COMPACT failed for good if no worker had all the files of one task.
+- [`job-compact-misses-renamed-rewritten-partner`](bugs/job-compact-misses-renamed-rewritten-partner.md). COMPACT leaves deleted rows in a stored join whose partner has been both renamed and rewritten.
 - [`job-compact-misses-stored-joins`](bugs/job-compact-misses-stored-joins.md). COMPACT left deleted rows in a stored join, within a transaction or after a rename.
+- [`job-compact-then-rename-keeps-rows`](bugs/job-compact-then-rename-keeps-rows.md). If a transaction compacts a table and then renames or moves it, a stored join of another table keeps the deleted rows on disk.
+- [`job-compact-then-schema-rename-keeps-rows`](bugs/job-compact-then-schema-rename-keeps-rows.md). If a transaction compacted a table and then renamed its schema, a stored join kept the deleted rows on disk.
+- [`job-compact-transaction-pulls-file-back`](bugs/job-compact-transaction-pulls-file-back.md). An open transaction undid the repair that brings a task's files together.
 - [`job-compaction-reorders-table`](bugs/job-compaction-reorders-table.md). Compaction changed the order of a table made with ORDER BY.
 - [`job-copy-fails-on-one-broken-link`](bugs/job-copy-fails-on-one-broken-link.md). One broken link failed every large COPY.
 - [`job-copy-waits-for-hung-worker`](bugs/job-copy-waits-for-hung-worker.md). A COPY waited for ever for a worker whose cores were blocked.
 - [`job-exists-cross-joins`](bugs/job-exists-cross-joins.md). An EXISTS over two tables that are linked through the outer row ran as a cross join.
+- [`job-false-coordinator-deaths-fail-job`](bugs/job-false-coordinator-deaths-fail-job.md). Coordinators that were wrongly declared dead failed an innocent job.
 - [`job-false-deaths-fail-job`](bugs/job-false-deaths-fail-job.md). Wrong declarations of death failed an innocent job.
 - [`job-files-not-counted`](bugs/job-files-not-counted.md). The limit on a job's files counted partitions.
 - [`job-hung-disk-hangs-copy`](bugs/job-hung-disk-hangs-copy.md). A COPY never ended if the disk under one of its chunks hung.
 - [`job-hung-disk-hangs-job`](bugs/job-hung-disk-hangs-job.md). A job of one task never ended if its disk hung.
+- [`job-hung-task-keeps-its-core`](bugs/job-hung-task-keeps-its-core.md). A task whose disk hung kept its core after its job had ended.
 - [`job-join-with-empty-input-runs-on`](bugs/job-join-with-empty-input-runs-on.md). A join with an empty input still computed its other one.
 - [`job-leads`](bugs/job-leads.md). Leads on jobs.
 - [`job-link-drops-large-packets`](bugs/job-link-drops-large-packets.md). A link that dropped only large packets stalled a job for three minutes.
 - [`job-merge-real-zero`](bugs/job-merge-real-zero.md). A MERGE on a REAL key overwrote -0 with 0.
+- [`job-node-freezes-without-carriers`](bugs/job-node-freezes-without-carriers.md). A node could freeze for good while it loaded a class.
 - [`job-one-broken-link-fails-writes`](bugs/job-one-broken-link-fails-writes.md). One broken link failed every write with a full exchange.
 - [`job-ordered-table-read-out-of-order`](bugs/job-ordered-table-read-out-of-order.md). A table made with ORDER BY was read out of order.
 - [`job-output-of-spilled-join-fills-heap`](bugs/job-output-of-spilled-join-fills-heap.md). The output of a join that spills filled the heap of a worker with an idle core.
+- [`job-partitions-multiply`](bugs/job-partitions-multiply.md). A small table's partitions multiply each time that it is replaced by a copy of itself.
 - [`job-rename-stalls-automatic-layouts`](bugs/job-rename-stalls-automatic-layouts.md). Renaming a table into the place of a join's partner stopped all automatic layouts.
 - [`job-result-not-recomputed`](bugs/job-result-not-recomputed.md). A query failed if a worker was lost while its rows were being read.
 - [`job-review`](bugs/job-review.md). What an independent review of these fixes tried and found.
+- [`job-second-layout-reorders-export`](bugs/job-second-layout-reorders-export.md). A second layout changed the order in which an ordered table was exported.
 - [`job-sorted-write-fills-heap`](bugs/job-sorted-write-fills-heap.md). A write of many partitions, sorted by a long text, filled the heap.
 - [`job-stored-join-self-join`](bugs/job-stored-join-self-join.md). A stored join broke a query that reads one of its tables twice.
 - [`job-top-n-fills-heap`](bugs/job-top-n-fills-heap.md). ORDER BY with LIMIT filled the heap if its first rows were long.
 - [`job-unwritable-worker-fails-updates`](bugs/job-unwritable-worker-fails-updates.md). One worker that could not write failed every large UPDATE.
+- [`job-update-of-many-files-fills-heap`](bugs/job-update-of-many-files-fills-heap.md). An UPDATE of a table with thousands of small files fills the heaps of the workers.
 - [`job-window-string-agg-fills-heap`](bugs/job-window-string-agg-fills-heap.md). string_agg over a window filled the heap.
 - [`job-worker-that-cannot-call-fails-jobs`](bugs/job-worker-that-cannot-call-fails-jobs.md). A worker that could not call the others had the healthy ones given up.
 
 ### External files and Iceberg
+- [`external-busy-machine-refuses-import`](bugs/external-busy-machine-refuses-import.md). A query of more than 900 files was refused because its coordinator was busy.
 - [`external-cancelled-export-unknown-for-good`](bugs/external-cancelled-export-unknown-for-good.md). CANCEL JOB left the key of a COPY at 40003 for ever.
 - [`external-concurrent-overwrites`](bugs/external-concurrent-overwrites.md). Two COPYs with OVERWRITE deleted each other's markers.
 - [`external-copy-discards-other-jobs-file`](bugs/external-copy-discards-other-jobs-file.md). A COPY to one file discarded other jobs' pending files.
 - [`external-copy-error-although-published`](bugs/external-copy-error-although-published.md). A COPY reported a definite error although it had replaced the old output.
 - [`external-copy-needs-hard-links`](bugs/external-copy-needs-hard-links.md). A COPY to a folder failed in a file system without hard links.
 - [`external-copy-unknown-for-good`](bugs/external-copy-unknown-for-good.md). A short outage of the store left a COPY's key at 40003 for ever.
+- [`external-csv-taken-for-other-format`](bugs/external-csv-taken-for-other-format.md). CSV that started with `PAR1` or a bracket was refused, and a first value lost its U+FEFF.
 - [`external-damaged-footer-kills-coordinator`](bugs/external-damaged-footer-kills-coordinator.md). One wrong byte in a footer's length killed the coordinator.
 - [`external-declared-columns-read-as-null`](bugs/external-declared-columns-read-as-null.md). A declared column was read as NULL although the files had it.
 - [`external-delta-table-read-by-glob`](bugs/external-delta-table-read-by-glob.md). A Delta Lake table was read with its deleted rows when named by a glob or a partition.
@@ -312,13 +347,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-iceberg-deletes-kill-coordinator`](bugs/external-iceberg-deletes-kill-coordinator.md). Many position delete files filled the heap of the coordinator.
 - [`external-iceberg-equality-deletes`](bugs/external-iceberg-equality-deletes.md). Equality deletes removed the wrong rows for two kinds of key.
 - [`external-iceberg-expired-snapshot-appended-twice`](bugs/external-iceberg-expired-snapshot-appended-twice.md). An Iceberg INSERT was appended twice once its snapshot had been expired.
+- [`external-iceberg-file-appended-twice`](bugs/external-iceberg-file-appended-twice.md). A data file that an Iceberg table listed twice got the deletes of only one entry.
+- [`external-iceberg-namesake-in-file-without-ids`](bugs/external-iceberg-namesake-in-file-without-ids.md). A new Iceberg column got the values of an older one of its name.
 - [`external-iceberg-time-travel-pruning`](bugs/external-iceberg-time-travel-pruning.md). Time travel skipped files by the bounds of another column.
 - [`external-iceberg-uuid-lost`](bugs/external-iceberg-uuid-lost.md). A new Iceberg table stored none of a UUID column.
 - [`external-import-reads-incomplete-folder`](bugs/external-import-reads-incomplete-folder.md). The client's import read a folder with `_INCOMPLETE`.
+- [`external-import-refuses-carriage-returns`](bugs/external-import-refuses-carriage-returns.md). `stowage import` refused a local CSV file whose lines end with carriage returns.
 - [`external-input-silently-changed`](bugs/external-input-silently-changed.md). Five kinds of input were loaded with other values, rows or columns.
 - [`external-int96-saturates`](bugs/external-int96-saturates.md). An INT96 timestamp out of range was read as another.
+- [`external-later-review`](bugs/external-later-review.md). What an independent review of the later fixes tried and found.
 - [`external-leads`](bugs/external-leads.md). Leads about external files.
+- [`external-lost-answer-fails-write`](bugs/external-lost-answer-fails-write.md). One lost answer of an S3 store failed a COPY to a folder or an Iceberg write with 58P01.
+- [`external-may-exist`](bugs/external-may-exist.md). A write outside the cluster could end with "its output may exist".
 - [`external-old-job-writes-outside-again`](bugs/external-old-job-writes-outside-again.md). A restored catalog ran an old COPY again.
+- [`external-other-format-read-as-nulls`](bugs/external-other-format-read-as-nulls.md). A file that was no CSV was read as rows of NULLs, or as none.
 - [`external-output-not-synced`](bugs/external-output-not-synced.md). New folders, and the file of `stowage export`, were not synced.
 - [`external-paused-coordinator-overwrites`](bugs/external-paused-coordinator-overwrites.md). A paused coordinator replaced newer output when it woke.
 - [`external-planning-ignores-timeout`](bugs/external-planning-ignores-timeout.md). Planning that waited for a silent store could not be cancelled.
@@ -328,6 +370,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-short-chunk-hangs-workers`](bugs/external-short-chunk-hangs-workers.md). One small damaged Parquet file stopped every worker.
 - [`external-slow-planning-refuses-import`](bugs/external-slow-planning-refuses-import.md). The limit on the time of planning refused imports, and jobs that were taken over.
 - [`external-store-ignores-conditions`](bugs/external-store-ignores-conditions.md). A store that ignores `If-Match` let a late request delete `_SUCCESS`.
+- [`external-taken-file-published-again`](bugs/external-taken-file-published-again.md). A COPY to a single file runs again if its coordinator dies as the file appears, and another system takes the file away before the takeover.
 - [`external-takeover-applies-copy-twice`](bugs/external-takeover-applies-copy-twice.md). A COPY that rewrote what it read was applied twice.
 - [`external-touched-file-taken-for-output`](bugs/external-touched-file-taken-for-output.md). A COPY was confirmed because somebody had touched the file that it was to replace.
 - [`external-two-clusters-one-folder`](bugs/external-two-clusters-one-folder.md). Two COPYs that no catalog kept apart left a confirmed folder unreadable.
@@ -335,8 +378,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### SQL's values
 - [`sql-bitwise-not-precedence`](bugs/sql-bitwise-not-precedence.md). `~a & b` was `~(a & b)`.
 - [`sql-catalog-queries-differ`](bugs/sql-catalog-queries-differ.md). Queries of the catalogs accepted ungrouped columns.
+- [`sql-catalog-query-sees-half-a-commit`](bugs/sql-catalog-query-sees-half-a-commit.md). A query of information_schema could see half of another session's COMMIT.
 - [`sql-catalog-results-in-utc`](bugs/sql-catalog-results-in-utc.md). A query of the catalogs showed instants in UTC.
 - [`sql-char-is-not-padded`](bugs/sql-char-is-not-padded.md). Trailing spaces counted in a CHAR(n).
+- [`sql-char-loses-padding`](bugs/sql-char-loses-padding.md). A CHAR(n) lost its padding beside other text and in queries of the catalogs, and a plain VARCHAR was compared with it as TEXT.
+- [`sql-computed-column-refused-in-interval`](bugs/sql-computed-column-refused-in-interval.md). A computed DECIMAL column could no longer count days or months.
 - [`sql-create-from-stdin-drops-constraints`](bugs/sql-create-from-stdin-drops-constraints.md). CREATE TABLE FROM STDIN forgot its constraints.
 - [`sql-create-index-search-path`](bugs/sql-create-index-search-path.md). CREATE INDEX failed under a search path.
 - [`sql-ctas-rounds-later-writes`](bugs/sql-ctas-rounds-later-writes.md). A DECIMAL column of CREATE TABLE AS rounded later writes.
@@ -349,47 +395,77 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-documented-differences`](bugs/sql-documented-differences.md). Documented differences gave other values without an error.
 - [`sql-execute-ignores-time-zone`](bugs/sql-execute-ignores-time-zone.md). EXECUTE read its arguments in UTC.
 - [`sql-files-round-plain-numeric`](bugs/sql-files-round-plain-numeric.md). Files were still rounded on their way into a NUMERIC without a scale.
+- [`sql-grouping-key-not-recognized`](bugs/sql-grouping-key-not-recognized.md). A key of GROUP BY was not recognized in the select list, so a query was refused or its subtotals were NULL.
+- [`sql-huge-column-takes-spare-places`](bugs/sql-huge-column-takes-spare-places.md). A huge number in any column of a query's tables took the spare places of all its sums.
 - [`sql-interval-days-become-hours`](bugs/sql-interval-days-become-hours.md). A day became 24 hours in CASE, aggregates and windows.
+- [`sql-interval-fractions-differ`](bugs/sql-interval-fractions-differ.md). Fractions of an INTERVAL, and elements of a jsonb scalar, differed.
 - [`sql-interval-hours-become-days`](bugs/sql-interval-hours-become-days.md). Hours wrapped at 24.
 - [`sql-interval-literal-misread`](bugs/sql-interval-literal-misread.md). The standard's forms of an INTERVAL were read as seconds.
 - [`sql-jsonb-acts-as-text`](bugs/sql-jsonb-acts-as-text.md). jsonb was compared and joined as text.
+- [`sql-later-review`](bugs/sql-later-review.md). What an independent review of the later fixes tried and found.
 - [`sql-leads`](bugs/sql-leads.md). Leads on SQL.
+- [`sql-missing-schema-has-other-code`](bugs/sql-missing-schema-has-other-code.md). DROP and ALTER in a schema that does not exist failed with 42P01, where PostgreSQL gives 3F000.
 - [`sql-month-of-dates-depends-on-zone`](bugs/sql-month-of-dates-depends-on-zone.md). DROP SUBPARTITION of a month of DATEs did nothing in another zone.
 - [`sql-nested-aggregate-internal-error`](bugs/sql-nested-aggregate-internal-error.md). An outer aggregate within another failed with XX000.
 - [`sql-plain-numeric-drops-digits`](bugs/sql-plain-numeric-drops-digits.md). NUMERIC without a scale dropped digits.
+- [`sql-product-of-root-overflows`](bugs/sql-product-of-root-overflows.md). A product of a root overflowed at 1e15, and a variance could not be stored in a plain NUMERIC.
+- [`sql-rare-readings-differ`](bugs/sql-rare-readings-differ.md). Five rare forms gave another value than PostgreSQL.
 - [`sql-real-in-list`](bugs/sql-real-in-list.md). IN with a REAL compared DOUBLEs.
 - [`sql-regex-captures-differ`](bugs/sql-regex-captures-differ.md). Regular expressions captured other text than PostgreSQL's.
 - [`sql-review`](bugs/sql-review.md). What an independent review of these fixes tried and found.
+- [`sql-schema-of-column-ignored`](bugs/sql-schema-of-column-ignored.md). The schema in a column's name was ignored, so a DELETE removed the wrong rows.
+- [`sql-second-review`](bugs/sql-second-review.md). What a second independent review of SQL's values tried and found.
 - [`sql-six-digit-date-misread`](bugs/sql-six-digit-date-misread.md). '240115' was a day of the year 2401.
 - [`sql-small-wrong-values`](bugs/sql-small-wrong-values.md). Ten rare forms gave wrong values.
 - [`sql-spare-places-overflow`](bugs/sql-spare-places-overflow.md). The spare places of CREATE TABLE AS made later jobs overflow.
+- [`sql-spare-places-refuse`](bugs/sql-spare-places-refuse.md). CREATE TABLE AS refused a computed DECIMAL of more than 22 whole digits, and round(sum(x::numeric), 12) a tiny DOUBLE.
 - [`sql-subpartition-wide-literal`](bugs/sql-subpartition-wide-literal.md). A large constant broke the pruning of subpartitions.
 - [`sql-subpartitions-under-search-path`](bugs/sql-subpartitions-under-search-path.md). SUBPARTITIONED BY failed under a search path.
+- [`sql-text-read-another-way`](bugs/sql-text-read-another-way.md). Some spellings were read in another way than PostgreSQL reads them.
+- [`sql-tiny-term-fails-its-sum`](bugs/sql-tiny-term-fails-its-sum.md). One tiny row made a sum of products or quotients fail.
 - [`sql-to-char-garbles-patterns`](bugs/sql-to-char-garbles-patterns.md). to_char misread the keywords that it did not know.
 - [`sql-to-date-ignores-pattern`](bugs/sql-to-date-ignores-pattern.md). to_date guessed when the text did not fit its pattern.
+- [`sql-union-changes-jsonb`](bugs/sql-union-changes-jsonb.md). UNION, INTERSECT and EXCEPT changed the numbers in a jsonb.
+- [`sql-using-keeps-narrow-integer`](bugs/sql-using-keeps-narrow-integer.md). USING merged an INTEGER and a BIGINT into an INTEGER.
 - [`sql-using-keeps-narrow-type`](bugs/sql-using-keeps-narrow-type.md). A column merged by USING kept one side's type.
 - [`sql-uuid-to-text-fails`](bugs/sql-uuid-to-text-fails.md). A cast of a UUID to text failed after a join.
+- [`sql-view-confuses-moved-tables`](bugs/sql-view-confuses-moved-tables.md). A view gave wrong rows after one of two tables of the same name had been moved.
 
 ### Rights and secrets
+- [`access-added-coordinator-unguarded`](bugs/access-added-coordinator-unguarded.md). Nobody guarded the ports of a coordinator that was added to a running cluster.
 - [`access-bounds-leak-to-other-user`](bugs/access-bounds-leak-to-other-user.md). A new range table took over the bounds of another user's table.
+- [`access-bounds-sampled-before-filter`](bugs/access-bounds-sampled-before-filter.md). A new table's bounds were keys of rows that its query had left out.
 - [`access-catalog-user-in-errors`](bugs/access-catalog-user-in-errors.md). The error of a failed login to an Iceberg catalog named catalog_user.
 - [`access-commit-after-revoke`](bugs/access-commit-after-revoke.md). COMMIT published writes after their user had lost the right to them.
 - [`access-dropped-user-still-reads`](bugs/access-dropped-user-still-reads.md). A dropped user's session still read pg_stat_activity and its cursors.
 - [`access-export-after-revoke`](bugs/access-export-after-revoke.md). A COPY to a URL was published after its user had lost the right.
+- [`access-files-of-commands`](bugs/access-files-of-commands.md). An export followed another account's link, and the shell's history was open to all.
 - [`access-files-open-to-all`](bugs/access-files-open-to-all.md). Every account of the machine could read a node's folder and a backup.
+- [`access-granted-table-carries-bounds`](bugs/access-granted-table-carries-bounds.md). A GRANT on a range table gave away the bounds that it took from another.
+- [`access-grantee-loses-layout`](bugs/access-grantee-loses-layout.md). A grantee lost pruning and reuse on a copy, though she could read its source.
 - [`access-guesses-at-many-names`](bugs/access-guesses-at-many-names.md). Guesses at many user names kept everybody at that address from logging in.
 - [`access-http-login-lockout`](bugs/access-http-login-lockout.md). A client without a password kept other addresses from logging in over HTTP.
+- [`access-insert-into-taken-name`](bugs/access-insert-into-taken-name.md). After CREATE TABLE IF NOT EXISTS, a job inserted into the table of a user who had taken the name first.
+- [`access-key-password-salt`](bugs/access-key-password-salt.md). A key's fingerprint of a password was salted without the cluster's identity.
 - [`access-keys-in-job-text`](bugs/access-keys-in-job-text.md). A statement that failed kept a location's credentials in system.jobs.
+- [`access-later-review`](bugs/access-later-review.md). What an independent review of the later fixes tried and found.
 - [`access-leads`](bugs/access-leads.md). The leads about rights.
+- [`access-loopback-session-relayed`](bugs/access-loopback-session-relayed.md). Without TLS, a process on a stopped coordinator's port took over a session.
+- [`access-name-planted-in-search-path`](bugs/access-name-planted-in-search-path.md). A user's table took the place of one that came later in another's search path.
 - [`access-names-can-be-squatted`](bugs/access-names-can-be-squatted.md). A user who took a name first received others' rows and queries.
 - [`access-password-guessing`](bugs/access-password-guessing.md). Passwords could be guessed at the SQL port without pause or trace.
 - [`access-plain-command-relayed`](bugs/access-plain-command-relayed.md). Without TLS, another account could take over the session of stowage sql.
 - [`access-quota-through-transactions`](bugs/access-quota-through-transactions.md). Transactions let a user publish any multiple of max_stored_bytes.
 - [`access-refused-grant-holds-table`](bugs/access-refused-grant-holds-table.md). A GRANT that was refused held on to another user's table.
 - [`access-review`](bugs/access-review.md). What an independent review of these fixes tried and found.
+- [`access-stored-join-lends-bounds`](bugs/access-stored-join-lends-bounds.md). The reader of a view copied a closed table's keys from a stored join.
 - [`access-symlink-race`](bugs/access-symlink-race.md). A folder that was swapped for a link led outside a location.
 - [`access-taken-name-reloaded`](bugs/access-taken-name-reloaded.md). A user who took a name first still received what a superuser loaded under it.
+- [`access-taken-name-still-replaced`](bugs/access-taken-name-still-replaced.md). CREATE OR REPLACE still filled a table whose name a user had taken first.
+- [`access-teamwork-refused`](bugs/access-teamwork-refused.md). The rule for taken names refused users who share a schema or a table.
 - [`access-tls-command-relayed`](bugs/access-tls-command-relayed.md). With TLS on, a local process could still take over the session of stowage sql.
+- [`access-unnamed-keys-in-job-text`](bugs/access-unnamed-keys-in-job-text.md). A key without a name in a query of files stayed in system.jobs.
+- [`access-url-from-parts-refused`](bugs/access-url-from-parts-refused.md). A URL whose scheme was a string of its own no longer parsed.
 - [`access-view-rows`](bugs/access-view-rows.md). The reader of a view could spell out the rows that it leaves out.
 - [`access-view-statistics-steer-plan`](bugs/access-view-statistics-steer-plan.md). The reader of a view could find a hidden row's value from the plans that she got.
 - [`access-view-stored-values`](bugs/access-view-stored-values.md). Values of a table reached the reader of a view in plans and range bounds.
@@ -399,6 +475,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`limits-catalog-heap-filled-by-tiny-tables`](bugs/limits-catalog-heap-filled-by-tiny-tables.md). Tables of one row and a million partitions filled the catalog's heap.
 - [`limits-catalog-pages-not-bounded-in-bytes`](bugs/limits-catalog-pages-not-bounded-in-bytes.md). Large metadata of one user stopped repair and system.tables for everybody.
 - [`limits-coordinator-frozen`](bugs/limits-coordinator-frozen.md). A few statements that computed for long froze a coordinator for everybody.
+- [`limits-cursors-keep-their-tables`](bugs/limits-cursors-keep-their-tables.md). Cursors over a table with a large definition killed the coordinator.
 - [`limits-ended-http-jobs-fill-heap`](bugs/limits-ended-http-jobs-fill-heap.md). Ended jobs of the HTTP API kept their statements.
 - [`limits-grants-and-definitions`](bugs/limits-grants-and-definitions.md). One user could use up the cluster's grants, and its room for views and comments.
 - [`limits-grants-on-long-names`](bugs/limits-grants-on-long-names.md). Grants on tables with long names stopped the catalog for good.
@@ -406,23 +483,42 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`limits-http-chunks-hold-memory`](bugs/limits-http-chunks-hold-memory.md). Unfinished HTTP requests used up the coordinator's network buffers.
 - [`limits-http-unread-replies`](bugs/limits-http-unread-replies.md). One HTTP connection that never read killed the coordinator.
 - [`limits-large-answer-kills-catalog`](bugs/limits-large-answer-kills-catalog.md). One query of tables with large definitions killed the catalog's leader.
+- [`limits-large-answers-at-once`](bugs/limits-large-answers-at-once.md). Many queries at once of tables whose definitions have tens of megabytes fill the heap of a small catalog's leader.
 - [`limits-large-request-at-full-catalog`](bugs/limits-large-request-at-full-catalog.md). A nearly full catalog died of a large statement that it would have refused.
 - [`limits-large-requests-at-once`](bugs/limits-large-requests-at-once.md). Many large statements at the same moment killed a majority of the catalog.
 - [`limits-large-schema-stalls-catalog`](bugs/limits-large-schema-stalls-catalog.md). Renaming or dropping a large schema in a transaction stalled the catalog.
+- [`limits-layout-generator-holds-all`](bugs/limits-layout-generator-holds-all.md). Choosing second layouts held the definitions of all of them, and read their tables in one answer.
 - [`limits-leads`](bugs/limits-leads.md). Leads on limits.
+- [`limits-long-read-starves-others`](bugs/limits-long-read-starves-others.md). One long query of system tables stopped every other large read of them.
 - [`limits-lookup-slots`](bugs/limits-lookup-slots.md). Eight long queries of one user stopped everybody's reads of system tables.
 - [`limits-metadata-kills-catalog`](bugs/limits-metadata-kills-catalog.md). Comments, defaults and views could fill the heap of every member of the catalog.
+- [`limits-old-long-names`](bugs/limits-old-long-names.md). Objects with very long names from an earlier release could no longer be used.
 - [`limits-open-transactions-take-reserve`](bugs/limits-open-transactions-take-reserve.md). One user's open transactions could stop everybody's tables from growing.
 - [`limits-planning-has-no-bound`](bugs/limits-planning-has-no-bound.md). Some valid statements were planned for minutes, and ignored their timeout.
 - [`limits-planning-kills-coordinator`](bugs/limits-planning-kills-coordinator.md). A large view, or many large statements at once, filled the coordinator's heap.
+- [`limits-prepared-parameters`](bugs/limits-prepared-parameters.md). Prepared statements with many parameters killed the coordinator.
 - [`limits-review`](bugs/limits-review.md). What an independent review of these fixes tried and found.
 - [`limits-savepoint-names-fill-heap`](bugs/limits-savepoint-names-fill-heap.md). Savepoints with long names filled the coordinator's heap.
+- [`limits-stage-cache-keeps-tables`](bugs/limits-stage-cache-keeps-tables.md). Forty queries of a table with a large definition, one after another, killed the coordinator.
+- [`limits-taken-over-job-has-no-clock`](bugs/limits-taken-over-job-has-no-clock.md). A job that was taken over was planned without a clock.
+- [`limits-unequal-members`](bugs/limits-unequal-members.md). A leader with more memory could fill the heaps of its followers.
 - [`limits-unread-catalog-results`](bugs/limits-unread-catalog-results.md). Results that nobody read filled the coordinator's heap.
+- [`limits-unread-http-answers`](bugs/limits-unread-http-answers.md). Answers of the job API that nobody read killed the coordinator.
+- [`limits-unread-results-keep-their-tables`](bugs/limits-unread-results-keep-their-tables.md). Unread results of simple queries over a large table killed the coordinator.
 - [`limits-unrecorded-poison-job`](bugs/limits-unrecorded-poison-job.md). A statement that killed a coordinator while it was planned went on to kill the next.
 
 ### Others
 - [`build-clean-races-with-launcher`](bugs/build-clean-races-with-launcher.md). `./mvnw clean verify` raced with the build of `./stowage`.
 - [`second-review`](bugs/second-review.md). What a second review of the later fixes tried and found.
+- [`storage-later-review`](bugs/storage-later-review.md). What an independent review of the later fixes tried and found.
+- [`storage-second-review`](bugs/storage-second-review.md). What a second independent review of the catalog's log, stored files and jobs tried and found.
+- [`storage-third-review`](bugs/storage-third-review.md). What an independent review of the later fixes tried and found.
+- [`test-clusters-chose-one-port`](bugs/test-clusters-chose-one-port.md). Two clusters with `--port 0` chose the same port.
+- [`test-first-login-timed-out`](bugs/test-first-login-timed-out.md). A benchmark could not log in to its new cluster in time.
+- [`test-network-faults-got-40001`](bugs/test-network-faults-got-40001.md). `NetworkFaultsTest` once saw a keyed transaction get 40001.
+- [`test-simulated-client-skips-settling`](bugs/test-simulated-client-skips-settling.md). The simulation's clients did not settle their errors as the gateway does.
+- [`test-simulation-not-repeatable`](bugs/test-simulation-not-repeatable.md). A simulated seed could take another course in another JVM.
+- [`test-slow-network-near-its-limit`](bugs/test-slow-network-near-its-limit.md). `SlowNetworkTest` twice came near its limit.
 
 ## Open problems
 
@@ -475,8 +571,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Not started
 - The Spark engine.
-- On the code as fixed: 100,000 queries of the SQL fuzzer, the long `bench faults`, 10,000 simulated seeds, all planted bugs,
-  and a comparison of TPC-H's and TPC-DS's plans with those of 9b87dbd5. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
+- [Some of the long runs](long-runs.md) on the code as fixed. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
 - The `*-review` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
 
 ### The console and the job API
@@ -544,4 +639,3 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Tests
 - The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
-- Of the 27 planted bugs, the 24 of the fuzzers and the simulation are caught. The three for real clusters compile, but have not been run against the present code.

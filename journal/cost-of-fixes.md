@@ -12,8 +12,15 @@ Both builds ran in turn, three times each, on 32 quiet cores. A run has three ro
 |---|---|---|---|---|
 | 9b87dbd5 | 180,196; 168,857; 183,419 | 153,115 | 122.6 | 290.2 |
 | 3a6e0e2f | 169,948; 174,643; 170,178 | 162,004 | 124.9 | 308.7 |
+| 9b87dbd5, on a later occasion | 187,946; 176,544; 184,343 | 169,906 | 122.6 | 290.2 |
+| 6291b34d, in turn with that | 173,176; 159,881; 168,043 | 150,116 | 124.9 | 308.7 |
 
-The median fell by 6%, which is within the spread of the old runs. Copies of outputs grew by 6 to 8% in every round, probably because computed DECIMAL columns are wider.
+The median fell by 6% at first, which is within the spread of the old runs, and by 9% with the later fixes, which is not. We have not looked for the cause. Copies of outputs grew by 6 to 8% in every round, probably because computed DECIMAL columns are wider.
+
+## The plans of TPC-H and TPC-DS
+At 6291b34d, `bench tpch --scale 0.1 --layout-budget 0 --workers 4` shuffled exactly the bytes that it did at 9b87dbd5, and all 110 answers were right.
+TPC-DS's 99 queries were run by hand at scale 0.1 on three workers, with its own types, CHAR(n) among them. None was refused, and every plan had the same operators in the same
+order as at 9b87dbd5, but for projections. 98 gave PostgreSQL's answer, 16 of them an empty one. Query 4 was not compared, since PostgreSQL did not finish it in 20 s.
 
 ## An upgrade from 9b87dbd5
 

@@ -12,3 +12,5 @@ have no common holder, which after a few INSERTs is nearly at each file.
 Tasks that may be writing the parts of an ORDER BY keep their own. The copy still has a file for each task; those of one partition can be merged where a worker holds them.
 
 **Test.** `UndeclaredPartitionsTest`, which fails without the fix. The script held, and was removed.
+The layout fuzzer's stand-in for the committer then failed, because it took each file's whole description from the workers, who know it by its task's partition.
+It now takes only the holders, as `OutputCommitter` does. Its seeds and checks are the same.

@@ -141,7 +141,9 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
     Map<FileId, DataFile> copied = new HashMap<>();
     execution.finishCopies().join().forEach(file -> copied.put(file.id(), file));
     List<DataFile> files =
-        contents.files().stream().map(file -> copied.getOrDefault(file.id(), file)).toList();
+        contents.files().stream()
+            .map(file -> file.heldBy(copied.getOrDefault(file.id(), file).holders()))
+            .toList();
     return Optional.of(
         new TableChange.TableContents(
             contents.fields(),

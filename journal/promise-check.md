@@ -59,6 +59,9 @@
 | fa6fbaeb | 408 | 27 | 9,120 | Held |
 | eb15f1f8 | 409 | 14 | 10,084 | Held |
 | af3069d4 | 410 | 18 | 6,986 | Held |
+| d4b1a58a | 411 | 17 | 8,673 | **Broken**: P24 and P26, once, by [`outcome-batch-repeat-taken-for-another`](bugs/outcome-batch-repeat-taken-for-another.md) |
+| 6291b34d | 412 | 37 | 11,292 | Held |
+| 6db27c0b | 413 | 12 | 12,944 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -105,6 +108,9 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 407 | 150 | orders, days, churn, ordered, imports | damage (2), drain, hung disk, power cut, pause, one worker, empty disk |
 | 408 | 150 | sessions, ledger, folder, file.parquet, values | aimed (3), pause, all coordinators, lost replies, backup, one way |
 | 409 | 150 | names, iceberg, s3-file.parquet, sessions | poison, pause (2), aimed (2), amnesia, bad store |
+| 411 | 150 | ledger, sessions, swap, churn, names | aimed (3), pause (2), kill, lost replies, drain, damage |
+| 412 | 130 | orders, columns, days, swap, values | the default, after `--upgrade-from` 9b87dbd5 |
+| 413 | 150 | deletes, foreign, s3-folder, revoked, intruder, imports, churn | damage, drain, power cut, pause, aimed, bad store, all coordinators |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -376,6 +376,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-two-clusters-one-folder`](bugs/external-two-clusters-one-folder.md). Two COPYs that no catalog kept apart left a confirmed folder unreadable.
 
 ### SQL's values
+- [`sql-abs-taken-for-a-product`](bugs/sql-abs-taken-for-a-product.md). An absolute value could fail as a product that is too small.
 - [`sql-bitwise-not-precedence`](bugs/sql-bitwise-not-precedence.md). `~a & b` was `~(a & b)`.
 - [`sql-catalog-queries-differ`](bugs/sql-catalog-queries-differ.md). Queries of the catalogs accepted ungrouped columns.
 - [`sql-catalog-query-sees-half-a-commit`](bugs/sql-catalog-query-sees-half-a-commit.md). A query of information_schema could see half of another session's COMMIT.

@@ -157,7 +157,8 @@ public record DecimalArithmetic(Vector unscaled, int scale) {
   }
 
   public Vector abs(DataType type) {
-    return multiply(new DecimalArithmetic(UnscaledDecimalArithmetic.signs(unscaled), 0), type);
+    return roundedProduct(
+        new DecimalArithmetic(UnscaledDecimalArithmetic.signs(unscaled), 0), type);
   }
 
   public Vector sign(DataType type) {

@@ -31,6 +31,11 @@ class RandomExpressionTest {
     computesAndFailsAsTheReferenceDoes(-187434, true);
   }
 
+  @Example
+  void anAbsoluteValueIsNotTakenForAProductThatVanishes() {
+    computesAndFailsAsTheReferenceDoes(10674726, false);
+  }
+
   @Property(tries = 500)
   void datesThatLieCloseTogetherGiveWhatEachWouldAlone(@ForAll long seed) {
     RandomVectors samples = new RandomVectors(seed);

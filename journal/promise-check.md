@@ -62,6 +62,8 @@
 | d4b1a58a | 411 | 17 | 8,673 | **Broken**: P24 and P26, once, by [`outcome-batch-repeat-taken-for-another`](bugs/outcome-batch-repeat-taken-for-another.md) |
 | 6291b34d | 412 | 37 | 11,292 | Held |
 | 6db27c0b | 413 | 12 | 12,944 | Held |
+| 6db27c0b | 414 | 26 | 6,573 | Held |
+| e988ec77 | 415 | 9 | 6,064 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -111,6 +113,7 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 411 | 150 | ledger, sessions, swap, churn, names | aimed (3), pause (2), kill, lost replies, drain, damage |
 | 412 | 130 | orders, columns, days, swap, values | the default, after `--upgrade-from` 9b87dbd5 |
 | 413 | 150 | deletes, foreign, s3-folder, revoked, intruder, imports, churn | damage, drain, power cut, pause, aimed, bad store, all coordinators |
+| 415 | 70 | ledger, sessions, churn, names, values, file.parquet, iceberg | aimed (3), pause, kill, lost replies, drain, damage |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -80,11 +80,10 @@ class HostileClientTest extends InMemoryClusterTestBase {
     client.run(
         "CREATE TABLE t (k int, u text DEFAULT '%s'); INSERT INTO t VALUES (1, '')"
             .formatted("x".repeat(200_000)));
-    String query = "SELECT k, repeat('y', 1000) FROM t, generate_series(1, %d)";
     for (int count : new int[] {10, 5000}) {
+      String sql = "SELECT k, repeat('y', 1000) FROM t, generate_series(1, %d)".formatted(count);
       var reply =
-          (StatementReply.Rows)
-              client.session().execute(StatementParser.parseOne(query.formatted(count)), List.of());
+          (StatementReply.Rows) client.session().execute(StatementParser.parseOne(sql), List.of());
       try (var rows = reply.rows()) {
         assertThat(rows.inputBytes() > 0).isEqualTo(count > 10);
         int read = 0;

@@ -11,7 +11,10 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
   /** Records new replicas that have been synced, such as third replicas and repairs. */
   record AddReplicas(List<ReplicaReport> copies) implements ReplicaCatalogCommand {}
 
-  /** Revokes replicas that are damaged or missing, unless no other holder of the file serves. */
+  /**
+   * Revokes replicas that are damaged or missing, if another holder of the file serves. Where a
+   * report names the holder that was read, it must be that one.
+   */
   record DropDamagedReplicas(List<ReplicaReport> copies) implements ReplicaCatalogCommand {}
 
   /**

@@ -2,7 +2,9 @@ package io.stowage.catalog.request;
 
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A report about one worker's replicas of some files. The catalog ignores it unless that
@@ -10,9 +12,21 @@ import java.util.List;
  *
  * @param asOf a number that the catalog gave out before the replicas were made or examined: an
  *     attempt's number, or the {@code asOf} of a list of repairs or of garbage
+ * @param intactOn in a report of damage, the holder that has just read its own replicas of them
  */
-public record ReplicaReport(WorkerId worker, long incarnation, long asOf, List<FileId> files) {
+public record ReplicaReport(
+    WorkerId worker, long incarnation, long asOf, List<FileId> files, Optional<WorkerId> intactOn) {
   public ReplicaReport {
     files = List.copyOf(files);
+  }
+
+  public ReplicaReport(WorkerId worker, long incarnation, long asOf, List<FileId> files) {
+    this(worker, incarnation, asOf, files, Optional.empty());
+  }
+
+  /** The same report, naming the holder that has read the files, if the cluster's version can. */
+  public ReplicaReport relyingOn(Optional<WorkerId> reader, int clusterVersion) {
+    boolean named = clusterVersion >= SoftwareRelease.SAFE_REPAIR_VERSION;
+    return new ReplicaReport(worker, incarnation, asOf, files, reader.filter(_ -> named));
   }
 }

@@ -234,7 +234,10 @@ final class ReplicaTracker {
   }
 
   private int dropDamaged(Stream<ReplicaReport> reports) {
-    int dropped = reports.mapToInt(report -> drop(report, this::canDoWithoutDamaged)).sum();
+    int dropped =
+        reports
+            .mapToInt(each -> drop(each, (file, others) -> canDoWithout(each, file, others)))
+            .sum();
     if (dropped > 0) {
       emptyLostLayouts();
     }
@@ -243,11 +246,15 @@ final class ReplicaTracker {
 
   /**
    * A damaged replica of a table's file is kept unless another holder serves. An absent holder may
-   * never return, and a replica that was unreadable once may be readable later. A second layout can
-   * simply be built again.
+   * never return, and a replica that was unreadable once may be readable later. The holder that was
+   * read may have been given up itself, by another report, and then the rest may all be damaged. A
+   * second layout can simply be built again.
    */
-  private boolean canDoWithoutDamaged(FileId file, List<WorkerId> others) {
-    return others.stream().anyMatch(nodes.topology()::serves) || tables.isInSecondLayout(file);
+  private boolean canDoWithout(ReplicaReport damaged, FileId file, List<WorkerId> others) {
+    return others.stream()
+            .filter(other -> damaged.intactOn().map(other::equals).orElse(true))
+            .anyMatch(nodes.topology()::serves)
+        || tables.isInSecondLayout(file);
   }
 
   /** Empties the second layouts that have a file on no worker that serves or is waited for. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -95,33 +96,49 @@ final class ReplicaReporter implements AutoCloseable {
       List<AttemptDataTracker.FileReplica> replicas = unread.remove(file.id());
       if (replicas != null) {
         var _ =
-            isIntactElsewhere(file, replicas, attemptContext)
-                .thenAccept(intact -> offerDamaged(intact ? replicas : List.of(), attemptContext));
+            findIntactHolder(file, replicas, attemptContext)
+                .thenAccept(
+                    intactOn ->
+                        offerDamaged(
+                            intactOn.isPresent() ? replicas : List.of(), intactOn, attemptContext));
       }
     }
-    offerDamaged(unread.values().stream().flatMap(List::stream).toList(), attemptContext);
+    offerDamaged(
+        unread.values().stream().flatMap(List::stream).toList(), Optional.empty(), attemptContext);
   }
 
-  private static CompletableFuture<Boolean> isIntactElsewhere(
+  private static CompletableFuture<Optional<WorkerId>> findIntactHolder(
       DataFile file, List<AttemptDataTracker.FileReplica> damaged, AttemptContext attemptContext) {
-    CompletableFuture<Boolean> intact = CompletableFuture.completedFuture(false);
+    CompletableFuture<Optional<WorkerId>> intact =
+        CompletableFuture.completedFuture(Optional.empty());
     for (WorkerId holder : file.holders()) {
       if (attemptContext.topologyAtStart().serves(holder)
           && !damaged.contains(new AttemptDataTracker.FileReplica(file.id(), holder))) {
         intact =
             intact.thenCompose(
                 found ->
-                    found
-                        ? CompletableFuture.completedFuture(true)
-                        : attemptContext.execution().verify(file, holder));
+                    found.isPresent()
+                        ? CompletableFuture.completedFuture(found)
+                        : attemptContext
+                            .execution()
+                            .verify(file, holder)
+                            .thenApply(read -> Optional.of(holder).filter(_ -> read)));
       }
     }
     return intact;
   }
 
   private void offerDamaged(
-      List<AttemptDataTracker.FileReplica> replicas, AttemptContext attemptContext) {
-    offer(new Report(List.of(), byWorker(replicas.stream(), attemptContext)));
+      List<AttemptDataTracker.FileReplica> replicas,
+      Optional<WorkerId> intactOn,
+      AttemptContext attemptContext) {
+    int version = attemptContext.topologyAtStart().clusterVersion();
+    offer(
+        new Report(
+            List.of(),
+            byWorker(replicas.stream(), attemptContext).stream()
+                .map(report -> report.relyingOn(intactOn, version))
+                .toList()));
   }
 
   private void offer(Report report) {

@@ -4,6 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -52,7 +54,8 @@ public final class ChecksumScrubber {
     if (unread.isEmpty() && !startNextPage(topology)) {
       return settings.scrubPause();
     }
-    ReplicaChangeReport damaged = new ReplicaChangeReport(topology, asOf);
+    long listedAt = asOf;
+    List<ReplicaReport> damaged = new CopyOnWriteArrayList<>();
     List<CompletableFuture<Void>> answers = new ArrayList<>();
     long heaviest = 0;
     for (Map.Entry<WorkerId, Deque<DataFile>> entry : unread.entrySet()) {
@@ -70,7 +73,8 @@ public final class ChecksumScrubber {
         answers.add(
             verifier
                 .verify(holder, files)
-                .thenAccept(damage -> damaged.add(holder, damage.toReport())));
+                .thenAccept(
+                    damage -> damage.reports(holder, topology, listedAt).forEach(damaged::add)));
       }
     }
     unread.values().removeIf(Deque::isEmpty);
@@ -78,7 +82,9 @@ public final class ChecksumScrubber {
         .orTimeout(STEP_TIMEOUT_MINUTES, TimeUnit.MINUTES)
         .exceptionally(_ -> null)
         .join();
-    damaged.report(catalog, ReplicaCatalogCommand.DropDamagedReplicas::new);
+    if (!damaged.isEmpty()) {
+      catalog.call(new ReplicaCatalogCommand.DropDamagedReplicas(List.copyOf(damaged)));
+    }
     return Collections.max(
         List.of(SHORTEST_STEP, RepairSettings.timeFor(heaviest, settings.scrubBytesPerSecond())));
   }

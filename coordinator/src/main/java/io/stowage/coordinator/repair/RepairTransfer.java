@@ -32,7 +32,7 @@ final class RepairTransfer {
   private final long asOf;
   private final PendingFutures calls = new PendingFutures();
   private final List<FileId> made = new CopyOnWriteArrayList<>();
-  private final List<FileId> damaged = new CopyOnWriteArrayList<>();
+  private final List<ReplicaReport> damaged = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> ended;
   private final Duration startedAt;
   private Duration patienceFrom;
@@ -82,7 +82,7 @@ final class RepairTransfer {
         .add(verifier.verify(route.from(), wanted))
         .thenCompose(
             damage -> {
-              damaged.addAll(damage.toReport());
+              damage.reports(route.from(), topology, asOf).forEach(damaged::add);
               List<DataFile> rest =
                   wanted.stream().filter(file -> !damage.found().contains(file.id())).toList();
               return damage.found().isEmpty() || rest.isEmpty()
@@ -148,6 +148,6 @@ final class RepairTransfer {
 
   /** The copies that the source has found damaged. */
   Stream<ReplicaReport> damaged() {
-    return ReplicaChangeReport.of(route.from(), damaged, topology, asOf);
+    return damaged.stream();
   }
 }

@@ -1,15 +1,23 @@
 package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Has a worker read its replicas, and finds out which of the damaged ones can be replaced. A read
@@ -21,11 +29,24 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
   /**
    * The files that a worker could not read.
    *
-   * @param toReport those that are intact on another holder, and those of second layouts that have
-   *     no other, since a layout can be built again. A table's last replica is never among them: by
-   *     the time of the report a holder may have returned, and the catalog would rely on it unread.
+   * @param toReport those that are intact on another holder, each with that holder, and those of
+   *     second layouts that have no other, since a layout can be built again. A table's last
+   *     replica is never among them: by the time of the report a holder may have returned, and the
+   *     catalog would rely on it unread.
    */
-  record Damage(Set<FileId> found, List<FileId> toReport) {}
+  record Damage(Set<FileId> found, Map<FileId, Optional<WorkerId>> toReport) {
+    /** One report for each holder that has read some of the files. */
+    Stream<ReplicaReport> reports(WorkerId holder, ClusterTopology topology, long asOf) {
+      Map<Optional<WorkerId>, List<FileId>> byReader = new LinkedHashMap<>();
+      toReport.forEach(
+          (file, reader) -> byReader.computeIfAbsent(reader, _ -> new ArrayList<>()).add(file));
+      return byReader.entrySet().stream()
+          .flatMap(
+              own ->
+                  ReplicaChangeReport.of(holder, own.getValue(), topology, asOf)
+                      .map(report -> report.relyingOn(own.getKey(), topology.clusterVersion())));
+    }
+  }
 
   /** The files must list only holders that serve. */
   CompletableFuture<Damage> verify(WorkerId holder, List<DataFile> files) {
@@ -34,19 +55,17 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
             found -> {
               List<DataFile> damaged =
                   files.stream().filter(file -> found.contains(file.id())).toList();
-              Set<FileId> expendable = lastReplicasOfSecondLayouts(damaged);
-              CompletableFuture<List<DataFile>> kept =
-                  CompletableFuture.completedFuture(
-                      damaged.stream().filter(file -> !expendable.contains(file.id())).toList());
+              // The steps below run one after another.
+              Map<FileId, Optional<WorkerId>> expendable = new TreeMap<>();
+              lastReplicasOfSecondLayouts(damaged)
+                  .forEach(file -> expendable.put(file, Optional.empty()));
+              CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
               for (WorkerId other : otherHolders(damaged, holder)) {
-                kept = kept.thenCompose(rest -> notIntactOn(other, rest));
+                asked = asked.thenCompose(_ -> addIntactOn(other, damaged, expendable));
               }
-              return kept.thenCompose(
-                      rest ->
-                          stillUnreadableOn(
-                              holder,
-                              damaged.stream().filter(file -> !rest.contains(file)).toList()))
-                  .thenApply(toReport -> new Damage(found, toReport));
+              return asked
+                  .thenCompose(_ -> keepStillUnreadableOn(holder, damaged, expendable))
+                  .thenApply(_ -> new Damage(found, expendable));
             });
   }
 
@@ -60,11 +79,10 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
   }
 
   /** Disks that stall together would otherwise each be given up in favour of the others. */
-  private CompletableFuture<List<FileId>> stillUnreadableOn(WorkerId holder, List<DataFile> files) {
-    return files.isEmpty()
-        ? CompletableFuture.completedFuture(List.of())
-        : unreadableOn(holder, files)
-            .thenApply(bad -> files.stream().map(DataFile::id).filter(bad::contains).toList());
+  private CompletableFuture<Void> keepStillUnreadableOn(
+      WorkerId holder, List<DataFile> files, Map<FileId, Optional<WorkerId>> expendable) {
+    List<DataFile> again = files.stream().filter(it -> expendable.containsKey(it.id())).toList();
+    return unreadableOn(holder, again).thenAccept(expendable.keySet()::retainAll);
   }
 
   private static List<WorkerId> otherHolders(List<DataFile> files, WorkerId holder) {
@@ -75,21 +93,26 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
         .toList();
   }
 
-  private CompletableFuture<List<DataFile>> notIntactOn(WorkerId worker, List<DataFile> files) {
-    List<DataFile> held = files.stream().filter(file -> file.holders().contains(worker)).toList();
-    if (held.isEmpty()) {
-      return CompletableFuture.completedFuture(files);
-    }
+  /** Has a worker read those of the files that it holds, and that nobody has read yet. */
+  private CompletableFuture<Void> addIntactOn(
+      WorkerId worker, List<DataFile> files, Map<FileId, Optional<WorkerId>> expendable) {
+    List<DataFile> held =
+        files.stream()
+            .filter(file -> file.holders().contains(worker) && !expendable.containsKey(file.id()))
+            .toList();
     return unreadableOn(worker, held)
-        .thenApply(
+        .thenAccept(
             bad ->
-                files.stream()
-                    .filter(file -> !file.holders().contains(worker) || bad.contains(file.id()))
-                    .toList())
-        .exceptionally(_ -> files);
+                held.stream()
+                    .filter(file -> !bad.contains(file.id()))
+                    .forEach(file -> expendable.put(file.id(), Optional.of(worker))))
+        .exceptionally(_ -> null);
   }
 
   private CompletableFuture<Set<FileId>> unreadableOn(WorkerId worker, List<DataFile> files) {
+    if (files.isEmpty()) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
     return workers
         .link(worker)
         .verify(files.stream().map(file -> file.heldBy(List.of())).toList())

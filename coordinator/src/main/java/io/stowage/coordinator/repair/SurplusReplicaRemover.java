@@ -130,8 +130,7 @@ final class SurplusReplicaRemover {
         } else {
           ReplicaVerifier.Damage damage = answer.getValue().join();
           bad.addAll(damage.found());
-          ReplicaChangeReport.of(keeper, damage.toReport(), topology, verification.asOf())
-              .forEach(damaged::add);
+          damage.reports(keeper, topology, verification.asOf()).forEach(damaged::add);
         }
       }
       for (ReplicaRepairList.FileRepair repair : verification.repairs()) {

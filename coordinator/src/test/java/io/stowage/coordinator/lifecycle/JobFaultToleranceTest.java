@@ -165,6 +165,39 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     assertThat(cluster.manifest("t").files().getFirst().holders()).containsAll(file.holders());
   }
 
+  /** Another job has given that copy up, but it stays on its disk while this one runs. */
+  @Test
+  void noCopyIsGivenUpForOneThatHasBeenGivenUpItself() {
+    makeT("REPLICATED");
+    DataFile file = cluster.manifest("t").files().getFirst();
+    WorkerId intact = file.holders().getFirst();
+    List<WorkerId> others = file.holders().subList(1, file.holders().size());
+    others.forEach(holder -> cluster.engine().link(holder).store().delete(file.id()));
+    long incarnation = cluster.catalog().topology().worker(intact).orElseThrow().incarnation();
+    var earlier = new ReplicaReport(intact, incarnation, incarnation, List.of(file.id()));
+    AtomicBoolean reported = new AtomicBoolean();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (!(request instanceof ReplicaCatalogCommand.DropDamagedReplicas)) {
+            return call.get();
+          }
+          cluster.catalog().call(new ReplicaCatalogCommand.DropDamagedReplicas(List.of(earlier)));
+          Object answer = call.get();
+          reported.set(true);
+          return answer;
+        };
+    InMemoryTestCluster.eventually(
+        () -> {
+          try {
+            client.run("SELECT count(DISTINCT k) FROM t");
+          } catch (StowageException _) {
+            // It began after the only intact copy was given up.
+          }
+          return reported.get();
+        });
+    assertThat(cluster.manifest("t").files().getFirst().holders()).isEqualTo(others);
+  }
+
   /** Reports reach the catalog in order, so once one about table u has, so have earlier ones. */
   private void awaitEarlierReportsOfDamage() {
     DataFile later = cluster.manifest("u").files().getFirst();

@@ -17,6 +17,8 @@ import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -152,6 +154,24 @@ class RepairAroundFaultsTest {
     }
     assertThat(catalog.topology().serves(w(1))).isTrue();
     assertThat(holders()).containsExactlyInAnyOrder(w(0), w(1));
+  }
+
+  /** A replica that has been given up stays on its disk for a while, and can still be read. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noReplicaIsGivenUpForOneThatHasBeenGivenUpItself(boolean byScrubber) {
+    write(w(0), w(1), w(2), w(3));
+    damaged.addAll(List.of(w(0), w(2), w(3)));
+    long incarnation = catalog.topology().worker(w(1)).orElseThrow().incarnation();
+    var other = new ReplicaReport(w(1), incarnation, incarnation, List.of(file().id()));
+    whileVerifying =
+        () -> catalog.call(new ReplicaCatalogCommand.DropDamagedReplicas(List.of(other)));
+    if (byScrubber) {
+      scrub();
+    } else {
+      rounds(1);
+    }
+    assertThat(holders()).containsExactly(w(0), w(2), w(3));
   }
 
   @Test

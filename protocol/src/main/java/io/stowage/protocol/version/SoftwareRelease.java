@@ -64,7 +64,8 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   public static final int COMMIT_CONFLICTS_VERSION = 5;
 
   /**
-   * The cluster version from which repair avoids failed routes, and moves files with their vectors.
+   * The cluster version from which repair avoids failed routes, moves files with their vectors, and
+   * names the holder for which a damaged replica is given up.
    */
   public static final int SAFE_REPAIR_VERSION = 5;
 

@@ -43,10 +43,12 @@ Three of the 900 seeds failed, for a reason that has nothing to do with layouts:
 | A layout counts as complete after an INSERT | The fuzzer, seed 1 |
 | A stored join is read after its partner has changed | `scripts/fuzz-stored-joins`, seed 5 |
 | A build forgets an INSERT that raced it | The simulation, seed 7 |
-| Begin does not verify the version of a layout that the plan reads | The simulation, within seeds 0 to 99 |
+| Begin does not verify the version of a layout that the plan reads | `StaleLayoutSimulationTest`, in each of its five seeds |
 
 The last needs a layout to change between a reader's planning and its Begin, and random faults missed it in 278 seeds. Holding such a Begin back for four seconds was not enough either: a layout
 changed meanwhile only 3 times in 100 seeds, and the bug was missed again. So `DelayedBeginInjector` now also has a client refresh the layouts of the plan that it holds.
+That caught it in 100 seeds until other changes gave the seeds another course. Raising them to 400 was judged less strict. `StaleLayoutSimulationTest` now makes the race happen in every seed,
+fails if it did not, and leaves the verdict to the same observer. The seeds of `scripts/simulate` are unchanged.
 
 ## Stored joins
 `scripts/fuzz-stored-joins` adds [stored joins](stored-joins.md) to the fuzzer's scenario, and leaves some of them stale. Its queries have the stored join, or one that is nearly the same. It passed

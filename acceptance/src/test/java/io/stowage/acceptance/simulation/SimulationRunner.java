@@ -14,8 +14,14 @@ public final class SimulationRunner {
       load("SimulationScenario");
   private static final BiFunction<Long, Boolean, SimulationResult> MAINTENANCE =
       load("MaintenanceScenario");
+  private static final BiFunction<Long, Boolean, SimulationResult> STALE_LAYOUT =
+      load("StaleLayoutScenario");
 
   private SimulationRunner() {}
+
+  static synchronized SimulationResult runStaleLayout(long seed) {
+    return STALE_LAYOUT.apply(seed, false);
+  }
 
   static synchronized SimulationResult runMaintenance(long seed) {
     return MAINTENANCE.apply(seed, false);

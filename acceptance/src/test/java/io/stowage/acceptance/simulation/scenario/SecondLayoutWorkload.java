@@ -50,6 +50,11 @@ final class SecondLayoutWorkload {
   private static final Set<SqlState> LOST_RACES =
       EnumSet.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_OBJECT, SqlState.DUPLICATE_OBJECT);
 
+  /** A layout that lacks too large a share of the rows is not read. */
+  private static final int BATCHES_IN_LAYOUTS = 8;
+
+  private static final int LAGGING_READS = 18;
+
   private final SimulationEventLoop simulation;
   private final SimulatedCatalogGroup catalog;
   private final SimulationWorkload workload;
@@ -95,6 +100,22 @@ final class SecondLayoutWorkload {
         client.write(
             "ALTER TABLE %s REFRESH LAYOUT %s".formatted(read.table(), layout), LOST_RACES);
       }
+    }
+  }
+
+  /** Leaves the queries only second layouts to use, and sends each just after an INSERT. */
+  void readWhileLagging(SimulatedSqlClient client) throws InterruptedException {
+    alter(client, "entries", "SET UNPARTITIONED PARTITIONS 3");
+    alter(client, "weights", "SET PARTITIONED BY HASH (k) SORTED BY (k)");
+    for (int i = 0; i < BATCHES_IN_LAYOUTS; i++) {
+      workload.insert(client);
+    }
+    for (var layout : LAYOUTS.entrySet()) {
+      alter(client, "entries", "ADD LAYOUT %s %s".formatted(layout.getKey(), layout.getValue()));
+    }
+    for (int i = 0; i < LAGGING_READS; i++) {
+      workload.insert(client);
+      workload.query(client, QUERIES.get(i % QUERIES.size()).formatted("entries"));
     }
   }
 

@@ -1,0 +1,54 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import io.stowage.acceptance.simulation.SimulationResult;
+import io.stowage.acceptance.simulation.machine.SimulatedProcess;
+import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.optimizer.PlannerMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+
+/**
+ * Runs one seed in which a second layout is refreshed between a query's planning and its Begin,
+ * again and again. Among random faults, that happens only once in some hundred seeds.
+ */
+public final class StaleLayoutScenario implements BiFunction<Long, Boolean, SimulationResult> {
+  @Override
+  public SimulationResult apply(Long seed, Boolean verbose) {
+    return SimulationScenario.resultOf(seed, verbose, StaleLayoutScenario::run);
+  }
+
+  private static void run(SimulationEventLoop simulation) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation);
+    SimulationInvariantChecker checker = new SimulationInvariantChecker(simulation, cluster);
+    SimulationWorkload workload = new SimulationWorkload(simulation);
+    var layouts = new SecondLayoutWorkload(simulation, cluster.catalog, workload);
+    var client = new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.AWARE);
+    var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
+    cluster.coordinators.forEach(cluster::startCoordinator);
+    cluster.hosts.forEach(cluster::startWorker);
+
+    List<Future<?>> tasks = new ArrayList<>();
+    cluster
+        .catalog
+        .delayedBegins()
+        .enable(
+            plan ->
+                tasks.add(
+                    SimulationScenario.start(
+                        process, () -> layouts.refreshLayoutsOf(plan, client))));
+    tasks.add(
+        SimulationScenario.start(
+            process,
+            () -> {
+              workload.prepare(client);
+              layouts.readWhileLagging(client);
+            }));
+    SimulationScenario.finish(simulation, tasks);
+    simulation.endFaults();
+    SimulationScenario.heal(simulation, checker);
+  }
+}

@@ -26,3 +26,4 @@ It covers stored files, limits, and the fixes for the order of exports and for c
 **Changed tests.** `scripts/large-catalog`, `LargeManifestTest`, the tests of lookups and `SystemTableReadLimiterTest` are at least as strict as before. `noCopyIsGivenUpByAJobThatCouldReadNone` checks the same, but reports now wait for a read,
 so its way of waiting for them is no longer certain to see a wrong one. This review changed two itself: `TableExcerptTest` compares hints of garbage after each step in any order, since the catalog sorts them,
 and `limits-cursors-keep-their-tables` gives its cursors long results.
+Both weaknesses have since been mended: the test first waits until each holder has verified the file, and the script shows that a small table allows over twice as many such cursors.

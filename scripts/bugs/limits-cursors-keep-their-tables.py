@@ -9,6 +9,13 @@ from _overload import dead
 from harness import cluster, expect, main
 
 
+def declare_until_refused(session, table):
+    for i in range(60):
+        if error := session.outcome(f"DECLARE c{i} CURSOR WITH HOLD FOR SELECT k, repeat('x', 1000) || g FROM {table}, generate_series(1, 2000) g (g)"):
+            break
+    return i, error
+
+
 def reproduce():
     with cluster(workers=2, coordinator_memory='500m') as c:
         nodes = c.nodes('coordinator')
@@ -17,10 +24,11 @@ def reproduce():
         mal.run(f"CREATE TABLE t (k int, u text DEFAULT '{text}')", "INSERT INTO t VALUES (1, '')")
         errors = [error for i in range(60) if (error := mal.outcome(f'DECLARE short{i} CURSOR WITH HOLD FOR SELECT k FROM t'))]
         expect('cursors with one row keep no table, and are all accepted', not errors, errors[:1])
-        for i in range(60):
-            if error := mal.outcome(f"DECLARE c{i} CURSOR WITH HOLD FOR SELECT k, repeat('x', 1000) || g FROM t, generate_series(1, 2000) g (g)"):
-                break
+        i, error = declare_until_refused(mal, 't')
         expect('some cursors are accepted, and then one is refused', i > 0 and str(error).startswith('53000'), f'cursor {i}: {error}')
+        mal.run('CLOSE ALL', 'CREATE TABLE small (k int)', 'INSERT INTO small VALUES (1)')
+        more, error = declare_until_refused(mal, 'small')
+        expect('it was refused for its table, and not for its rows', more > 2 * i, f'{i} cursors, and {more} over a small table')
         expect('the coordinator outlives them', not dead(nodes), 'it died')
 
 

@@ -181,7 +181,9 @@ final class PlanRunnerFixture implements AutoCloseable {
     Map<FileId, DataFile> latest =
         copied.stream().collect(Collectors.toMap(DataFile::id, file -> file));
     List<DataFile> files =
-        contents.files().stream().map(file -> latest.getOrDefault(file.id(), file)).toList();
+        contents.files().stream()
+            .map(file -> file.heldBy(latest.getOrDefault(file.id(), file).holders()))
+            .toList();
     long rows = files.stream().mapToLong(DataFile::rows).sum();
     TableStatistics statistics =
         new TableStatistics(

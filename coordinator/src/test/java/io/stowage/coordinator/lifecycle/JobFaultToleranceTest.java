@@ -144,7 +144,7 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     file.holders().forEach(holder -> cluster.engine().link(holder).store().delete(file.id()));
     assertThat(client.error("SELECT count(DISTINCT k) FROM t")).contains("file");
 
-    awaitEarlierReportsOfDamage();
+    awaitEarlierReportsOfDamage(file);
     assertThat(cluster.manifest("t").files().getFirst().holders()).containsAll(file.holders());
   }
 
@@ -161,7 +161,7 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     assertThat(client.error("SELECT count(DISTINCT k) FROM t")).matches("(53000|XX001) .*");
 
     cluster.engine().restart(dead);
-    awaitEarlierReportsOfDamage();
+    awaitEarlierReportsOfDamage(file);
     assertThat(cluster.manifest("t").files().getFirst().holders()).containsAll(file.holders());
   }
 
@@ -198,8 +198,14 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     assertThat(cluster.manifest("t").files().getFirst().holders()).isEqualTo(others);
   }
 
-  /** Reports reach the catalog in order, so once one about table u has, so have earlier ones. */
-  private void awaitEarlierReportsOfDamage() {
+  /**
+   * A report waits while the file's holders verify it, one after another. Each verifies in order,
+   * and reports reach the catalog in order, so once one about table u has, so have earlier ones.
+   */
+  private void awaitEarlierReportsOfDamage(DataFile file) {
+    for (int round = 0; round < file.holders().size(); round++) {
+      file.holders().forEach(holder -> cluster.engine().link(holder).verify(List.of(file)).join());
+    }
     DataFile later = cluster.manifest("u").files().getFirst();
     later.holders().stream()
         .skip(1)

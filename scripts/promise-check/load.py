@@ -6,6 +6,7 @@ from borrowed import S3
 from client import PASSWORD, Client
 from layouts import Deletes, Foreign, Pages, Reuse
 from meaning import Names, Values
+from service import Hostile, Placement, Stops, export_swap
 from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
 
 
@@ -14,10 +15,12 @@ class Workloads:
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet')]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
-                           Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet')]
+                           Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
         self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))
+        self.exports = 'exports' in (only or [])
+        only = only + ['swap'] if self.exports else only
         self.bucket = S3() if any(each.name.startswith('s3-') for each in self.all) else None
         only = only + ['ledger'] if self.sessions or self.churns or self.imports else only
         self.active = [each for each in self.all if not only or each.name in only]
@@ -61,6 +64,8 @@ class Workloads:
             self._repeat(Client(self.shared, f'churner {n}'), churn, 1)
         for n in range(2 * self.imports):
             self._repeat(Client(self.shared, f'importer {n}'), lambda client: import_batch(client, self.lake), 1)
+        if self.exports:
+            self._repeat(Client(self.shared, 'exporter'), lambda client: export_swap(client, self.lake), 3)
         if self.sessions:
             for n in range(4):
                 self._repeat(Client(self.shared, f'sessions writer {n}'), self.sessions.write_one, .4)
@@ -90,6 +95,11 @@ class Workloads:
             client = Client(self.shared, 'file counter')
             sql = "SELECT files, partitions FROM system.tables WHERE name = 'ra' AND files <= 10 * partitions"
             self.shared.history.add('merged', in_time='code' not in client.insist(lambda: {} if client.other(sql).get('rows') else {'code': ''}, 60))
+
+    def await_no_temporary_tables(self):
+        client = Client(self.shared, 'temporary table counter', 'admin')
+        sql = "SELECT name FROM system.tables WHERE name LIKE 'pg_temp%'"
+        self.shared.history.add('temporary tables', gone='code' not in client.insist(lambda: {} if client.other(sql).get('tags') == ['SELECT 0'] else {'code': ''}, 60))
 
     def read_restored(self):
         """Every file of every table must be there, and the ledger must be as it was when the backup was taken."""

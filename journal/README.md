@@ -522,6 +522,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`test-slow-network-near-its-limit`](bugs/test-slow-network-near-its-limit.md). `SlowNetworkTest` twice came near its limit.
 
 ## Open problems
+[An audit](weaker-promises.md) says which of these break a promise.
 
 ### First
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
@@ -581,7 +582,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - Lists of tables and partitions end at 1,000, and no list has a search. The night's page downloads a row for each job. It worked with 16,000, but twelve hours of jobs may exceed what one query can keep.
 - The API has no COPY, and cannot revoke one token.
 - The systemd unit was only checked by `systemd-analyze verify`, and never run. The metrics were never read by a real Prometheus, and have no histograms. Workers' logs carry no job ids.
-- The API has not been through the fault tests, and the console was tested only in Chromium.
+- The console was tested only in Chromium.
 
 ### SQL
 - Five of the fuzzer's 509,170 queries ran for over 120 s. [In those that were examined](sql-fuzzing.md#the-timeouts), PostgreSQL reorders outer joins, which we now do too,
@@ -594,12 +595,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Clients
 - Each query of `pg_catalog` about relations lists all tables, [which takes over a second for 10,000](pg-catalog.md#speed) on a busy machine. psql's `\d t` makes several.
 - Binary COPY, scrollable cursors and parameters of the types INTERVAL and TIME are refused. `pg_stat_activity` knows one coordinator's sessions. [The rest](../docs/clients.md#what-does-not-work).
-- One version of each client is tested. Cursors have not been through the fault tests.
+- One version of each client is tested.
 
 ### Transactions and views
 - Two transactions that update different rows of one table conflict, and so do one that deletes and a concurrent INSERT. A long transaction can lose every race.
 - An idle transaction keeps its tables' old files for as long as its session lives. REPEATABLE READ and SERIALIZABLE are refused.
-- ROLLBACK TO cannot undo a write. `system.jobs` does not say which transaction a job belonged to, or that it was rolled back.
+- ROLLBACK TO cannot undo a write. `system.jobs` does not say which transaction a job belonged to.
 - Another session's temporary views do not prevent a DROP. `advise` does not resolve views or search paths.
 - The cost of a transaction was not measured. dbt itself was not run.
 

@@ -68,6 +68,40 @@ class SessionStatementsTest {
   }
 
   @Test
+  void aSubpartitionIsNamedByAnyValueThatEqualsIt() {
+    for (String type : List.of("char(3)", "bpchar")) {
+      run("CREATE OR REPLACE TABLE t (\"C\" %s, n int) SUBPARTITIONED BY (\"C\")".formatted(type));
+      run("INSERT INTO t VALUES ('DE', 1), ('DE ', 2), ('FR ', 3), ('NL', 4), (NULL, 5)");
+      run("ALTER TABLE t DROP SUBPARTITION ('DE')");
+      run("ALTER TABLE t REPLACE SUBPARTITION ('FR') AS SELECT 'FR', 6");
+      assertThat(outcome("SELECT n FROM t ORDER BY 1")).isEqualTo("4, 5, 6");
+      run("ALTER TABLE t DROP SUBPARTITION (NULL)");
+      assertThat(outcome("SELECT n FROM t ORDER BY 1")).isEqualTo("4, 6");
+    }
+    run("CREATE OR REPLACE TABLE t (j text) SUBPARTITIONED BY (j::jsonb -> 0)");
+    run("INSERT INTO t VALUES ('[[1,2]]'), ('[[1.0,2]]'), ('[3]'), ('[]')");
+    run("ALTER TABLE t DROP SUBPARTITION ('[1,2]')");
+    assertThat(outcome("SELECT j FROM t ORDER BY 1")).isEqualTo("[3], []");
+    run("CREATE OR REPLACE TABLE t (v varchar(3)) SUBPARTITIONED BY (v)");
+    run("INSERT INTO t VALUES ('DE'), ('DE ')");
+    run("ALTER TABLE t DROP SUBPARTITION ('DE')");
+    assertThat(outcome("SELECT length(v) FROM t")).isEqualTo("3");
+  }
+
+  @Test
+  void aValueIsNotRoundedToAnotherSubpartition() {
+    run("CREATE TABLE t (n numeric(4,1), day date) SUBPARTITIONED BY (n)");
+    run("INSERT INTO t VALUES (1.5, '2024-01-01'), (2, '2024-01-02'), (3, '2024-01-03')");
+    assertThat(outcome("ALTER TABLE t DROP SUBPARTITION (1.52)")).isEqualTo("22023");
+    run("ALTER TABLE t DROP SUBPARTITION (2.00)");
+    run("ALTER TABLE t SET UNPARTITIONED SUBPARTITIONED BY (day)");
+    assertThat(outcome("ALTER TABLE t DROP SUBPARTITION (TIMESTAMP '2024-01-01 10:00')"))
+        .isEqualTo("22023");
+    run("ALTER TABLE t DROP SUBPARTITION (TIMESTAMP '2024-01-03 00:00')");
+    assertThat(outcome("SELECT n FROM t")).isEqualTo("1.5");
+  }
+
+  @Test
   void aNumericParameterIsNotRounded() {
     run("PREPARE positive(numeric) AS SELECT $1 > 0");
     assertThat(outcome("EXECUTE positive('1e-30')")).isEqualTo("t");

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.sql.bind.NamedSubpartition;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
@@ -7,7 +8,6 @@ import io.stowage.coordinator.admission.JobMemoryEstimator;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.table.DataFile;
@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 
 /**
  * Plans ALTER TABLE ... DROP SUBPARTITION and REPLACE SUBPARTITION. One commit drops the files that
@@ -39,8 +38,8 @@ record ReplaceSubpartitionPlanner(
                     new StowageException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "table \"%s\" has no subpartitions; use DELETE".formatted(table.name())));
-    Literal value =
-        new Literal(statement.value().as(subpartitioning.type()), subpartitioning.type());
+    NamedSubpartition named =
+        NamedSubpartition.of(statement.value(), subpartitioning, table.fields(), snapshot.cluster());
     insert.ifPresent(_ -> snapshot.requireTwoMachines(table.name()));
     List<TableVersionAssumption> assumptions = new ArrayList<>();
     insert.ifPresent(plan -> assumptions.addAll(plan.checked().assumptions()));
@@ -53,15 +52,14 @@ record ReplaceSubpartitionPlanner(
                 plan ->
                     new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()))
             .orElse(0L),
-        context -> run(value, insert, context));
+        context -> run(named, insert, context));
   }
 
   private AttemptResult run(
-      Literal value, Optional<PlanWithReplanSettings> insert, AttemptContext context)
+      NamedSubpartition named, Optional<PlanWithReplanSettings> insert, AttemptContext context)
       throws InterruptedException {
     TableManifest target = context.input(statement.table());
     Table table = target.table();
-    Predicate<DataFile> hasValue = file -> file.subpartition().equals(Optional.of(value.value()));
     TableChange.TableContents written =
         insert.isPresent()
                 && context.run(insert.get()).output()
@@ -69,13 +67,13 @@ record ReplaceSubpartitionPlanner(
                 && !files.files().isEmpty()
             ? files
             : TableChange.TableContents.empty(table.fields(), table.layout());
-    if (!written.files().stream().allMatch(hasValue)) {
+    if (!written.files().stream().allMatch(named::has)) {
       throw new StowageException(
           SqlState.CHECK_VIOLATION,
           "some of the new rows do not belong to subpartition %s of table \"%s\"; filter the query"
-              .formatted(PlanPrinter.bare().expr(value), table.name()));
+              .formatted(PlanPrinter.bare().expr(named.value()), table.name()));
     }
-    List<DataFile> dropped = target.files().stream().filter(hasValue).toList();
+    List<DataFile> dropped = target.files().stream().filter(named::has).toList();
     if (dropped.isEmpty() && written.files().isEmpty()) {
       return AttemptResult.NOTHING;
     }

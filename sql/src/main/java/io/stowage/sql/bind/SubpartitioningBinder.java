@@ -1,5 +1,11 @@
 package io.stowage.sql.bind;
 
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.sql.analyzer.AnalyzedQuery;
+import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.statement.StatementParser;
+import io.stowage.sql.typing.TypeDetail;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -9,7 +15,6 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
@@ -51,7 +56,10 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
         throw invalid(token, "must depend on nothing but the row");
       }
     }
-    LogicalPlan root = query(tokens, written.getLast()).root();
+    LogicalPlan root =
+        new StatementBinder(tables(), cluster, Instant.EPOCH)
+            .bind(new SqlStatement.Select("", query(written)))
+            .root();
     List<Column> results = ((ResultSink) root.operator()).columns();
     Expr expression = results.getFirst();
     LogicalPlan input = root.inputs().getFirst();
@@ -82,25 +90,48 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
             tokens, positions.stream().map(field -> fields.get(field).name()).toList()));
   }
 
-  private LogicalQuery query(List<SqlToken> expression, SqlToken end) {
-    List<SqlToken> tokens = new ArrayList<>(expression);
-    tokens.addFirst(expression.getFirst().synthetic(SqlToken.Kind.WORD, "select"));
+  /** What SQL's type of a stored expression says beyond the type of its values. */
+  TypeDetail detailOf(Subpartitioning stored) {
+    String text = "SELECT " + stored.sql(field -> SqlIdentifiers.quote(fields.get(field).name()));
+    try {
+      List<SqlToken> tokens =
+          ((SqlStatement.Select) StatementParser.parseOne(text)).query().tokens();
+      return AnalyzedQuery.of(
+              query(tokens.subList(1, tokens.size())).syntax(),
+              new BindingEnvironment(tables(), List.of(), Instant.EPOCH, BuiltInUsers.ADMIN),
+              List.of())
+          .fields()
+          .getFirst()
+          .detail();
+    } catch (StowageException e) {
+      // Only an older release accepted this expression, and that knew no such details.
+      return TypeDetail.Simple.NONE;
+    }
+  }
+
+  private static LazilyParsedQuery query(List<SqlToken> written) {
+    SqlToken end = written.getLast();
+    List<SqlToken> tokens = new ArrayList<>(written.subList(0, written.size() - 1));
+    tokens.addFirst(written.getFirst().synthetic(SqlToken.Kind.WORD, "select"));
     tokens.addAll(
         List.of(
             end.synthetic(SqlToken.Kind.WORD, "from"),
             end.synthetic(SqlToken.Kind.WORD, TABLE).under(NameResolution.PUBLIC),
             end));
-    Table table =
-        new Table(
-            TABLE,
-            fields,
-            new Layout(new TablePartitioning.Unpartitioned(1), List.of()),
-            0,
-            0,
-            List.of(),
-            TableStatistics.empty(fields.size()));
-    return new StatementBinder(TableLookup.of(List.of(table)), cluster, Instant.EPOCH)
-        .bind(new SqlStatement.Select("", new LazilyParsedQuery(tokens)));
+    return new LazilyParsedQuery(tokens);
+  }
+
+  private TableLookup tables() {
+    return TableLookup.of(
+        List.of(
+            new Table(
+                TABLE,
+                fields,
+                new Layout(new TablePartitioning.Unpartitioned(1), List.of()),
+                0,
+                0,
+                List.of(),
+                TableStatistics.empty(fields.size()))));
   }
 
   private static Expr valueOf(Column column, Project project) {

@@ -1,5 +1,7 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
@@ -47,11 +49,25 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
    * As the value of a key. Unless it has a type of its own, its spelling is read as the key's type.
    */
   public Value as(DataType type) {
-    return token.locateErrors(
-        () ->
-            valueOf(
-                casts.isEmpty() ? BoundExpression.Untyped.of(text) : term(),
-                new Field("the key", type)));
+    return token.locateErrors(() -> valueOf(keyTerm(), new Field("the key", type)));
+  }
+
+  /** As {@link #as}, but fails where the key's type would round it to another value. */
+  public Value exactlyAs(DataType type) {
+    Value value = as(type);
+    BoundExpression key = BoundExpression.of(new Literal(value, type));
+    if (!type.equals(DataType.TEXT)
+        && token.locateErrors(() -> ScalarFunctionResolver.holds("<>", key, keyTerm()))) {
+      throw token.error(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "no value of type %s equals %s; write it as the table has it"
+              .formatted(type, text.orElseThrow()));
+    }
+    return value;
+  }
+
+  private BoundExpression keyTerm() {
+    return casts.isEmpty() ? BoundExpression.Untyped.of(text) : term();
   }
 
   /** The field with this as its DEFAULT. */

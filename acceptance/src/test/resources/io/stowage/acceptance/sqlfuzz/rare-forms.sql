@@ -36,3 +36,5 @@ DELETE FROM none.t;
 UPDATE none.t SET k = 1;
 DROP TABLE public.none;
 SELECT to_timestamp(0.0000005), to_timestamp(1.0000025), to_timestamp(1700000000.1234565), to_timestamp(1700000000.123456::float8), to_timestamp(-1), to_timestamp('1.5'), to_timestamp(k + 0.0000005) FROM crates ORDER BY k;
+SELECT DATE '2024-01-01' = ANY (ARRAY[TIMESTAMP '2024-01-02', '2024-01-01 10:00']) AS a, 1 = ANY (ARRAY[1.5, '1.0']) AS b;
+SELECT 0.1::float8 = ANY (ARRAY[0.5::real, 0.1]) AS a, 16777217 = ANY (ARRAY[1::real, 16777217]) AS b;

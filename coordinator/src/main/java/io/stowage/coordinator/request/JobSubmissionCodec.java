@@ -50,6 +50,9 @@ public final class JobSubmissionCodec {
   /** Followed by an unqualified name, whose schema is the setting's value. */
   private static final String SCHEMA_OF = "schema of ";
 
+  /** The type of a CHAR parameter, spelled so that an older coordinator still reads it as TEXT. */
+  private static final String PADDED_TEXT = "TEXT,+0,0";
+
   private JobSubmissionCodec() {}
 
   public static JobSubmission of(StatementRequest request, CoordinatorId coordinator) {
@@ -271,6 +274,7 @@ public final class JobSubmissionCodec {
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) ->
           text.map(value -> "=" + value).orElse("");
+      case ParameterValue.Padded(String text) -> PADDED_TEXT + "=" + text;
       case ParameterValue.TypedArray(PgType type, String text) -> type + "=" + text;
       case ParameterValue.Typed(Literal(Value value, DataType type)) ->
           "%s,%d,%d%s"
@@ -287,6 +291,9 @@ public final class JobSubmissionCodec {
     Optional<String> text = valueOf(encoded);
     if (declared.isEmpty()) {
       return new ParameterValue.Untyped(text);
+    }
+    if (declared.equals(PADDED_TEXT)) {
+      return new ParameterValue.Padded(text.orElseThrow());
     }
     if (declared.endsWith("[]")) {
       return new ParameterValue.TypedArray(

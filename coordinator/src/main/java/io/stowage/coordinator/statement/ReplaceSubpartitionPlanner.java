@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.sql.bind.NamedSubpartition;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
@@ -14,6 +13,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.sql.bind.NamedSubpartition;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,8 @@ record ReplaceSubpartitionPlanner(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "table \"%s\" has no subpartitions; use DELETE".formatted(table.name())));
     NamedSubpartition named =
-        NamedSubpartition.of(statement.value(), subpartitioning, table.fields(), snapshot.cluster());
+        NamedSubpartition.of(
+            statement.value(), subpartitioning, table.fields(), snapshot.cluster());
     insert.ifPresent(_ -> snapshot.requireTwoMachines(table.name()));
     List<TableVersionAssumption> assumptions = new ArrayList<>();
     insert.ifPresent(plan -> assumptions.addAll(plan.checked().assumptions()));

@@ -223,12 +223,12 @@ class PgCatalogTest extends InMemoryClusterTestBase {
         new StatementRequest(
             JobSettings.defaultsFor(UserIdentity.ADMIN),
             StatementParser.parseOne(sql),
-            List.of(array),
+            List.of(array, new ParameterValue.Padded("a= ")),
             Duration.ZERO);
     assertThat(
             JobSubmissionCodec.requestOf(
                     JobSubmissionCodec.of(request, cluster.first().view.self()))
                 .parameters())
-        .containsExactly(array);
+        .containsExactly(array, new ParameterValue.Padded("a= "));
   }
 }

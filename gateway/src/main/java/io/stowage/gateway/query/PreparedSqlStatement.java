@@ -250,6 +250,9 @@ final class PreparedSqlStatement {
       return new ParameterValue.Typed(
           new Literal(ValueTextFormat.parseExactly(fitting, text.get()), fitting));
     }
+    if (declared.get().base() == PgBaseType.BPCHAR) {
+      return new ParameterValue.Padded(text.get());
+    }
     DataType type = declared.get().dataType();
     return new ParameterValue.Typed(new Literal(ValueTextFormat.parse(type, text.get()), type));
   }

@@ -14,6 +14,7 @@ import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -134,12 +135,19 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
     List<BoundExpression> operands = new ArrayList<>();
     for (int i = 0; i < choice.when().size(); i++) {
       BoundExpression when = bind(choice.when().get(i));
-      operands.add(
-          subject.map(value -> ScalarFunctionResolver.call("=", value, when)).orElse(when));
+      operands.add(subject.map(value -> matches(value, when)).orElse(when));
       operands.add(bind(choice.then().get(i)));
     }
     operands.add(choice.otherwise().map(this::bind).orElse(BoundExpression.Untyped.NULL));
     return ScalarFunctionResolver.apply("case", operands);
+  }
+
+  /** A quoted string after CASE is a TEXT, also against a CHAR(n). */
+  private static BoundExpression matches(BoundExpression subject, BoundExpression when) {
+    boolean isText =
+        subject instanceof BoundExpression.Untyped && when.detail() instanceof TypeDetail.Padded;
+    return ScalarFunctionResolver.call(
+        "=", isText ? BoundExpression.of(subject.value()) : subject, when);
   }
 
   private BoundExpression between(ExpressionSyntax.Between between) {

@@ -9,6 +9,7 @@ import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -22,6 +23,7 @@ import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -246,17 +248,28 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
     }
     Predicate<JoinSide> isWidest =
         side ->
-            !(either instanceof BoundExpression.Typed(Expr value, _))
-                || side.of(pair).value().is(value.type().kind());
+            !(either instanceof BoundExpression.Typed(Expr value, TypeDetail detail))
+                || (side.of(pair).value().is(value.type().kind())
+                    && (!either.is(DataType.Kind.TEXT)
+                        || side.of(pair).value().detail().equals(detail)));
     JoinSide side =
-        kind == JoinKind.RIGHT || (kind == JoinKind.INNER && !isWidest.test(JoinSide.LEFT))
+        kind == JoinKind.RIGHT
+                || (kind == JoinKind.INNER
+                    && !isWidest.test(JoinSide.LEFT)
+                    && isWidest.test(JoinSide.RIGHT))
             ? JoinSide.RIGHT
             : JoinSide.LEFT;
-    if (isWidest.test(side)) {
+    BoundExpression own = side.of(pair).value();
+    if (isWidest.test(side)
+        || (own.detail() instanceof TypeDetail.Padded
+            && either.detail() instanceof TypeDetail.Padded)) {
       return side.of(pair);
     }
-    Expr widened = TypeCoercion.to(side.of(pair).value(), either.value().type());
-    return new VisibleColumn(Optional.empty(), name, BoundExpression.of(widened));
+    BoundExpression widened = BoundExpression.of(TypeCoercion.to(own, either.value().type()));
+    return new VisibleColumn(
+        Optional.empty(),
+        name,
+        either.is(DataType.Kind.TEXT) ? widened.with(either.detail()) : widened);
   }
 
   private static BoundExpression ofBoth(String function, List<VisibleColumn> pair) {

@@ -15,6 +15,9 @@ public sealed interface ParameterValue {
   /** A value of the type that the client declared. */
   record Typed(Literal literal) implements ParameterValue {}
 
+  /** A text that the client declared as CHAR, whose trailing spaces do not count. */
+  record Padded(String text) implements ParameterValue {}
+
   /** An array of the type that the client declared, with a text such as {@code {1,2}}. */
   record TypedArray(PgType type, String text) implements ParameterValue {}
 }

@@ -1,7 +1,6 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
@@ -12,6 +11,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;

@@ -42,14 +42,17 @@ public final class ArrayTyping {
     };
   }
 
-  /** As {@link #elements}. Those of {@code ARRAY['a ']} are TEXTs, also if a CHAR(n) is sought. */
+  /**
+   * As {@link #elements}. Those of {@code ARRAY[...]} take their type from each other and not from
+   * what is sought, so that of {@code ARRAY['a ']} is a TEXT also if a CHAR(n) is sought.
+   */
   public static List<BoundExpression> elementsFor(BoundExpression sought, BoundExpression array) {
     List<BoundExpression> elements = elements(array);
-    if (elements.isEmpty()
-        || !(array instanceof BoundExpression.ArrayElements)
-        || !sought.is(DataType.Kind.TEXT)
-        || JsonFunctionSignatures.isJsonb(sought)) {
+    if (elements.isEmpty() || !(array instanceof BoundExpression.ArrayElements)) {
       return elements;
+    }
+    if (!sought.is(DataType.Kind.TEXT) || JsonFunctionSignatures.isJsonb(sought)) {
+      return TypeCoercion.inList(BoundExpression.Untyped.NULL, elements, _ -> true);
     }
     TypeDetail detail = TypeDetail.common(elements, DataType.TEXT);
     return TypeCoercion.unify(elements).stream()

@@ -144,6 +144,8 @@ public final class ConditionalFunctionResolver {
               .with(value.detail());
     } else if (value instanceof BoundExpression.Untyped && JsonFunctionSignatures.isJsonb(other)) {
       value = ScalarFunctionResolver.call("::jsonb", value);
+    } else if (other.is(DataType.Kind.TEXT) || value.is(DataType.Kind.TEXT)) {
+      value = PaddedText.asOperand(value, other);
     } else if (value instanceof BoundExpression.Untyped
         && other instanceof BoundExpression.Typed(Expr typed, _)) {
       value = BoundExpression.of(TypeCoercion.typedLike(value, typed.type()));

@@ -45,11 +45,29 @@ public final class PaddedText {
    * spaces.
    */
   static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
-    boolean adapts =
-        term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
-    return holdsSpaces(term) || (adapts && other.detail() instanceof TypeDetail.Padded)
+    return holdsSpaces(term) || (adapts(term) && other.detail() instanceof TypeDetail.Padded)
         ? BoundExpression.of(trimmed(term))
         : term;
+  }
+
+  /** A text in the type in which it is compared with another: as a CHAR, or else as a TEXT. */
+  static BoundExpression asOperand(BoundExpression term, BoundExpression other) {
+    if (term.detail() instanceof TypeDetail.Padded) {
+      return adapts(other) || other.detail() instanceof TypeDetail.Padded
+          ? term
+          : BoundExpression.of(trimmed(term));
+    }
+    return adapts(term)
+        ? BoundExpression.of(term.value())
+            .with(
+                other.detail() instanceof TypeDetail.Padded
+                    ? TypeDetail.Padded.ANY_LENGTH
+                    : TypeDetail.Simple.NONE)
+        : term;
+  }
+
+  private static boolean adapts(BoundExpression term) {
+    return term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
   }
 
   /** Another program may have put a longer value into an Iceberg table, and that is not cut. */

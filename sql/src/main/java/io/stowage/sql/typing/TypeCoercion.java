@@ -279,6 +279,9 @@ public final class TypeCoercion {
                           && term.is(Kind.TEXT)
                           && sought.detail() instanceof TypeDetail.Padded ->
                       term.with(TypeDetail.Simple.VARCHAR);
+                  case BoundExpression.Typed(_, TypeDetail.Padded _)
+                      when isConstant.test(term) && sought.detail() == TypeDetail.Simple.VARCHAR ->
+                      BoundExpression.of(PaddedText.trimmed(term));
                   default -> term;
                 })
         .toList();

@@ -1,0 +1,1 @@
+# What a new hunt in SQL tried and found

@@ -19,7 +19,7 @@ It covers stored files, limits, and the fixes for the order of exports and for c
 **Only read.** The folder's lock, the smallest member's heap, long names, the room for reads of system tables, the charges for PREPARE and HTTP answers, a job's reports of damage, the order of exports, and deaths that are taken back.
 
 **Leads, read from the code and not reproduced.**
-- A job that freezes each coordinator for long enough to be declared dead, but never kills one, is taken over without end.
+- A job that freezes each coordinator for long enough to be declared dead, but never kills one, was taken over without end. [Since fixed](job-freezing-job-taken-over-for-ever.md).
 - A cursor keeps its plan, which is charged only while it is made. That of a very large view may take much more than its text.
 - A long name that a user has got from a file can be used for new objects too. They count towards the catalog's limits.
 

@@ -19,16 +19,21 @@ import java.util.OptionalLong;
  * @param isolated whether it is the suspect that may run now
  * @param crashedAt when a node died under it in isolation
  * @param lastLostOwner the latest coordinator whose death has been counted, or is known to be none
+ * @param deathsTakenBack how many of its coordinators were declared dead and then returned
  */
 public record JobCrashHistory(
     int takeovers,
     boolean isolated,
     OptionalLong crashedAt,
-    Optional<CoordinatorId> lastLostOwner) {
+    Optional<CoordinatorId> lastLostOwner,
+    int deathsTakenBack) {
   public static final JobCrashHistory NONE =
-      new JobCrashHistory(0, false, OptionalLong.empty(), Optional.empty());
+      new JobCrashHistory(0, false, OptionalLong.empty(), Optional.empty(), 0);
   public static final int DEATHS_BEFORE_ISOLATION = 2;
   public static final Duration WAIT_FOR_LAST_TRY = Duration.ofMinutes(1);
+
+  /** A job under which more coordinators than this have fallen silent may be what freezes them. */
+  private static final int MOST_DEATHS_TAKEN_BACK = 10;
 
   public static final JobFailure TOO_MANY_CRASHES =
       new JobFailure(
@@ -52,12 +57,13 @@ public record JobCrashHistory(
   }
 
   public JobCrashHistory inIsolation() {
-    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner);
+    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner, deathsTakenBack);
   }
 
   public JobCrashHistory afterDeath(long now) {
     return isolated
-        ? new JobCrashHistory(takeovers, false, OptionalLong.of(now), lastLostOwner)
+        ? new JobCrashHistory(
+            takeovers, false, OptionalLong.of(now), lastLostOwner, deathsTakenBack)
         : this;
   }
 
@@ -67,12 +73,19 @@ public record JobCrashHistory(
 
   /** {@code lostOwner} is empty at a cluster version that cannot store it. */
   public JobCrashHistory afterTakeover(Optional<CoordinatorId> lostOwner) {
-    return new JobCrashHistory(takeovers + 1, isolated, crashedAt, lostOwner);
+    return new JobCrashHistory(takeovers + 1, isolated, crashedAt, lostOwner, deathsTakenBack);
   }
 
   /** Without the death of an owner that was only paused or cut off, whether counted yet or not. */
   public JobCrashHistory afterReturnOf(CoordinatorId owner) {
+    if (deathsTakenBack == MOST_DEATHS_TAKEN_BACK) {
+      return this;
+    }
     return new JobCrashHistory(
-        accountsFor(owner) ? takeovers - 1 : takeovers, isolated, crashedAt, Optional.of(owner));
+        accountsFor(owner) ? takeovers - 1 : takeovers,
+        isolated,
+        crashedAt,
+        Optional.of(owner),
+        deathsTakenBack + 1);
   }
 }

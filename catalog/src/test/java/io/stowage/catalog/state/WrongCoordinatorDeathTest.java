@@ -49,6 +49,20 @@ class WrongCoordinatorDeathTest {
   }
 
   @Test
+  void aJobUnderWhichCoordinatorsKeepFreezingBecomesASuspect() {
+    int freezes = 0;
+    JobRecord job;
+    do {
+      declareDead(owner);
+      freezes++;
+      owner = register("a", "process-of-a", 1 + freezes);
+      job = takeOver(owner);
+    } while (!job.crashHistory().needsIsolation() && freezes < 100);
+
+    assertThat(freezes).isEqualTo(11);
+  }
+
+  @Test
   void aCoordinatorThatWasStartedAgainHasDied() {
     assertThat(takeOver(register("a", "another-process", 1)).crashHistory().needsIsolation())
         .isTrue();

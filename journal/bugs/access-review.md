@@ -8,7 +8,7 @@
   written in the statement itself, [were fixed later](access-taken-name-still-replaced.md).
 - Credentials: more names of options, signed URLs and one quoted token [are now cut](access-keys-in-job-text.md). A key that is passed without a name, or put together by an expression, [was still kept](access-unnamed-keys-in-job-text.md)
   if it was given to `read_csv` or `read_parquet`. With CREATE LOCATION that did not reproduce.
-- A stopped coordinator's port: [the commands are safe](access-plain-command-relayed.md), and so are other clients [while any coordinator runs](access-loopback-session-relayed.md).
+- A stopped coordinator's port: [the commands are safe](access-plain-command-relayed.md), and so are other clients [while any node runs](access-only-coordinator-unguarded.md).
 
 **Attacked, in a unit test.** [Guesses at many names](access-guesses-at-many-names.md), which is fixed for users who have logged in before.
 

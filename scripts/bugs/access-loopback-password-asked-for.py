@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Security: while no coordinator runs, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
+"""Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
 
 Promise: docs/guarantees.md: a process without the cluster's secrets "learns nothing and can do nothing".
 Shown: the whole cluster is down. A process on the coordinator's port asks for the password in the clear, and psycopg2 sends admin's.

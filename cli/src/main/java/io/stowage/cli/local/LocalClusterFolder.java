@@ -150,7 +150,7 @@ public final class LocalClusterFolder {
                         .map(NodeAddress::loopback),
                     NodeLaunchSpec.SqlTls.DEFAULT,
                     Optional.of(NodeAddress.loopback(entry.httpPort())),
-                    Optional.of(guardedPorts()).filter(_ -> entry.role() == NodeRole.COORDINATOR),
+                    Optional.of(guardedPorts()),
                     entry.machine(),
                     "",
                     root.resolve(entry.name()),
@@ -165,7 +165,7 @@ public final class LocalClusterFolder {
         .toList();
   }
 
-  /** Tells the coordinators, also those that run, which ports to guard. */
+  /** Tells the nodes, also those that run, which ports to guard. */
   void listGuardedPorts() throws IOException {
     List<String> ports =
         nodes().stream()

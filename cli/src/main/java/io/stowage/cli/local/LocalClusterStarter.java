@@ -92,6 +92,8 @@ public final class LocalClusterStarter {
       folder.listGuardedPorts();
       for (NodeLaunchSpec node : missing) {
         starter.requireFreePorts(node);
+      }
+      for (NodeLaunchSpec node : missing) {
         NodeProcesses.start(node, folder.log(node));
       }
       return missing.size();
@@ -103,9 +105,7 @@ public final class LocalClusterStarter {
         Stream.of(Optional.of(node.listen()), node.sql(), node.http())
             .flatMap(Optional::stream)
             .toList()) {
-      boolean guarded =
-          node.loginAddresses().contains(address)
-              && awaited.keySet().stream().anyMatch(other -> other.role() == NodeRole.COORDINATOR);
+      boolean guarded = node.loginAddresses().contains(address) && !awaited.isEmpty();
       for (int tries = 1;
           !(guarded ? PortGuard.isVacant(address) : FreePortAllocator.isFree(address));
           tries++) {

@@ -55,6 +55,11 @@ final class CatalogNodeRunner implements RunningNode {
   }
 
   @Override
+  public int clusterVersion() {
+    return server.clusterVersion();
+  }
+
+  @Override
   public void close() {
     server.close();
   }

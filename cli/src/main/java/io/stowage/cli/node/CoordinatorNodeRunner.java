@@ -16,20 +16,17 @@ import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs a coordinator, and the gateway in front of it. */
-record CoordinatorNodeRunner(
-    CoordinatorNode coordinator, PostgresProtocolServer gateway, PortGuard guard)
+record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer gateway)
     implements RunningNode {
-  private static final Duration BETWEEN_TRIES_TO_GUARD = Duration.ofMillis(500);
 
   static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) {
     ClientTlsPolicy tls = clientTls(node, secrets);
@@ -48,35 +45,20 @@ record CoordinatorNodeRunner(
                 node.layoutBudgetPercent()));
     LoginAccounts accounts =
         new LoginAccounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
-    var runner =
-        new CoordinatorNodeRunner(
-            coordinator,
-            PostgresProtocolServer.start(
-                node.sql().orElseThrow(),
-                node.guardedPorts().isPresent(),
-                accounts,
-                tls,
-                coordinator::session,
-                ConnectionLimits.DEFAULT),
-            new PortGuard(node));
-    Thread.startVirtualThread(
-        () -> {
-          while (!runner.guardPorts()) {
-            LockSupport.parkNanos(BETWEEN_TRIES_TO_GUARD.toNanos());
-          }
-        });
-    return runner;
+    return new CoordinatorNodeRunner(
+        coordinator,
+        PostgresProtocolServer.start(
+            node.sql().orElseThrow(),
+            node.guardedPorts().isPresent(),
+            accounts,
+            tls,
+            coordinator::session,
+            ConnectionLimits.DEFAULT));
   }
 
-  /**
-   * Waits for the upgrade, since a coordinator of an older release cannot start on a guarded port.
-   */
-  private boolean guardPorts() {
-    return coordinator
-            .statistics()
-            .filter(now -> now.topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION)
-            .isPresent()
-        && guard.hold();
+  @Override
+  public int clusterVersion() {
+    return coordinator.statistics().map(now -> now.topology().clusterVersion()).orElse(0);
   }
 
   private static ClientTlsPolicy clientTls(NodeLaunchSpec node, ClusterSecrets secrets) {
@@ -98,14 +80,14 @@ record CoordinatorNodeRunner(
 
   /** A coordinator serves the console and the job API beside its health and metrics. */
   @Override
-  public void serveHttp(NodeAddress address, Supplier<String> metrics) {
+  public void serveHttp(NodeAddress address, BooleanSupplier health, Supplier<String> metrics) {
     var _ =
         new WebConsoleServer(
             address,
             gateway,
             Map.of(
                 "/health",
-                this::health,
+                () -> health(health.getAsBoolean()),
                 "/metrics",
                 () -> WebResponse.text(HTTP_OK, metrics.get())),
             InstantSource.system());
@@ -143,10 +125,7 @@ record CoordinatorNodeRunner(
         "stowage_repairs_running", "Copies that repair has started.", now.repairsUnderWay());
   }
 
-  private WebResponse health() {
-    boolean up = isUp();
-    // Once `stowage up` has seen it up, the ports are guarded, those of a new coordinator too.
-    var _ = guardPorts();
+  private static WebResponse health(boolean up) {
     return up
         ? WebResponse.text(HTTP_OK, NodeHealthState.UP + "\n")
         : WebResponse.text(HTTP_UNAVAILABLE, NodeHealthState.JOINING + "\n");

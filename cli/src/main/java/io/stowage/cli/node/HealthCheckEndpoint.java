@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -26,14 +27,14 @@ public final class HealthCheckEndpoint {
    * Answers 200 while the node is up, and 503 while it is not; and {@link PrometheusMetrics} at
    * /metrics.
    */
-  static void serve(NodeAddress address, RunningNode node, Supplier<String> metrics) {
+  static void serve(NodeAddress address, BooleanSupplier health, Supplier<String> metrics) {
     System.setProperty("jdk.httpserver.maxConnections", "256");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     // Anybody may connect, and the default lets each connection hold a megabyte.
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     try {
       HttpServer server = HttpServer.create(address.resolve(), 0);
-      server.createContext("/", exchange -> answer(exchange, node.isUp()));
+      server.createContext("/", exchange -> answer(exchange, health.getAsBoolean()));
       server.createContext(
           "/metrics", exchange -> answer(exchange, HttpURLConnection.HTTP_OK, metrics.get()));
       server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param sql the address at which a coordinator accepts clients
  * @param sqlTls how a coordinator encrypts its clients' connections
  * @param http the address of the health and metrics endpoint
- * @param guardedPorts for a coordinator of a local cluster, the list of its {@link PortGuard}
+ * @param guardedPorts for a node of a local cluster, the list of its {@link PortGuard}
  * @param memory the memory that the whole process may use
  */
 public record NodeLaunchSpec(

@@ -9,6 +9,7 @@ import io.stowage.protocol.version.SoftwareRelease;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.logging.LogManager;
 
 /**
@@ -32,10 +33,19 @@ public final class NodeMain {
     var _ = OwnerOnlyFiles.folder(node.data());
     try {
       RunningNode service = start(node, ClusterSecrets.watch(node.secrets()));
+      PortGuard guard = PortGuard.start(node, service::clusterVersion);
+      BooleanSupplier health =
+          () -> {
+            boolean up = service.isUp();
+            // Once `stowage up` has seen it up, it guards the ports of a new coordinator too.
+            var _ = guard.hold();
+            return up;
+          };
       node.http()
           .ifPresent(
               address ->
-                  service.serveHttp(address, () -> PrometheusMetrics.of(service, node.data())));
+                  service.serveHttp(
+                      address, health, () -> PrometheusMetrics.of(service, node.data())));
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
       System.getLogger(NodeMain.class.getName())
           .log(

@@ -1,19 +1,23 @@
 package io.stowage.cli.node;
 
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 
 /**
- * Keeps other accounts from the ports of a local cluster's other coordinators, while those are
- * down. A process that listened there could relay a client's login to this coordinator, and keep
- * the session.
+ * Keeps other accounts from the ports of a local cluster's coordinators, while those are down.
+ * Every node has one. A process that listened there could ask a client for its password, or relay
+ * its login to another coordinator and keep the session.
  *
  * <p>It binds each port with SO_REUSEPORT, which Linux then shares only within the account. It does
  * not listen, so every connection goes to the port's coordinator, and is refused while that is
@@ -21,12 +25,27 @@ import java.util.Map;
  */
 public final class PortGuard {
   private static final int CONNECT_TIMEOUT_MS = 1000;
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
 
   private final NodeLaunchSpec node;
+  private final IntSupplier clusterVersion;
   private final Map<NodeAddress, SocketChannel> held = new HashMap<>();
 
-  PortGuard(NodeLaunchSpec node) {
+  private PortGuard(NodeLaunchSpec node, IntSupplier clusterVersion) {
     this.node = node;
+    this.clusterVersion = clusterVersion;
+  }
+
+  /** Takes the ports in the background, as soon as it can. */
+  static PortGuard start(NodeLaunchSpec node, IntSupplier clusterVersion) {
+    var guard = new PortGuard(node, clusterVersion);
+    Thread.startVirtualThread(
+        () -> {
+          while (!guard.hold()) {
+            LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+          }
+        });
+    return guard;
   }
 
   /** Whether a coordinator can listen on a port that may be guarded. */
@@ -46,6 +65,10 @@ public final class PortGuard {
   synchronized boolean hold() {
     if (node.guardedPorts().isEmpty()) {
       return true;
+    }
+    // A coordinator of an older release cannot start on a guarded port.
+    if (clusterVersion.getAsInt() < SoftwareRelease.STRICT_RIGHTS_VERSION) {
+      return false;
     }
     try {
       return Files.readAllLines(node.guardedPorts().get()).stream()

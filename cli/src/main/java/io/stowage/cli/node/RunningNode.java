@@ -3,15 +3,19 @@ package io.stowage.cli.node;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A started node, of any role. */
 interface RunningNode extends AutoCloseable {
   boolean isUp();
 
+  /** 0 while the node does not know it. */
+  int clusterVersion();
+
   /** Listens for HTTP until the process ends. */
-  default void serveHttp(NodeAddress address, Supplier<String> metrics) {
-    HealthCheckEndpoint.serve(address, this, metrics);
+  default void serveHttp(NodeAddress address, BooleanSupplier health, Supplier<String> metrics) {
+    HealthCheckEndpoint.serve(address, health, metrics);
   }
 
   /** Adds the metrics that only this role has. */

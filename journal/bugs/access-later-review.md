@@ -10,7 +10,7 @@ Grantees [lost layouts whose source they may read](access-grantee-loses-layout.m
   owner and rows. The marks on names and bounds are set only at cluster version 5, so nothing is refused on account of an older log.
 - The job API: other users' handles and keys, forged tokens, a token and a handle of a dropped user, settings that name another user, every system table, paths outside the console, and passwords in failing statements. All held.
   The console's pages were not opened in a browser.
-- [A schema's owner can drop it and make its tables anew](access-shared-name-taken-first.md), and [a writer can probe bounds](access-writer-probes-bounds.md). Both are open, and have scripts.
+- [A schema's owner could drop it and make a superuser's tables anew](access-superuser-fills-exchanged-table.md), which is fixed. [A writer can probe bounds](access-writer-probes-bounds.md), which is open.
 
 **Attacked, in a unit test.** Eighteen ways to hand on borrowed bounds, among them open range layouts, MERGE, renames, temporary tables, SET and ADD LAYOUT, and a view that only picks columns. All held, and are kept as
 `HiddenRowsTest.noOtherWayOfMakingATableHandsOnBounds`.
@@ -20,5 +20,5 @@ Grantees [lost layouts whose source they may read](access-grantee-loses-layout.m
 **Changed tests.**
 - `TablePrivilegesTest.rightsOutliveAReplacementButNotADrop` had been changed to get round a new refusal of what docs/sql.md promised. It is restored.
 - `HiddenRowsTest.boundsTakeUsageOfTheSchemaToo` is as strict: its old table's bounds are now hidden for another reason, and the new one tests USAGE alone.
-- `TakenNamesTest` was stricter, but expected the refusals above.
+- `TakenNamesTest` was stricter, but expected the refusals above. Its case of a view is back, [in the test and in the open script](access-shared-name-taken-first.md).
 - `access-loopback-session-relayed` is as strict, since no relay is possible without the port. `_relay.py` takes the port in another way, and its two scripts check the same.

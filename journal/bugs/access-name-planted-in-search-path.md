@@ -6,8 +6,8 @@
 
 **Cause.** The first table of a name won, whoever had made it.
 
-**Fix.** A name without a schema fails with 42501 if the path has it twice, and the first is in public and [claimed](access-taken-name-still-replaced.md) by another user, who does not own the second.
-A schema that did not exist yet [cannot be told from a shared one](access-shared-name-taken-first.md).
+**Fix.** A name without a schema fails with 42501 if the path has it twice, and the first is in public and [claimed](access-taken-name-still-replaced.md) by another user, who does not own all the others.
+A schema that did not exist yet [gets no rows of a superuser's](access-superuser-fills-exchanged-table.md), and otherwise [cannot be told from a shared one](access-shared-name-taken-first.md).
 
 **Test.** `TakenNamesTest.herTableDoesNotHideOneThatComesLaterInTheSearchPath`.
 

@@ -11,11 +11,13 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,21 +45,26 @@ public final class AccessControl {
 
   public static final int MAX_GRANTS = 100_000;
 
+  private static final int MAX_EXPECTED_NAMES = 10_000;
+
   private final LocationRegistry locations = new LocationRegistry();
   final NavigableMap<String, CatalogUser> users = new TreeMap<>();
   private final Map<String, TableOwnership> owners = new TreeMap<>();
   final NavigableSet<TableGrant> grants = new TreeSet<>();
+  private final SequencedSet<String> expectedNames = new LinkedHashSet<>();
   private final Predicate<String> tableExists;
 
   public AccessControl(
       List<CatalogUser> users,
       List<TableOwnership> owners,
       List<TableGrant> grants,
+      List<String> expectedNames,
       Predicate<String> tableExists) {
     this.users.put(BuiltInUsers.ADMIN, CatalogUser.ADMIN);
     users.forEach(user -> this.users.put(user.name(), user));
     owners.forEach(each -> this.owners.put(each.table(), each));
     this.grants.addAll(grants);
+    this.expectedNames.addAll(expectedNames);
     this.tableExists = tableExists;
   }
 
@@ -71,6 +78,25 @@ public final class AccessControl {
 
   public List<TableGrant> grants() {
     return List.copyOf(grants);
+  }
+
+  /**
+   * The names that superusers have lately given to tables which an ordinary user can exchange for
+   * her own, oldest first. They outlive the tables, since a DROP is how she would do that.
+   */
+  public List<String> expectedNames() {
+    return List.copyOf(expectedNames);
+  }
+
+  public boolean isExpected(String name) {
+    return expectedNames.contains(name);
+  }
+
+  public void expect(String name) {
+    expectedNames.addLast(name);
+    if (expectedNames.size() > MAX_EXPECTED_NAMES) {
+      expectedNames.removeFirst();
+    }
   }
 
   public int countGrants() {

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param closed the inputs of the views that the user may read only through them
  * @param claimants for a superuser, the ordinary users who took the names that were asked for
+ * @param expected those of these names under which a superuser has made a table too
  * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
  *     to know
  */
@@ -19,7 +20,8 @@ public record ReadTablesReply(
     List<View> views,
     List<String> closed,
     Map<String, String> claimants,
+    List<String> expected,
     List<String> hiddenBounds) {
   public static final ReadTablesReply NOTHING =
-      new ReadTablesReply(List.of(), 0, List.of(), List.of(), Map.of(), List.of());
+      new ReadTablesReply(List.of(), 0, List.of(), List.of(), Map.of(), List.of(), List.of());
 }

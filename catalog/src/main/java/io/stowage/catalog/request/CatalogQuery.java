@@ -112,8 +112,11 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /**
    * Looks unqualified names up among the temporary tables, and then in those schemas of the path
    * that the user may use. It needs cluster version 4.
+   *
+   * @param filled the one of the names that the statement puts rows into
    */
-  record ResolveNames(UserIdentity user, List<String> searchPath, List<String> names)
+  record ResolveNames(
+      UserIdentity user, List<String> searchPath, List<String> names, Optional<String> filled)
       implements CatalogQuery<NameResolution> {}
 
   /** The size of one replica of all tables, with the second layouts that users have added. */

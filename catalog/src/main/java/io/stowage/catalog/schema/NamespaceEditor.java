@@ -54,6 +54,8 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     return () -> {
       if (isNew) {
         noteNamed(table);
+      } else if (change instanceof TableChange.Replace) {
+        noteExpected(table);
       }
       columns.ifPresent(ColumnChangePropagation::apply);
       names.transaction().ifPresent(own -> own.noteChange(table, change));
@@ -154,6 +156,24 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   void noteNamed(String name) {
     if (names.objects().hasStrictRights()) {
       names.objects().accessControl().noteNamedBy(user.name(), names.keyOf(name));
+    }
+    noteExpected(name);
+  }
+
+  /**
+   * A superuser takes a table that he has made for his own. But if it or its schema belongs to an
+   * ordinary user, that user decides what his later statements find under its name.
+   */
+  private void noteExpected(String name) {
+    AccessControl access = names.objects().accessControl();
+    String key = names.keyOf(name);
+    if (names.objects().hasStrictRights()
+        && access.isSuperuser(user.name())
+        && (access.claimantAgainst(user.name(), key).isPresent()
+            || ObjectNames.requiredSchema(name)
+                .filter(schema -> !access.isSuperuser(access.ownerOf(names.keyOf(schema))))
+                .isPresent())) {
+      access.expect(name);
     }
   }
 

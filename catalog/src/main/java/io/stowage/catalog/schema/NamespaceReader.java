@@ -46,6 +46,7 @@ public record NamespaceReader(Namespace names) {
    * @param closed the inputs of those views that the user may not read directly
    * @param claimants for a superuser, who has taken the names that the statement uses. Anybody else
    *     can write to another user's table only if it was shared with him.
+   * @param expected those of these names under which a superuser has made a table too
    * @param hiddenBounds the tables whose range bounds the user may not know although she may use
    *     them
    */
@@ -54,6 +55,7 @@ public record NamespaceReader(Namespace names) {
       List<View> views,
       List<String> closed,
       Map<String, String> claimants,
+      List<String> expected,
       List<String> hiddenBounds) {}
 
   /**
@@ -102,6 +104,7 @@ public record NamespaceReader(Namespace names) {
             .filter(input -> !accessControl().mayRead(user, names.keyOf(input)))
             .toList(),
         claimants,
+        claimants.keySet().stream().filter(accessControl()::isExpected).toList(),
         found.stream()
             .filter(name -> accessControl().hidesBoundsFrom(user.name(), names.keyOf(name)))
             .filter(name -> !knowsBoundsAnyway(user, names.keyOf(name)))
@@ -226,7 +229,7 @@ public record NamespaceReader(Namespace names) {
               .filter(schema -> names.kindOf(ObjectNames.of(schema, name)).isPresent())
               .distinct()
               .toList();
-      if (mayBePlanted(query.user(), name, having)) {
+      if (mayBePlanted(query, name, having)) {
         schemas.put(name, NameResolution.DISPUTED);
         continue;
       }
@@ -240,18 +243,27 @@ public record NamespaceReader(Namespace names) {
 
   /**
    * Whether another user has taken a name in public, where anybody can, ahead of somebody else's
-   * object. Who names another schema in his path means what its users put there.
+   * object. Who names another schema in his path means what its users put there. But a superuser
+   * needs no grant, so nothing shows that her table there is meant for rows that went to his.
    */
-  private boolean mayBePlanted(UserIdentity user, String name, List<String> schemas) {
-    if (schemas.size() < 2 || !schemas.getFirst().equals(ObjectNames.PUBLIC_SCHEMA)) {
+  private boolean mayBePlanted(CatalogQuery.ResolveNames query, String name, List<String> schemas) {
+    if (schemas.size() < 2) {
       return false;
     }
+    AccessControl access = accessControl();
+    String user = query.user().name();
     List<String> keys =
         schemas.stream().map(schema -> names.keyOf(ObjectNames.of(schema, name))).toList();
-    return accessControl()
-        .claimantAgainst(user.name(), keys.getFirst())
-        .filter(claimant -> !claimant.equals(accessControl().ownerOf(keys.get(1))))
-        .isPresent();
+    List<String> hiddenOwners = keys.stream().skip(1).map(access::ownerOf).toList();
+    boolean divertsRows =
+        query.filled().equals(Optional.of(name))
+            && access.isSuperuser(user)
+            && hiddenOwners.stream().anyMatch(access::isSuperuser);
+    return (divertsRows || schemas.getFirst().equals(ObjectNames.PUBLIC_SCHEMA))
+        && access
+            .claimantAgainst(user, keys.getFirst())
+            .filter(claimant -> !hiddenOwners.stream().allMatch(claimant::equals))
+            .isPresent();
   }
 
   public record OwnedDefinition(ObjectDefinition definition, String owner) {

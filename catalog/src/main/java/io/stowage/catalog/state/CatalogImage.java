@@ -44,6 +44,7 @@ public final class CatalogImage {
               List.of(),
               List.of(),
               List.of(),
+              List.of(),
               List.of()),
           List.of(),
           List.of(),
@@ -71,7 +72,8 @@ public final class CatalogImage {
       List<CatalogUser> users,
       List<GrantedLocation> locations,
       List<AccessControl.TableOwnership> owners,
-      List<TableGrant> grants) {
+      List<TableGrant> grants,
+      List<String> expectedNames) {
     ImageHeader withGrants(List<TableGrant> others) {
       return new ImageHeader(
           originState,
@@ -86,7 +88,8 @@ public final class CatalogImage {
           users,
           locations,
           owners,
-          others);
+          others,
+          expectedNames);
     }
   }
 
@@ -173,7 +176,8 @@ public final class CatalogImage {
             head.users(),
             head.locations(),
             head.owners(),
-            head.grants()),
+            head.grants(),
+            head.expectedNames()),
         unfinished,
         List.of(),
         history,

@@ -132,6 +132,7 @@ public final class CatalogState {
             image.head.users(),
             image.head.owners(),
             image.head.grants(),
+            image.head.expectedNames(),
             key -> tables.table(key).isPresent() || definitions.has(key));
     var privateWrites = new PrivateWriteLog(image.head.privateWrites());
     workspaces =
@@ -174,7 +175,8 @@ public final class CatalogState {
             accessControl.users(),
             accessControl.locations().all(),
             accessControl.owners(),
-            accessControl.grants());
+            accessControl.grants(),
+            accessControl.expectedNames());
     return new CatalogImage(
         head,
         List.copyOf(jobStore.unfinished()),
@@ -447,6 +449,7 @@ public final class CatalogState {
             required.views(),
             required.closed(),
             required.claimants(),
+            required.expected(),
             required.hiddenBounds());
   }
 

@@ -12,6 +12,7 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Keeps sessions' workspaces in the catalog, on behalf of this coordinator's incarnation. */
@@ -49,21 +50,25 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
 
   @Override
   public NameResolution resolve(
-      UserIdentity user, SessionScope scope, List<String> searchPath, List<String> names) {
+      UserIdentity user,
+      SessionScope scope,
+      List<String> searchPath,
+      List<String> names,
+      Optional<String> filled) {
+    boolean strict =
+        context.clusterView().topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION;
     List<String> understood =
-        context.clusterView().topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
-            ? searchPath
-            : ObjectNames.withOwnSchema(searchPath, user.name());
+        strict ? searchPath : ObjectNames.withOwnSchema(searchPath, user.name());
     return context
         .catalog()
         .within(scope)
-        .call(new CatalogQuery.ResolveNames(user, understood, names));
+        .call(new CatalogQuery.ResolveNames(user, understood, names, filled.filter(_ -> strict)));
   }
 
   @Override
   public boolean isLost(UserIdentity user, SessionScope scope) {
     try {
-      var _ = resolve(user, scope, List.of(), List.of());
+      var _ = resolve(user, scope, List.of(), List.of(), Optional.empty());
       return false;
     } catch (StowageException e) {
       if (e.state() != SqlState.SERIALIZATION_FAILURE) {

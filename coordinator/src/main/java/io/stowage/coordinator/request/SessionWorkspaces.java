@@ -6,6 +6,7 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
+import java.util.Optional;
 
 /** What a session needs from the catalog for its search path, temporary tables and transactions. */
 public interface SessionWorkspaces {
@@ -22,7 +23,11 @@ public interface SessionWorkspaces {
   void close(WorkspaceHandle workspace);
 
   NameResolution resolve(
-      UserIdentity user, SessionScope scope, List<String> searchPath, List<String> names);
+      UserIdentity user,
+      SessionScope scope,
+      List<String> searchPath,
+      List<String> names,
+      Optional<String> filled);
 
   /** Whether the transaction has been rolled back, as when its coordinator was declared dead. */
   boolean isLost(UserIdentity user, SessionScope scope);

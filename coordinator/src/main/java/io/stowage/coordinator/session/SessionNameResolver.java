@@ -78,6 +78,13 @@ final class SessionNameResolver {
                 && statement.text().toLowerCase(Locale.ROOT).contains("current_schema"));
     return !needsPath
         ? NameResolution.PUBLIC
-        : catalog.get().resolve(user, scope(transaction), searchPath, names);
+        : catalog
+            .get()
+            .resolve(
+                user,
+                scope(transaction),
+                searchPath,
+                names,
+                statement.fills().filter(names::contains));
   }
 }

@@ -18,9 +18,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A table that a superuser means to create, and whose name an ordinary user has taken. It would
- * stay hers, so the statement runs only if it brings its rows along, and she could have read them
- * herself. That is so whenever she made the table by the same statement.
+ * A table that a superuser means to create, or believes he has created, and whose name an ordinary
+ * user has taken. It stays hers, so the statement runs only if it brings its rows along, and she
+ * could have read them herself. That is so whenever she has run the same statement.
  */
 public record ClaimedTarget(String table, String claimant) {
   /** Throws if the table's rows will come from the client, or from later statements. */
@@ -33,13 +33,16 @@ public record ClaimedTarget(String table, String claimant) {
         TableChangeBuilder.ifExists(subject)
             .filter(choice -> choice != SqlStatement.IfExists.FAIL)
             .flatMap(_ -> subject.writes())
+            .or(() -> subject.fills().filter(read.expected()::contains))
             .flatMap(
                 name ->
                     Optional.ofNullable(read.claimants().get(name))
                         .map(claimant -> new ClaimedTarget(name, claimant)));
-    if (target.isPresent()
-        && !(subject instanceof SqlStatement.CreateTableAs create
-            && create.ifExists() == SqlStatement.IfExists.REPLACE)) {
+    boolean hasQuery =
+        subject instanceof SqlStatement.CreateTableAs create
+            ? create.ifExists() == SqlStatement.IfExists.REPLACE
+            : subject.fills().isPresent() && !(subject instanceof SqlStatement.CopyIn);
+    if (target.isPresent() && !hasQuery) {
       throw target.get().refusal();
     }
     return target;

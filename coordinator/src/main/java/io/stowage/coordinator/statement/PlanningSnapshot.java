@@ -51,7 +51,7 @@ import java.util.stream.Stream;
  * @param closed the inputs of those views that the user may read only through them
  * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
  *     to know
- * @param claimed the table that the statement replaces, if another user has taken its name
+ * @param claimed the table that the statement fills, if another user has taken its name
  */
 public record PlanningSnapshot(
     TableLookup tables,
@@ -147,7 +147,8 @@ public record PlanningSnapshot(
     if (schema.isPresent() && topology.clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION) {
       List<String> path = List.of(ObjectNames.schemaOf(schema.get()));
       if (catalog
-          .call(new CatalogQuery.ResolveNames(UserIdentity.ADMIN, path, List.of()))
+          .call(
+              new CatalogQuery.ResolveNames(UserIdentity.ADMIN, path, List.of(), Optional.empty()))
           .currentSchema()
           .isEmpty()) {
         throw ObjectKind.SCHEMA.missing(schema.get());

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +58,70 @@ class TakenNamesTest extends InMemoryClusterTestBase {
     admin.run("ALTER TABLE pay_run OWNER TO eve");
     jobs.forEach(admin::run);
     assertThat(eve.run("TABLE pay_run")).contains("777");
+  }
+
+  @Test
+  void norDoHisLaterStatementsFillATableThatHeHasReplaced() {
+    eve.run("CREATE TABLE pay_run (amount INT)");
+    admin.run("CREATE OR REPLACE TABLE pay_run AS SELECT 0 AS amount");
+    takesConfirmationToFill("pay_run");
+
+    eve.run("DROP TABLE pay_run; CREATE TABLE pay_run AS SELECT 0 AS amount");
+    takesConfirmationToFill("pay_run");
+  }
+
+  @Test
+  void norOneThatSheHasPutInPlaceOfHisInHerSchema() {
+    eve.run("CREATE SCHEMA pay");
+    admin.run("CREATE SCHEMA IF NOT EXISTS pay; CREATE TABLE pay.run (amount INT)");
+    admin.run("CREATE TABLE draft (amount INT); ALTER TABLE draft SET SCHEMA pay");
+    eve.run(
+        """
+        ALTER SCHEMA pay RENAME TO old; DROP SCHEMA old CASCADE; CREATE SCHEMA pay;
+        CREATE TABLE pay.run AS SELECT 0 AS amount; CREATE TABLE pay.draft AS TABLE pay.run""");
+    takesConfirmationToFill("pay.run");
+    takesConfirmationToFill("pay.draft");
+  }
+
+  private void takesConfirmationToFill(String table) {
+    admin.run("CREATE OR REPLACE TABLE salaries AS SELECT 777 AS amount");
+    List<String> jobs =
+        Stream.of(
+                "INSERT INTO %s TABLE salaries",
+                "EXPLAIN ANALYZE INSERT INTO %s TABLE salaries",
+                "UPDATE %s SET amount = (TABLE salaries)",
+                "MERGE INTO %s USING salaries s ON false WHEN NOT MATCHED THEN INSERT VALUES (s.amount)")
+            .map(job -> job.formatted(table))
+            .toList();
+    assertThat(jobs)
+        .allSatisfy(job -> assertThat(admin.error(job)).startsWith("42501").contains("to \"eve\""));
+    assertThatThrownBy(() -> admin.copy("COPY %s FROM STDIN".formatted(table), "777\n"))
+        .hasMessageContaining("belongs to \"eve\"");
+    admin.run("INSERT INTO %1$s TABLE %1$s; DELETE FROM %1$s WHERE amount = 1".formatted(table));
+    assertThat(eve.run("SELECT max(amount) FROM " + table)).isEqualTo("0");
+
+    admin.run("ALTER TABLE %s OWNER TO eve".formatted(table));
+    jobs.forEach(admin::run);
+  }
+
+  @Test
+  void aSuperuserFillsHerTableIfHeNeverMadeOneOfThatName() {
+    eve.run("CREATE SCHEMA own; CREATE TABLE own.pay (amount INT)");
+    admin.run("CREATE TABLE pay AS SELECT 777 AS amount; INSERT INTO own.pay TABLE pay");
+    assertThat(eve.run("TABLE own.pay")).isEqualTo("777");
+  }
+
+  @Test
+  void herViewThatASuperuserReplacesIsStillReadWithHerRights() {
+    admin.run("CREATE TABLE salaries AS SELECT 777 AS amount");
+    eve.run("CREATE VIEW top AS SELECT 1 AS amount; CREATE VIEW above AS TABLE top");
+    admin.run("CREATE OR REPLACE VIEW top AS TABLE salaries");
+    assertThat(List.of("TABLE top", "TABLE above", "CREATE TABLE loot AS TABLE top"))
+        .allSatisfy(sql -> assertThat(eve.error(sql)).startsWith("42501"));
+
+    admin.run(
+        "CREATE OR REPLACE VIEW top AS SELECT count(*)::int AS amount FROM system.jobs WHERE user_name = 'admin'");
+    assertThat(eve.run("TABLE top")).isEqualTo("0");
   }
 
   @Test
@@ -146,12 +211,27 @@ class TakenNamesTest extends InMemoryClusterTestBase {
   void herTableDoesNotHideOneThatComesLaterInTheSearchPath() {
     admin.run("CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT)");
     eve.run("CREATE TABLE run (amount INT)");
+    eve.run("CREATE SCHEMA decoy; CREATE TABLE decoy.run (amount INT)");
+    admin.run("SET search_path = public, decoy, pay");
+    assertThat(admin.error("TABLE run")).startsWith("42501").contains("hides");
     admin.run("SET search_path = public, pay");
     assertThat(admin.error("INSERT INTO run VALUES (777)")).startsWith("42501").contains("hides");
     admin.run("INSERT INTO pay.run VALUES (777); TABLE public.run");
 
     admin.run("SET search_path = pay, public");
     assertThat(admin.run("TABLE run")).isEqualTo("777");
+  }
+
+  @Test
+  void norDoesHerSchemaOnHisPathReceiveTheRowsForASuperusersTable() {
+    admin.run("CREATE TABLE run (amount INT)");
+    admin.run("SET search_path = staging, public");
+    admin.run("INSERT INTO run VALUES (1)");
+    eve.run("CREATE SCHEMA staging; CREATE TABLE staging.run (amount INT)");
+    assertThat(admin.error("INSERT INTO run VALUES (777)")).startsWith("42501").contains("hides");
+    assertThat(admin.run("TABLE run")).isEmpty();
+    admin.run("INSERT INTO staging.run VALUES (2); INSERT INTO public.run VALUES (3)");
+    assertThat(eve.run("TABLE staging.run")).isEqualTo("2");
   }
 
   @Test

@@ -330,7 +330,11 @@ final class PostgresWireProtocolTest {
 
     @Override
     public NameResolution resolve(
-        UserIdentity user, SessionScope scope, List<String> searchPath, List<String> names) {
+        UserIdentity user,
+        SessionScope scope,
+        List<String> searchPath,
+        List<String> names,
+        Optional<String> filled) {
       return NameResolution.PUBLIC;
     }
 

@@ -284,6 +284,15 @@ public sealed interface SqlStatement {
     };
   }
 
+  /** The existing table that running this statement may put new values into. */
+  default Optional<String> fills() {
+    return switch (this) {
+      case Insert _, CopyIn _, ChangeRows _, ReplaceSubpartition _ -> writes();
+      case Explain explain when explain.analyze() -> explain.statement().fills();
+      default -> Optional.empty();
+    };
+  }
+
   /** Whether it writes files or an Iceberg table, which the catalog knows nothing of. */
   default boolean writesOutside() {
     return this instanceof CopyToLocation || this instanceof WriteToIceberg;

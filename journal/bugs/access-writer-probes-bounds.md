@@ -6,6 +6,10 @@
 
 **Cause.** Her rows are stored by the bounds, in one file for each partition that they reach.
 
+**Attempt.** The figures that would have to be hidden were traced on a cluster of three workers, to see whether hiding them would do. Besides `system.tables` and `system.partitions`, her own job's `replica_bytes` and `wire_bytes` double when
+the bound lies between her rows, also in a transaction that she rolls back. And with every figure hidden her clock would tell: six million rows of two keys took 168 ms if the bound lay between them and 215 ms if not, since two workers
+share the work. A single pair of such statements was right 18 times of 20, on a machine at a load of 60. So nothing was hidden.
+
 **Why no fix is possible.** None that keeps range tables as they are. Hiding the counts of files and rows would take back what docs/sql.md promises a grantee, and leave her own job's bytes and time, which grow with each file.
 Writing her rows elsewhere would end the layout that readers rely on. Bounds that are no keys would still have to lie between neighbouring keys. A hash layout, or declared bounds that never split, has no such keys.
 

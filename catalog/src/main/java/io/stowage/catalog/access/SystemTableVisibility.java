@@ -29,10 +29,15 @@ public record SystemTableVisibility(
 
   /**
    * An executed plan holds values from its tables, such as the bounds of a run-time filter. So the
-   * right to see other users' jobs does not extend to their plans.
+   * right to see other users' jobs does not extend to their plans. ALL TABLES does not cover a
+   * temporary table, or one of a schema that has been dropped since.
    */
   public boolean seesPlanOf(JobRecord job) {
-    return user.submitted(job) || (allJobs && readsAll());
+    return user.submitted(job)
+        || user.superuser()
+        || (allJobs
+            && readsAll()
+            && job.inputs().stream().allMatch(input -> TableGrant.isAmongAllTables(input.table())));
   }
 
   public boolean readsAll() {

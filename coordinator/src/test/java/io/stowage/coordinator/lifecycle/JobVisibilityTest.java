@@ -116,6 +116,14 @@ class JobVisibilityTest extends InMemoryClusterTestBase {
     assertThat(eve.run("SELECT sql_text FROM system.jobs")).contains(BY_V);
     assertThat(eve.run(plan)).isEmpty();
     assertThat(eve.run("SELECT job_id FROM system.plans")).isEmpty();
+
+    bob.run("GRANT SELECT ON ALL TABLES TO eve");
+    assertThat(eve.run(plan)).isEqualTo(client.run(plan));
+    client.run("CREATE TEMPORARY TABLE own AS TABLE t");
+    client.run("SELECT count(DISTINCT v) FROM own");
+    String ofTemporary = "SELECT count(*) FROM system.plans WHERE job_id = " + client.lastJob("id");
+    assertThat(bob.run(ofTemporary)).isEqualTo("1");
+    assertThat(eve.run(ofTemporary)).isEqualTo("0");
   }
 
   @Test

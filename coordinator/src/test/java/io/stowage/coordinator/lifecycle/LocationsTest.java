@@ -136,6 +136,8 @@ class LocationsTest extends ExternalFilesTestBase {
                 "EXPLAIN " + create + ")",
                 "CREATE LOCATION u 's3://id:TOPSECRET@b/'",
                 "CREATE OR REPLACE -- new\n LOCATION u 's3://b' WITH (tokn 'TOPSECRET')",
+                "CREATE -- for the night\n USER u IDENTIFIED BY 'TOPSECRET'",
+                "ALTER /* new */ USER u PASWORD 'TOPSECRET'",
                 "CRAETE LOCATON u 's3://b' WITH (catalog 'jdbc', catalog_password 'TOPSECRET')",
                 "CRAETE LOCATON u 's3://b' WITH (catalog_uri 'jdbc:x://c/d?pwd=TOPSECRET')",
                 "CREATE EXTERNAL LOCATION u 's3://b' WITH (key_id 'TOPSECRET1', secret 'TOPSECRET2')",

@@ -34,7 +34,7 @@ public final class PasswordHashing {
   /**
    * In a text that does not parse, whatever follows one of these may be a credential: a word such
    * as {@code catalog_password}, an option such as {@code api_key}, the start of a statement about
-   * a user or a location, and a URL with a user in it.
+   * a user or a location (which a comment could hide), and a URL with a user in it.
    */
   private static final Pattern PASSWORD_KEYWORD =
       Pattern.compile(
@@ -42,6 +42,7 @@ public final class PasswordHashing {
               + "|(?:key|keyid|pwd|passwd)(?=\"?(?:\\s*+=>|\\s++'))"
               + "|\\bcatalog_(?:ur[il]|user|oauth2_uri)\\b"
               + "|\\b(?:create|alter|replace)\\s++(?:user|role|location)\\b"
+              + "|\\b(?:create|alter|replace)(?=\\s*+(?:/\\*|--))"
               + "|\\blocation\\b(?=[^,;()=']{0,200}+')"
               + "|"
               + URL_WITH_PASSWORD.pattern(),

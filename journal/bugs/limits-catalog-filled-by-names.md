@@ -6,7 +6,7 @@
 
 **Cause.** Names had no limit, and nothing counted the memory of a table's definition.
 
-**Fix.** A session refuses a new name of more than 1,024 characters with 54000. Names that come another way, such as from a file, count towards [the
+**Fix.** A session refuses a new name of more than 1,024 characters with 54000. So does [a table made from a file](access-long-name-from-file.md). Older names count towards [the
 catalog's limits](limits-metadata-kills-catalog.md).
 
 **Test.** `HostileClientTest.namesAreLimited`, and `CatalogMemoryLimitTest.oneDefinitionIsLimited`.

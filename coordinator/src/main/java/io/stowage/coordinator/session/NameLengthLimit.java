@@ -1,7 +1,7 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgcatalog.DatabaseListing;
@@ -13,12 +13,10 @@ import java.util.stream.Collectors;
 
 /**
  * Limits the names in a client's text, since the catalog and sessions keep names in many places.
- * PostgreSQL cuts them at 63 bytes. An object may have a longer name from an earlier release or
- * from a file, and can still be called by it.
+ * PostgreSQL cuts them at 63 bytes. An object may have a longer name from an earlier release, and
+ * can still be called by it.
  */
 final class NameLengthLimit {
-  private static final int MOST_CHARACTERS = 1024;
-
   private NameLengthLimit() {}
 
   static Set<String> longNamesIn(TokenCursor text) {
@@ -27,7 +25,7 @@ final class NameLengthLimit {
             token ->
                 token.kind() == SqlToken.Kind.WORD || token.kind() == SqlToken.Kind.QUOTED_NAME)
         .map(SqlToken::value)
-        .filter(name -> name.length() > MOST_CHARACTERS)
+        .filter(name -> name.length() > SqlIdentifiers.LONGEST_NAME)
         .collect(Collectors.toSet());
   }
 
@@ -39,13 +37,6 @@ final class NameLengthLimit {
       unknown.remove(relation.name());
       relation.columns().forEach(column -> unknown.remove(column.name()));
     }
-    return unknown.stream()
-        .findFirst()
-        .map(
-            name ->
-                new StowageException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the name \"%.20s...\" has more than %d characters; shorten it"
-                        .formatted(name, MOST_CHARACTERS)));
+    return unknown.stream().findFirst().map(SqlIdentifiers::tooLong);
   }
 }

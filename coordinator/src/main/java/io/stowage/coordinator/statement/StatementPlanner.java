@@ -26,6 +26,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
@@ -137,6 +138,10 @@ public final class StatementPlanner {
   private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
     LogicalQuery bound = snapshot.binder().bind(statement, request.parameters());
     snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
+    if (statement instanceof SqlStatement.CreateTableAs
+        && !snapshot.external().opened().isEmpty()) {
+      requireShortNames(((LogicalWrite) bound.root().operator()).fields());
+    }
     LogicalQuery query =
         targets.placed(
             statement,
@@ -154,6 +159,15 @@ public final class StatementPlanner {
                                 snapshot.user(),
                                 reader))));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
+  }
+
+  /** A file may have names of any length, and a text may use any name that a table has. */
+  private static void requireShortNames(List<Field> fields) {
+    for (Field field : fields) {
+      if (field.name().length() > SqlIdentifiers.LONGEST_NAME) {
+        throw SqlIdentifiers.tooLong(field.name());
+      }
+    }
   }
 
   /** Tells a write without a declared layout what the readers of such tables have wanted. */

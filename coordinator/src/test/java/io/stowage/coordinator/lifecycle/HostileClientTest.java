@@ -10,6 +10,7 @@ import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -23,7 +24,10 @@ import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,6 +40,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +58,18 @@ class HostileClientTest extends InMemoryClusterTestBase {
     assertThat(client.run("CREATE TABLE t (%s int)".formatted(name))).isEqualTo("CREATE TABLE");
     assertThat(client.error("CREATE TABLE u (x%s int)".formatted(name))).startsWith("54000");
     assertThat(client.error("BEGIN; SAVEPOINT \"x%s\"".formatted(name))).startsWith("54000");
+  }
+
+  @Test
+  void soAreThoseThatATableWouldGetFromAFile(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("day.csv"), "y".repeat(1025) + "\n7\n");
+    SessionTestClient admin = cluster.first().connect(BuiltInUsers.ADMIN);
+    admin.run("CREATE LOCATION days '%s'".formatted(folder.toRealPath()));
+    String query = "SELECT * FROM read_csv('%s/day.csv')".formatted(folder.toRealPath());
+
+    assertThat(admin.error("CREATE TABLE t AS " + query)).startsWith("54000");
+    assertThat(admin.run(query)).isEqualTo("7");
+    assertThat(admin.run("CREATE TABLE t AS " + query + " f(k); TABLE t")).isEqualTo("7");
   }
 
   @Test

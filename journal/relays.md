@@ -32,7 +32,7 @@ Rows cross twice, but in fuller blocks, so the smaller exchange even takes fewer
 
 ## When
 For more than 64 x 64 pairs of workers with under 16 KB for each pair, and for a broadcast from few holders to more than 64
-workers. Groups have up to 64 workers, and fewer while a relay would pass on more than 512 KB, down to the square root of the
+workers. Also wherever [a worker's tasks would read too many outputs](bugs/job-many-exchanges-fill-heap.md) for its memory. Groups have up to 64 workers, and fewer while a relay would pass on more than 512 KB, down to the square root of the
 count. These thresholds are estimates from the cost of a call, and were not tuned. The fuzzer draws a group size of 1 or 2 for
 most runs, so that relays meet every kind of plan, and crashes.
 

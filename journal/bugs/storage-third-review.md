@@ -17,7 +17,8 @@ The review's test passes with that fix. It was not added, since `noReplicaIsGive
   applies commands, and not while another is being installed. The log is read by the thread that makes an unfit leader step down, so a disk that hangs just then would delay that.
 - *The watchdog* cannot tell overload from deadlock. A node whose virtual threads queue for long gets up to 256 carriers, and keeps them while they are busy. It starts at most 4,096 empty threads in three seconds. Overload was not tried.
 - *Relays.* The new rule has no bound on bytes, and `RELAY_BYTES` does not make groups smaller than the square root of the number of workers. So a large exchange on three workers passes through nine tasks, and on one worker through one.
-  On 600 workers the rule applies from about 8,900 tasks on each side, and all rows of the exchange are then kept twice. It also counts a broadcast, which a worker's tasks share. No large exchange was tried, nor a relay that merges thousands of senders.
+  On 600 workers the rule applied from about 8,900 tasks on each side, and all rows of the exchange are then kept twice. It also counts a broadcast, which a worker's tasks share. The limit [now follows the workers' memory](job-many-exchanges-fill-heap.md),
+  and [2 GB have passed through relays](storage-hunt.md) on workers of 600 MB.
 - *The last replica.* A job's report follows the same rule as the scrubber's. The catalog relied on whoever served when a report arrived, and not on the holder that was read.
   That was reproduced later, and [is fixed](replica-dropped-for-dropped-copy.md).
 - *Writes of replicas, hung tasks, and the wait for a stopped catalog.* Nothing was found. The limit of 64 covers syncs too, so a disk that is merely very slow can refuse a chunk after a minute.

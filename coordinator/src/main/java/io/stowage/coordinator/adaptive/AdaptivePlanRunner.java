@@ -131,7 +131,7 @@ public final class AdaptivePlanRunner {
         continue;
       }
       progress.waveStarted(replanner.plan(), wave.size());
-      dispatcher.run(wave, thresholds.maxExchangePeers());
+      dispatcher.run(wave, thresholds.relayLimits());
       excessBytes += budget.charge(wave);
       for (StageExecution stage : wave) {
         count(stage);
@@ -222,7 +222,7 @@ public final class AdaptivePlanRunner {
       StageExecution stage =
           new StageExecution(
               nextCountId++, limited(input, rowsPerTask), Optional.empty(), assignments);
-      dispatcher.run(List.of(stage), thresholds.maxExchangePeers());
+      dispatcher.run(List.of(stage), thresholds.relayLimits());
       dispatcher.release(stage);
       count(stage);
       shown =

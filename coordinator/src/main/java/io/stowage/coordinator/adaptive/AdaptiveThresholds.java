@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import java.time.Duration;
 
 /**
@@ -23,5 +24,9 @@ public record AdaptiveThresholds(
   public static AdaptiveThresholds of(long workerMemory) {
     return new AdaptiveThresholds(
         1 << 19, REPLICATED_BYTES, workerMemory, 64, Duration.ofMillis(500));
+  }
+
+  public ExchangeRelayPlan.Limits relayLimits() {
+    return ExchangeRelayPlan.Limits.of(maxExchangePeers, workerMemory);
   }
 }

@@ -100,15 +100,13 @@ public final class TaskDispatcher {
     data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
   }
 
-  /**
-   * Runs these stages concurrently until every task has reported.
-   *
-   * @param maxExchangePeers see {@link ExchangeRelayPlan#of}
-   */
-  public void run(List<StageExecution> stages, int maxExchangePeers) throws InterruptedException {
+  /** Runs these stages concurrently until every task has reported. */
+  public void run(List<StageExecution> stages, ExchangeRelayPlan.Limits limits) throws InterruptedException {
     wave = stages;
+    ExchangeRelayPlan.Limits each =
+        limits.sharedBy(stages.stream().mapToInt(stage -> stage.receivers().size()).sum());
     List<StageExecution> relays =
-        stages.stream().flatMap(stage -> relaysFor(stage, maxExchangePeers).stream()).toList();
+        stages.stream().flatMap(stage -> relaysFor(stage, each).stream()).toList();
     run(relays);
     relayed =
         relays.stream()
@@ -127,7 +125,7 @@ public final class TaskDispatcher {
   }
 
   /** Reroutes those exchanges of a stage that need relays, and returns a stage of them for each. */
-  private List<StageExecution> relaysFor(StageExecution stage, int maxExchangePeers) {
+  private List<StageExecution> relaysFor(StageExecution stage, ExchangeRelayPlan.Limits limits) {
     List<StageExecution> stages = new ArrayList<>();
     TaskPlacement taskPlacement = taskPlacement(attempt + nextRelayId);
     stage
@@ -141,8 +139,7 @@ public final class TaskDispatcher {
                       exchange,
                       senders,
                       receivers.stream().map(TaskExecution::assignment).toList(),
-                      maxExchangePeers,
-                      taskPlacement)
+limits,                      taskPlacement)
                   .ifPresent(
                       relays -> stages.add(stage.reroute(node, receivers, relays, nextRelayId++)));
             });

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.table.MetadataSize;
@@ -203,7 +204,7 @@ public final class AttemptContext implements AutoCloseable {
             metrics.startRun(new JobPlan(new LinkedHashMap<>(), plan), data.tables()));
     StageExecution stage = new StageExecution(0, plan, Optional.empty(), tasks);
     try {
-      dispatcher.run(List.of(stage), Integer.MAX_VALUE);
+      dispatcher.run(List.of(stage), ExchangeRelayPlan.Limits.NONE);
     } finally {
       damaged.addAll(data.damaged());
     }

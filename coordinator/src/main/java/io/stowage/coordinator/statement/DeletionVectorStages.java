@@ -189,7 +189,7 @@ final class DeletionVectorStages implements FinishedStageListener {
 
   private void run(StageExecution stage, TaskDispatcher dispatcher, AdaptiveThresholds thresholds)
       throws InterruptedException {
-    dispatcher.run(List.of(stage), thresholds.maxExchangePeers());
+    dispatcher.run(List.of(stage), thresholds.relayLimits());
     counters =
         stage.reports().stream().map(TaskReport::counters).reduce(counters, TaskCounters::plus);
   }

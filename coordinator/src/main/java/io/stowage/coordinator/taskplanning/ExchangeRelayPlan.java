@@ -39,23 +39,45 @@ public record ExchangeRelayPlan(
   private static final long RELAY_BYTES = 512 << 10;
 
   /**
-   * A worker keeps several hundred bytes for each output that each of its tasks reads, however few
-   * rows it has. A table of thousands of small files can have thousands of tasks on both sides.
+   * How much an exchange may ask of one worker before it is given relays.
+   *
+   * @param peers how many peers it may have when it has few bytes for each
+   * @param requests how many outputs its tasks may read, counting each once for every task
    */
-  private static final long MOST_REQUESTS_PER_WORKER = 1 << 17;
+  public record Limits(int peers, long requests) {
+    public static final Limits NONE = new Limits(Integer.MAX_VALUE, Long.MAX_VALUE);
+
+    /** What a worker keeps for a request, uncharged, however few rows that has. */
+    private static final long REQUEST_BYTES = 1 << 10;
+
+    /** Requests may take this part of a job's memory. Many more jobs may run than it expects. */
+    private static final long SHARES_OF_MEMORY = 4;
+
+    /** Relays would not make fewer. */
+    private static final long FEW_REQUESTS = 1 << 10;
+
+    /** The limits for all the exchanges that one job runs at a time, given its memory at a worker. */
+    public static Limits of(int peers, long memory) {
+      return new Limits(peers, memory / SHARES_OF_MEMORY / REQUEST_BYTES);
+    }
+
+    /** The limits for each of so many exchanges that run at once. */
+    public Limits sharedBy(int exchanges) {
+      return new Limits(peers, Math.max(FEW_REQUESTS, requests / Math.max(1, exchanges)));
+    }
+  }
 
   /**
    * The relays for an exchange, or empty if it is cheaper without them.
    *
    * @param senders all task outputs of its input
    * @param receivers the tasks that read it, in order
-   * @param maxExchangePeers how many peers one worker may have when it has few bytes for each
    */
   public static Optional<ExchangeRelayPlan> of(
       PhysicalPlan exchange,
       List<TaskOutput> senders,
       List<TaskAssignment> receivers,
-      int maxExchangePeers,
+      Limits limits,
       TaskPlacement taskPlacement) {
     if (receivers.size() <= 1) {
       return Optional.empty();
@@ -71,6 +93,7 @@ public record ExchangeRelayPlan(
     if (from == 0) {
       return Optional.empty();
     }
+    int maxExchangePeers = limits.peers();
     boolean broadcast = movementOf(exchange) instanceof ExchangeKind.Broadcast;
     long pairs = (long) from * to.size();
     long bytes = senders.stream().mapToLong(output -> output.measure().bytes()).sum();
@@ -79,7 +102,7 @@ public record ExchangeRelayPlan(
         pairs > (long) maxExchangePeers * maxExchangePeers && pairBytes < CALL_BYTES;
     boolean fewSources = broadcast && to.size() > maxExchangePeers && to.size() > 4 * from;
     boolean manyRequests =
-        (long) filled.size() * receivers.size() / to.size() > MOST_REQUESTS_PER_WORKER;
+        (long) filled.size() * receivers.size() / to.size() > limits.requests();
     if (!manyCalls && !fewSources && !manyRequests) {
       return Optional.empty();
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 final class ExchangeRelayPlanTest {
   private static final Column KEY = new Column(1, "k", DataType.BIGINT);
+  private static final ExchangeRelayPlan.Limits LARGE_WORKERS = ExchangeRelayPlan.Limits.of(64, 1 << 29);
 
   @Test
   void aFewWorkersNeedNoRelaysForHundredsOfTasks() {
@@ -40,8 +41,19 @@ final class ExchangeRelayPlanTest {
             });
   }
 
-  /** For so many senders and as many receivers, on three workers. */
+  @Test
+  void smallWorkersAndManyExchangesAtOnceNeedRelaysSooner() {
+    assertThat(relaysBetween(300, ExchangeRelayPlan.Limits.of(64, 50 << 20))).isPresent();
+    assertThat(relaysBetween(300, LARGE_WORKERS.sharedBy(8))).isPresent();
+    assertThat(relaysBetween(30, LARGE_WORKERS.sharedBy(1000))).isEmpty();
+  }
+
   private static Optional<ExchangeRelayPlan> relaysBetween(int tasks) {
+    return relaysBetween(tasks, LARGE_WORKERS);
+  }
+
+  /** For so many senders and as many receivers, on three workers. */
+  private static Optional<ExchangeRelayPlan> relaysBetween(int tasks, ExchangeRelayPlan.Limits limits) {
     Scheme cuts = Scheme.hash(List.of(DataType.BIGINT), tasks);
     return ExchangeRelayPlan.of(
         node(
@@ -53,7 +65,7 @@ final class ExchangeRelayPlanTest {
         IntStream.range(0, tasks)
             .mapToObj(i -> new TaskAssignment(Optional.of(cuts), i, Map.of(), List.of(workerOf(i))))
             .toList(),
-        64,
+        limits,
         TaskPlacementTest.homesOf("a0", "a1", "a2"));
   }
 

@@ -8,7 +8,7 @@ on [the promise check](promise-check.md), and on trying what neither settled.
 ## W1 to W15
 | | The stronger promise | Verdict |
 |---|---|---|
-| W1 | A job fails only for a fault | **Kept** for faults: the brief allows a clean failure, the check demands a fault for each, and [lost results are computed again](bugs/job-result-not-recomputed.md). **Open** for the 64 races, which need no fault: [`job-many-updates-lose-races`](bugs/job-many-updates-lose-races.md). |
+| W1 | A job fails only for a fault | **Kept** for faults: the brief allows a clean failure, the check demands a fault for each, and [lost results are computed again](bugs/job-result-not-recomputed.md). Races with older jobs [no longer count](bugs/job-many-updates-lose-races.md). |
 | W2 | PostgreSQL's meaning | **Kept** for the four that it names: [a subquery's order](bugs/sql-documented-differences.md), [days of intervals](bugs/sql-interval-days-become-hours.md), [CHAR(n)](bugs/sql-char-is-not-padded.md) and [ungrouped columns](bugs/sql-catalog-queries-differ.md). Other values still differ, and are **open**: [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md), and the other `sql-*` among [the known issues](../README.md#known-issues). |
 | W3 | Two machines have the output when a job is done | **Kept** as far as can be: the holders are called before [a job's commit](bugs/replica-commit-counts-dead-holder.md) and [a transaction's](bugs/replica-transaction-commits-on-dead-holder.md). Noticing a loss after that call is **impossible**. |
 | W4 | Writes outside the cluster are atomic, and a key settles them | **Kept** for [keys](bugs/external-copy-unknown-for-good.md), [cancels](bugs/external-cancelled-export-unknown-for-good.md), [paused coordinators](bugs/external-paused-coordinator-overwrites.md) and [rights](bugs/access-export-after-revoke.md). **Impossible** [once the evidence is destroyed](bugs/external-may-exist.md). That a folder's files appear one by one cannot be helped in S3, and is **open** for file systems: [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). See also the other `external-*` among the known issues. |

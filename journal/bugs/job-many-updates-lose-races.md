@@ -6,6 +6,8 @@
 
 **Cause.** [Seniority](../job-retry.md#starvation) lets the oldest job win, so the n-th may lose n races. Each counts towards the limit, although the job is bound to get its turn.
 
-**Fix.** None yet.
+**Fix.** After 32 lost races a job asks the catalog whether an older one that writes its table is still queued or running. If so, it counts from zero again. Older jobs are finitely many, so it still ends.
 
-**Test.** The script, which is expected to fail.
+**Test.** `ConcurrentWritesTest.lostRacesCountOnlyOnceTheOlderWritersHaveEnded`. The script held, and was removed.
+
+**Cost.** A job that keeps losing to the COMMITs of transactions, which wait for nobody, goes on trying for as long as an older writer of its table runs.

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.catalogclient;
 
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
@@ -111,6 +112,27 @@ public final class JobCatalogClient {
   /** Whether this coordinator, or one before it, has tried to begin the job. */
   public boolean hasBegun() {
     return turn > 0;
+  }
+
+  /** Whether an older job that writes the same table has not ended. It will win against this. */
+  public boolean isBehindOlderWriter() {
+    return id.stream()
+        .boxed()
+        .flatMap(own -> catalog.call(new CatalogQuery.ReadJob(own)).stream())
+        .anyMatch(job -> job.target().filter(table -> hasWriterBefore(job.id(), table)).isPresent());
+  }
+
+  private boolean hasWriterBefore(long job, String table) {
+    var older =
+        new JobFilter(
+            new JobFilter.Range(Long.MIN_VALUE, job - 1),
+            JobFilter.Range.ALL,
+            List.of(),
+            List.of(),
+            List.of(table),
+            List.of(JobState.QUEUED, JobState.RUNNING));
+    return catalog.call(new CatalogQuery.ListJobs(older, true, false, CatalogQuery.MAX_PAGE)).stream()
+        .anyMatch(older::accepts);
   }
 
   /**

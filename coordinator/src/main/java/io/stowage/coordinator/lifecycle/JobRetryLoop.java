@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.function.BooleanSupplier;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.JobMetricsCollector;
@@ -22,6 +23,9 @@ final class JobRetryLoop {
    */
   private static final int MOST_LOST_RACES = 64;
 
+  /** After so many, a job asks whether it is only waiting for its turn behind older ones. */
+  private static final int LOST_RACES_BEFORE_ASKING = MOST_LOST_RACES / 2;
+
   private static final int STALE_PLANS_BEFORE_DISTRUST = 2;
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
@@ -30,6 +34,7 @@ final class JobRetryLoop {
   private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
   private final StatementCancellation cancellation;
+  private final BooleanSupplier isBehindOlderWriter;
   private final RetryBackoff outage;
   private OptimizerSettings settings;
   private int lostRaces;
@@ -39,7 +44,9 @@ final class JobRetryLoop {
       StatementRequest request,
       Duration patience,
       JobMonitor monitor,
-      StatementCancellation cancellation) {
+      StatementCancellation cancellation,
+      BooleanSupplier isBehindOlderWriter) {
+    this.isBehindOlderWriter = isBehindOlderWriter;
     this.request = request;
     this.monitor = monitor;
     this.metrics = monitor.metrics();
@@ -116,7 +123,9 @@ final class JobRetryLoop {
   }
 
   private void loseRace(String reason) {
-    if (++lostRaces > MOST_LOST_RACES) {
+    if (++lostRaces == LOST_RACES_BEFORE_ASKING && isBehindOlderWriter.getAsBoolean()) {
+      lostRaces = 0;
+    } else if (lostRaces > MOST_LOST_RACES) {
       throw new StowageException(
           SqlState.SERIALIZATION_FAILURE,
           "%s, and the job has now lost %d races with other writers; send it again when its tables change less often"

@@ -34,7 +34,7 @@ record SystemTableQuery(
     JobMonitor monitor) {
   AttemptOutcome.Final run() {
     try {
-      return new JobRetryLoop(request, context.patience(), monitor, cancellation)
+      return new JobRetryLoop(request, context.patience(), monitor, cancellation, () -> false)
           .run(this::attempt);
     } catch (CatalogUnreachableException e) {
       throw e;

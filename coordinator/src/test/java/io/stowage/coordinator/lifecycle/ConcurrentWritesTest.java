@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
@@ -112,6 +113,47 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
         .map(CompletableFuture::join)
         .containsExactly("INSERT 0 1000", "INSERT 0 1000");
     assertThat(rowsInPlace("t")).isEqualTo("3000");
+  }
+
+  /** The job loses to COMMITs, which wait for nobody, as it would to a long queue of older jobs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostRacesCountOnlyOnceTheOlderWritersHaveEnded(boolean behindAnother) {
+    makeT("UNPARTITIONED PARTITIONS 1");
+    CompletableFuture<Boolean> reached = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    CompletableFuture<String> older = CompletableFuture.completedFuture("");
+    if (behindAnother) {
+      InMemoryTestCluster.TestCoordinator slow = cluster.addCoordinator(0);
+      slow.before(
+          JobCatalogCommand.Commit.class,
+          () -> {
+            reached.complete(true);
+            released.join();
+          });
+      older = slow.connect("bob").start(INSERT);
+      reached.join();
+    }
+    SessionTestClient other = elsewhere();
+    AtomicInteger races = new AtomicInteger();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof JobCatalogCommand.Commit && races.incrementAndGet() <= 70) {
+            other.run("BEGIN; INSERT INTO t VALUES (0, 0); COMMIT");
+          }
+          return call.get();
+        };
+    String update = "UPDATE t SET v = -1 WHERE k = 1";
+    try {
+      if (behindAnother) {
+        assertThat(client.run(update)).isEqualTo("UPDATE 1");
+      } else {
+        assertThat(client.error(update)).startsWith("40001").contains("64 races");
+      }
+    } finally {
+      released.complete(true);
+      older.join();
+    }
   }
 
   @ParameterizedTest

@@ -545,8 +545,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - Without a cap they do 1.2 times the jobs of 9615486, not 1.5. A destroyed machine cost 1.14 times the time in one run and 1.29 in another.
 - Copies of outputs (35 GB) outweigh exchanges (27 GB, or 11 with second layouts). Outputs [have become 7% smaller](file-format.md#narrow-columns), and standard Parquet offers little more.
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
-- A receiver does not download until the sending stage has ended, and a running task is never preempted. One job with many long tasks
-  has occupied every core for over 30 s.
+- A receiver does not download until the sending stage has ended, and a running task is never preempted. A job that waits behind long tasks
+  gets [one extra thread](bugs/job-long-tasks-starve-other-users.md), after some seconds.
 - On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).
   [The targets on one machine](../docs/performance.md) for speed are mostly missed. The night at scale 10 against Spark has only two rounds.
 - Whole nights miss their target for CPU.

@@ -6,6 +6,13 @@
 
 **Cause.** Shares are kept by admission, and by the order in which tasks start. A running task keeps its core until it ends.
 
-**Fix.** None yet.
+**Fix.** In part. An attempt whose tasks have waited on a worker for five to ten seconds, while none of them ran, gets an extra thread there (`TaskSlotPool.relieveStarvedAttempts`). A worker has as many of those as cores.
+The script, which had one endless job, then held.
 
-**Test.** The script, which is expected to fail.
+**Attempt.** What is left is a user with several endless jobs, which take the extra threads too, or all of a coordinator's places. A thread for every waiting attempt was rejected: a coordinator admits
+up to 128, and each task takes memory that is not charged, so the hang would become a crash. A task that is merely suspended keeps that memory too. So a full fix must stop jobs or tasks that run, and start them again later. That was not built.
+A superuser can cancel them, since system tables and CANCEL JOB do not wait.
+
+**Test.** `TaskSlotPoolTest.anAttemptThatHasWaitedLongRunsBesideOneThatHoldsEverySlot`. The script now has twelve endless jobs, and is expected to fail.
+
+**Cost.** A worker with long queues runs up to twice as many tasks as it has cores. Each stage of a job that is held up in this way still waits for up to ten seconds.

@@ -1,11 +1,11 @@
 package io.stowage.coordinator.catalogclient;
 
-import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
@@ -119,7 +119,8 @@ public final class JobCatalogClient {
     return id.stream()
         .boxed()
         .flatMap(own -> catalog.call(new CatalogQuery.ReadJob(own)).stream())
-        .anyMatch(job -> job.target().filter(table -> hasWriterBefore(job.id(), table)).isPresent());
+        .anyMatch(
+            job -> job.target().filter(table -> hasWriterBefore(job.id(), table)).isPresent());
   }
 
   private boolean hasWriterBefore(long job, String table) {
@@ -131,7 +132,9 @@ public final class JobCatalogClient {
             List.of(),
             List.of(table),
             List.of(JobState.QUEUED, JobState.RUNNING));
-    return catalog.call(new CatalogQuery.ListJobs(older, true, false, CatalogQuery.MAX_PAGE)).stream()
+    return catalog
+        .call(new CatalogQuery.ListJobs(older, true, false, CatalogQuery.MAX_PAGE))
+        .stream()
         .anyMatch(older::accepts);
   }
 

@@ -101,7 +101,8 @@ public final class TaskDispatcher {
   }
 
   /** Runs these stages concurrently until every task has reported. */
-  public void run(List<StageExecution> stages, ExchangeRelayPlan.Limits limits) throws InterruptedException {
+  public void run(List<StageExecution> stages, ExchangeRelayPlan.Limits limits)
+      throws InterruptedException {
     wave = stages;
     ExchangeRelayPlan.Limits each =
         limits.sharedBy(stages.stream().mapToInt(stage -> stage.receivers().size()).sum());
@@ -139,7 +140,8 @@ public final class TaskDispatcher {
                       exchange,
                       senders,
                       receivers.stream().map(TaskExecution::assignment).toList(),
-limits,                      taskPlacement)
+                      limits,
+                      taskPlacement)
                   .ifPresent(
                       relays -> stages.add(stage.reroute(node, receivers, relays, nextRelayId++)));
             });

@@ -87,7 +87,13 @@ final class JobLifecycle {
       }
       metrics.admitted();
       AttemptOutcome.Final outcome =
-          new JobRetryLoop(request, context.patience(), monitor, cancellation, jobClient::isBehindOlderWriter).run(this::attempt);
+          new JobRetryLoop(
+                  request,
+                  context.patience(),
+                  monitor,
+                  cancellation,
+                  jobClient::isBehindOlderWriter)
+              .run(this::attempt);
       if (outcome instanceof AttemptOutcome.Recorded recorded) {
         count(recorded.job());
       }

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.function.BooleanSupplier;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.JobMetricsCollector;
@@ -11,6 +10,7 @@ import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Decides whether a job is tried again, when, and with what settings. */

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.table.MetadataSize;
@@ -18,6 +17,7 @@ import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.RowPageCodec;
+import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;

@@ -56,7 +56,9 @@ public record ExchangeRelayPlan(
     /** Relays would not make fewer. */
     private static final long FEW_REQUESTS = 1 << 10;
 
-    /** The limits for all the exchanges that one job runs at a time, given its memory at a worker. */
+    /**
+     * The limits for all the exchanges that one job runs at a time, given its memory at a worker.
+     */
     public static Limits of(int peers, long memory) {
       return new Limits(peers, memory / SHARES_OF_MEMORY / REQUEST_BYTES);
     }
@@ -101,8 +103,7 @@ public record ExchangeRelayPlan(
     boolean manyCalls =
         pairs > (long) maxExchangePeers * maxExchangePeers && pairBytes < CALL_BYTES;
     boolean fewSources = broadcast && to.size() > maxExchangePeers && to.size() > 4 * from;
-    boolean manyRequests =
-        (long) filled.size() * receivers.size() / to.size() > limits.requests();
+    boolean manyRequests = (long) filled.size() * receivers.size() / to.size() > limits.requests();
     if (!manyCalls && !fewSources && !manyRequests) {
       return Optional.empty();
     }

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 
 final class ExchangeRelayPlanTest {
   private static final Column KEY = new Column(1, "k", DataType.BIGINT);
-  private static final ExchangeRelayPlan.Limits LARGE_WORKERS = ExchangeRelayPlan.Limits.of(64, 1 << 29);
+  private static final ExchangeRelayPlan.Limits LARGE_WORKERS =
+      ExchangeRelayPlan.Limits.of(64, 1 << 29);
 
   @Test
   void aFewWorkersNeedNoRelaysForHundredsOfTasks() {
@@ -53,7 +54,8 @@ final class ExchangeRelayPlanTest {
   }
 
   /** For so many senders and as many receivers, on three workers. */
-  private static Optional<ExchangeRelayPlan> relaysBetween(int tasks, ExchangeRelayPlan.Limits limits) {
+  private static Optional<ExchangeRelayPlan> relaysBetween(
+      int tasks, ExchangeRelayPlan.Limits limits) {
     Scheme cuts = Scheme.hash(List.of(DataType.BIGINT), tasks);
     return ExchangeRelayPlan.of(
         node(

@@ -337,10 +337,12 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   /**
    * Frees whatever has outlived its lease, and the slots of tasks that cannot stop because their
-   * disk hangs. It runs by itself every few seconds.
+   * disk hangs. Attempts that have got no slot since the last time get a thread. It runs by itself
+   * every few seconds.
    */
   public void sweep() {
     lostSlots = services.slots().replaceHungThreads();
+    services.slots().relieveStarvedAttempts();
     Instant cutoff = clock.instant().minus(LEASE);
     attempts.expire(cutoff);
     replicaReceiver.expire(cutoff);

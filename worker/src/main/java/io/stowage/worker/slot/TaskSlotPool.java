@@ -4,7 +4,9 @@ import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.engine.ExecutionEngine;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,11 +15,16 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * A worker's execution slots: a fixed number of threads that run the oldest attempt's work first,
  * so that a job which has started frees its memory before a later one takes more. Idle threads
  * exit. The queue is unbounded, so whoever submits work must limit it.
+ *
+ * <p>Work is never preempted, and an attempt may hold all slots for hours. So one that has waited
+ * for some seconds gets an extra thread, which shares the cores with the others. There are only as
+ * many of those as slots, since every task needs some memory.
  *
  * <p>Side queries have extra threads, so that the system tables can be read however long the jobs'
  * tasks and their queue are. Each uses one at a time, so that a long one does not stop the others.
@@ -43,17 +50,23 @@ public final class TaskSlotPool implements AutoCloseable {
   private final int slots;
   private final ThreadPoolExecutor jobs;
   private final ThreadPoolExecutor sideQueries;
+  private final ThreadPoolExecutor extraThreads;
+
+  /** For each attempt, how much of its work is running, plus one if it has an extra thread. */
+  private final Map<Long, Integer> served = new ConcurrentHashMap<>();
 
   /** The end of each side query's latest work, while it has any. */
   private final Map<Long, CompletableFuture<?>> latestSideWork = new ConcurrentHashMap<>();
 
   private final Set<StalledThreadDetector> abandoned = ConcurrentHashMap.newKeySet();
   private final AtomicLong arrivals = new AtomicLong();
+  private long arrivalsAtLastLook;
 
   public TaskSlotPool(String name, int count) {
     slots = count;
     jobs = pool(name, count);
     sideQueries = pool(name + "-side", SIDE_QUERIES);
+    extraThreads = pool(name + "-extra", count);
   }
 
   private static ThreadPoolExecutor pool(String name, int count) {
@@ -75,8 +88,54 @@ public final class TaskSlotPool implements AutoCloseable {
   /** Runs one attempt's work in the order that it comes. */
   public Executor of(long attempt) {
     return attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT
-        ? inOrder(jobs, attempt)
+        ? work -> inOrder(jobs, attempt).execute(() -> serve(attempt, work))
         : work -> runAside(attempt, work);
+  }
+
+  private void serve(long attempt, Runnable work) {
+    served.merge(attempt, 1, Integer::sum);
+    try {
+      work.run();
+    } finally {
+      endServing(attempt);
+    }
+  }
+
+  /** Gives an extra thread to each attempt that has none, and has waited since the last call. */
+  public synchronized void relieveStarvedAttempts() {
+    for (QueuedWork work : queued().toList()) {
+      long attempt = work.attempt();
+      if (work.arrival() < arrivalsAtLastLook
+          && attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT
+          && served.putIfAbsent(attempt, 1) == null) {
+        inOrder(extraThreads, attempt).execute(() -> runUntilServed(attempt));
+      }
+    }
+    arrivalsAtLastLook = arrivals.get();
+  }
+
+  /** Runs an attempt's queued work, until there is none or the attempt has got a slot. */
+  private void runUntilServed(long attempt) {
+    try {
+      while (served.getOrDefault(attempt, 0) == 1) {
+        Optional<QueuedWork> next =
+            queued().filter(work -> work.attempt() == attempt).min(Comparator.naturalOrder());
+        if (next.isEmpty()) {
+          return;
+        }
+        next.filter(jobs::remove).ifPresent(QueuedWork::run);
+      }
+    } finally {
+      endServing(attempt);
+    }
+  }
+
+  private void endServing(long attempt) {
+    served.computeIfPresent(attempt, (_, count) -> count > 1 ? count - 1 : null);
+  }
+
+  private Stream<QueuedWork> queued() {
+    return jobs.getQueue().stream().map(QueuedWork.class::cast);
   }
 
   private void runAside(long attempt, Runnable work) {
@@ -157,9 +216,11 @@ public final class TaskSlotPool implements AutoCloseable {
   public void close() {
     jobs.shutdown();
     sideQueries.shutdown();
+    extraThreads.shutdown();
     try {
       jobs.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
       sideQueries.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+      extraThreads.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

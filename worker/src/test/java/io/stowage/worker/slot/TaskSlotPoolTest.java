@@ -23,6 +23,31 @@ class TaskSlotPoolTest {
   }
 
   @Test
+  void anAttemptThatHasWaitedLongRunsBesideOneThatHoldsEverySlot() {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
+      CompletableFuture<Void> holding = new CompletableFuture<>();
+      slots
+          .of(1)
+          .execute(
+              () -> {
+                holding.complete(null);
+                release.join();
+              });
+      holding.join();
+      var own = CompletableFuture.runAsync(() -> {}, slots.of(1));
+      var first = CompletableFuture.runAsync(() -> {}, slots.of(2));
+      var second = CompletableFuture.runAsync(() -> {}, slots.of(2));
+      slots.relieveStarvedAttempts();
+      assertThat(first).isNotDone();
+      slots.relieveStarvedAttempts();
+      assertThat(CompletableFuture.allOf(first, second)).succeedsWithin(Duration.ofSeconds(30));
+      assertThat(own).isNotDone();
+      release.complete(null);
+    }
+  }
+
+  @Test
   void aSideQueryRunsWhileOthersHaveTasksThatDoNotEnd() {
     CompletableFuture<Void> release = new CompletableFuture<>();
     long first = ExecutionEngine.FIRST_UNLISTED_ATTEMPT;

@@ -6,6 +6,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,23 @@ public final class WorkspaceRegistry {
         .filter(workspace -> !isAlive.test(workspace.coordinator))
         .toList()
         .forEach(this::close);
+  }
+
+  /**
+   * Gives ancestors to the drafts of an older cluster version, which COMMIT would otherwise take
+   * for dropped. As in that version, a copy stands for the object whose name it has.
+   */
+  public void startTrackingAncestors() {
+    for (Workspace workspace : byNumber.values()) {
+      for (Draft draft : List.copyOf(workspace.drafts.values())) {
+        String name = draft.name();
+        if (draft.replaced().isPresent()
+            && !ObjectNames.isTemporary(name)
+            && objects.kindOf(StorageKeys.inWorkspace(workspace.number, name)).isPresent()) {
+          workspace.put(draft.withAncestor(Optional.of(Ancestor.unchanged(name))));
+        }
+      }
+    }
   }
 
   /** Whether an open transaction has changed the object of this name. */

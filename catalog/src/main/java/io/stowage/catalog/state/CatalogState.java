@@ -354,8 +354,15 @@ public final class CatalogState {
         workspaces.closeOrphans();
         yield version;
       }
-      case MembershipCatalogCommand.RaiseClusterVersion(int version) ->
-          nodes.raiseClusterVersion(version, jobs.lastOutsideWriter());
+      case MembershipCatalogCommand.RaiseClusterVersion(int version) -> {
+        int before = nodes.clusterVersion();
+        int after = nodes.raiseClusterVersion(version, jobs.lastOutsideWriter());
+        if (before < SoftwareRelease.COMMIT_CONFLICTS_VERSION
+            && after >= SoftwareRelease.COMMIT_CONFLICTS_VERSION) {
+          workspaces.startTrackingAncestors();
+        }
+        yield after;
+      }
     };
   }
 

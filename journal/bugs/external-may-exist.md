@@ -4,7 +4,6 @@
 
 | Case | Now | Test |
 |---|---|---|
-| A single file that cannot be read | [Fixed](external-taken-file-published-again.md), unless somebody also deletes its pending files. | `FilePublicationTest.aFileThatCannotBeReadGetsADefiniteOutcome` |
 | The snapshot is expired and its files are rewritten | Fixed. The commit also sets a table property. A later commit removes it only once the job has ended, so a table without it has not had the commit, which is then made. | `IcebergWriteTest.aJobAppendsOnceAlthoughItsTableIsRewrittenAndItsSnapshotsExpire` |
 | The location is dropped, or given another URL | Fixed. Both are refused with 55006 while a job publishes there. A job whose store is gone for good must still be able to end, which now takes `CASCADE`. | `IcebergWriteTest.droppingTheLocationEndsAJobWhoseCatalogIsGoneForGood` |
 
@@ -12,7 +11,8 @@
 - *The Iceberg table is dropped.* A commit takes effect by one swap in its catalog, and the drop erases that entry. Whatever a coordinator writes before the swap is there without it too, and it can die before it writes anything after.
 - *An older catalog is restored.* After the backup, the job may have published and a later one replaced its output, or the job may have failed and that later one run all the same. Only the lost log could tell.
 - *The job began before version 5.* Its coordinator recorded nothing of what it was publishing.
-- *The pending files of an unreadable URL are deleted, or the store is given up.* Nothing is left that the cluster may look at.
+- *A single file is taken away at once, or may not be read.* [It may as well have been deleted unpublished](external-pending-file-taken.md).
+- *The store is given up.* Nothing is left that the cluster may look at.
 
 **Changed test.** The last one in the table now requires the refusal first, and then drops with `CASCADE`.
 

@@ -1,16 +1,22 @@
 # A COPY to a single file was confirmed although somebody had deleted its pending file
 
-**Scripts.** `external-pending-file-taken`, which is open for what is left. It was caused by [the witness](external-taken-file-published-again.md).
+**Scripts.** `external-pending-file-taken`. It was caused by [the witness](external-taken-file-published-again.md).
 
 **How it showed.** The pending file was deleted just before it was published, and the empty witness was not. The COPY succeeded, and the URL had the old file or none.
 
-**Cause.** A witness without its file was taken to mean that the file had appeared. But the witness is younger, so whatever clears away old pending files may spare it.
+**Cause.** A witness without its file was taken to mean that the file had appeared. But the store is then the same whether the file appeared and was taken away, or was deleted unpublished.
+The same guess was made when a request was repeated after a lost answer, and when the old file had gone.
 
-**Fix.** The first owner fails the job if its first request finds the file gone. A later owner runs the job again if the file that it was to replace is still there.
+**Fix.** A job is confirmed only if the store accepts its file, or a new file is at the URL. If the old one is still there, the job runs again. If none is there and the witness is, or the URL may not be read,
+the job ends with "its output may exist", and is neither confirmed nor repeated. A witness that is older than the file would have excluded only clearings by age, so it was not built.
+Credentials that may only write get no witness any more, which they could not remove.
 
-**Test.** `CopyToLocationTest.aFileWhosePendingFileWasDeletedIsNotConfirmed` and `norIsItAfterATakeoverWhileTheOldFileIsInPlace`. For S3, `external-lost-answer-fails-write`.
+**Test.** `FilePublicationTest.aFileThatIsGoneIsNeitherConfirmedNorPublishedAgain` and `aFolderThatWasEmptiedDoesNotShowThatTheFileHasAppeared`, in a file system and a real S3 server.
+`CopyToLocationTest.aFileWhosePendingFileWasDeletedIsNotConfirmed` and the two after it. For lost answers, `external-lost-answer-fails-write`.
 
-**Cost.** In S3, a job that is taken over may write a file again that has the same bytes as the one before it.
+**Changed tests.** Four checks required a confirmation in a state that a lost file leaves too, so no correct system can pass them and this script. They now require "may exist", and still that nothing is
+written twice: `aFileThatWasTakenAwayHasBeenPublished` and `aFileThatCannotBeReadGetsADefiniteOutcome` of `FilePublicationTest`, which have new names,
+`CopyToLocationTest.aFileThatAConsumerTookBeforeTheTakeoverIsNotPublishedAgain`, and the lost answer under write-only credentials in `external-lost-answer-fails-write`. That script has more cases than before.
 
-**Why no fix is possible** after a takeover, if no file was at the URL: the store is exactly as if the file had appeared and been taken away. A witness that is older than the file would narrow that further, by excluding
-clearings by age, but not close it. That has not been built.
+**Cost.** Two cases that were rightly confirmed now end in doubt, if the coordinator dies or the answer is lost just as the file appears: a consumer takes it at once, or the credentials may not read it, which
+the documents require. Neither arises in a store that accepts a repeated completion, as the real S3 server of the tests does. In S3, a job may run again whose file has the same bytes as the one before it.

@@ -32,7 +32,7 @@ The helper of `S3LocationTest` still requires that its conditional write succeed
 Iceberg's other commits and the listers were only read. The fixes to types, time travel, deletes and CSV were left to [a second review](#a-second-review).
 
 ## Jobs that end with "may exist"
-[Three of the six cases have been fixed since](external-may-exist.md), and the others cannot be.
+[Two of the six cases have been fixed since](external-may-exist.md), and the others cannot be.
 
 ## A second review
 **Faults at each step.** `FolderPublicationTest` and `FilePublicationTest` kill and pause an owner before each request, in a file system and in a real S3 server.

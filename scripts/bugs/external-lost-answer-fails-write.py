@@ -2,7 +2,7 @@
 
 Promise: docs/guarantees.md: lost messages may cost time, and a confirmed write is never lost.
 Shown: (1) The answer to each completion of an upload is lost once, in turn. (2) The store loses the upload of a single file just before it is completed.
-(3) The credentials may only write, or the store cannot list uploads, while an answer is lost.
+(3) The credentials may only write, or the store cannot list uploads, while an answer is lost. (4) The upload is lost with the answer. (5) The old file has the same bytes.
 Cause: the S3 client repeats the request, and the store then knows no such upload. It says the same of one that it has lost.
 """
 import itertools
@@ -14,6 +14,7 @@ WRITES = {'file': ("COPY (SELECT {k} AS k) TO 's3://b/one.parquet'", "read_parqu
           'folder': ("COPY (SELECT {k} AS k) TO 's3://b/out' (OVERWRITE)", "read_parquet('s3://b/out')"),
           'create': ('CREATE TABLE lake.n.t{k} AS SELECT {k} AS k', 'lake.n.t{k}'),
           'append': ('INSERT INTO lake.n.a VALUES (-{k})', '(SELECT -k AS k FROM lake.n.a WHERE k = -{k}) t')}
+READING = 'HEAD', 'GET', 'LIST', 'UPLOADS', 'ABORT', 'DELETE'
 
 
 def reproduce():
@@ -37,20 +38,34 @@ def reproduce():
                 expect_equal(f'{kind} survives the lost answer for {lost[0]}', answer or s.outcome(f'SELECT k FROM {source.format(k=k)}'), [(k,)])
         lose_answer(0)
 
-        def lose_upload(operation, key):
-            if operation == 'COMPLETE':
-                store.uploads.pop(next(id for id, (each, _) in store.uploads.items() if each == key))
-                store.before = lambda operation, key: None
-        store.before = lose_upload
-        answer = s.outcome("COPY (SELECT 1) TO 's3://b/lost.csv'")
-        expect('a lost upload is not confirmed', (answer is None) == ('lost.csv' in store.objects), answer)
-
-        for status, refused in (403, ('HEAD', 'GET', 'LIST', 'UPLOADS', 'ABORT', 'DELETE')), (501, ('UPLOADS',)):
+        def refuse(refused, status):
             store.before = lambda operation, key: status if operation in refused else None
-            for number in 0, 1:
+
+        def lose_upload(refused, status):
+            def before(operation, key):
+                if operation == 'COMPLETE':
+                    store.uploads.pop(next(id for id, (each, _) in store.uploads.items() if each == key))
+                    refuse(refused, 403)
+                    return status
+                return 403 if operation in refused else None
+            store.before = before
+
+        for refused, status in itertools.product(((), READING), (None, 500)):
+            lose_upload(refused, status)
+            name = f'lost-{len(refused)}-{status}.csv'
+            answer = s.outcome(f"COPY (SELECT 1) TO 's3://b/{name}'")
+            expect(f'the lost upload of {name} is not confirmed', (answer is None) == (name in store.objects), answer)
+
+        for status, refused in (403, READING), (501, ('UPLOADS',)):
+            refuse(refused, status)
+            name = f'{status}.csv'
+            # Whoever may not read cannot tell a lost answer from a lost upload. The last file has the bytes of the one before it.
+            for number, k in (0, 1), (1, 2), (1, 2):
                 lose_answer(number)
-                name = f'{status}-{number}.csv'
-                expect_equal(f'{name} is written although {refused} are refused', s.outcome(f"COPY (SELECT 1) TO 's3://b/{name}'") or store.objects.get(name), b'1\n')
+                answer = s.outcome(f"COPY (SELECT {k}) TO 's3://b/{name}'")
+                expect(f'{name} is written although {refused} are refused', store.objects.get(name) == b'%d\n' % k, answer)
+                expect('and its answer says what is known', 'may exist' in str(answer) if number and status == 403 else answer is None, answer)
+            expect_equal(f'{name} leaves no upload', [key for key, _ in store.uploads.values() if key == name], [])
 
 
 main(reproduce)

@@ -83,7 +83,7 @@ public final class CopyToSink implements ExternalSink {
     }
     replacedVersion = FilePublication.versionAt(store, copy.url());
     if (witness.isEmpty()) {
-      witness = FilePublication.newWitness(store, Iterables.getOnlyElement(files));
+      witness = FilePublication.newWitness(store, Iterables.getOnlyElement(files), replacedVersion);
     }
     return Optional.of(ofFile().file());
   }

@@ -19,7 +19,8 @@ public interface ExternalSink {
 
   /**
    * Publishes what was prepared, once the catalog has recorded that. If it throws, only {@link
-   * StartedPublication#settle} can tell what became of it.
+   * StartedPublication#settle} can tell what became of it. If it returns {@link
+   * StartedPublication.Outcome#INTERRUPTED}, the job runs again.
    *
    * @param requireOwner throws if the job has been taken over or has ended
    */

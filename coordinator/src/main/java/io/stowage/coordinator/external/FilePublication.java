@@ -10,18 +10,21 @@ import io.stowage.storage.objectstore.ObjectStore;
  * One file appears in one step, which its token allows only once. So every owner of the job tries
  * to publish the same token.
  *
- * <p>Others may take the file away as soon as it has appeared, or write their own, so the URL does
- * not show what happened. A pending file that is gone has either appeared or been discarded, and a
- * second pending file, the witness, tells which: it is discarded first, and whatever clears away
- * pending files takes it too.
+ * <p>A pending file that is gone has either appeared or been deleted, and only a new file at the
+ * URL shows that it has appeared. If there is none, a consumer may have taken it. So the job runs
+ * again only if a second pending file, the witness, is gone too: an owner that gives up discards
+ * that first, and whatever clears away all pending files takes it.
  */
 record FilePublication(Publication.SingleFile file, ObjectStore store)
     implements StartedPublication {
   /** For a link that leads outside the location, or credentials that may only write. */
   private static final String UNREADABLE = "unreadable";
 
-  /** Returns the token of a new witness, or nothing if the store does not show the file. */
-  static String newWitness(ObjectStore store, WrittenObject file) {
+  /** Returns the token of a new witness, or nothing if it could show nothing. */
+  static String newWitness(ObjectStore store, WrittenObject file, String replacedVersion) {
+    if (replacedVersion.equals(UNREADABLE)) {
+      return "";
+    }
     String witness = store.prepare(file.url(), new byte[0]);
     if (store.isPending(file.url(), file.token())) {
       return witness;
@@ -53,16 +56,17 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
         return Outcome.PUBLISHED;
       }
     } catch (StowageException e) {
-      // The answer was lost. Settling would miss a file with the same bytes as the one before it.
-      if (e.state() == SqlState.UNDEFINED_FILE && hasWitness()) {
-        return Outcome.PUBLISHED;
+      if (e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
       }
-      throw e;
+      // The request was repeated, and the first may have succeeded.
+      requireOwner.run();
+      return outcomeOnceGone();
     }
     requireOwner.run();
     forget();
     return file.replacedVersion().equals(UNREADABLE)
-            || outcomeSince(file.replacedVersion()).equals(Outcome.INTERRUPTED)
+            || !isNewSince(file.replacedVersion(), readVersion(store, file.url()))
         ? new Outcome.NotPublished(
             new StowageException(
                 SqlState.UNDEFINED_FILE,
@@ -81,31 +85,32 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
         return withdraw(e);
       }
     }
-    if (hasWitness()) {
-      if (!isOldFileInPlace()) {
-        return Outcome.PUBLISHED;
-      }
-      forget();
-      return Outcome.INTERRUPTED;
-    }
+    return outcomeOnceGone();
+  }
+
+  private Outcome outcomeOnceGone() {
     if (file.replacedVersion().equals(UNREADABLE)) {
-      return new Outcome.Unknowable(
-          new StowageException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "the pending files of %s were deleted, and it could not be read"
-                  .formatted(file.url())));
+      return unknowable(SqlState.INSUFFICIENT_PRIVILEGE, "its location may not read it");
     }
-    return outcomeSince(file.replacedVersion());
+    String version = readVersion(store, file.url());
+    if (isNewSince(file.replacedVersion(), version)) {
+      return Outcome.PUBLISHED;
+    }
+    if (version.isEmpty() && hasWitness()) {
+      return unknowable(SqlState.UNDEFINED_FILE, "somebody has deleted it or its pending file");
+    }
+    forget();
+    return Outcome.INTERRUPTED;
+  }
+
+  private Outcome unknowable(SqlState state, String why) {
+    return new Outcome.Unknowable(
+        new StowageException(
+            state, "nothing shows whether %s has appeared, since %s".formatted(file.url(), why)));
   }
 
   private boolean hasWitness() {
     return !file.witness().isEmpty() && store.isPending(file.url(), file.witness());
-  }
-
-  /** That outweighs the witness, which is younger, so that a clearing by age may have spared it. */
-  private boolean isOldFileInPlace() {
-    String old = file.replacedVersion();
-    return !old.isEmpty() && !old.equals(UNREADABLE) && old.equals(versionAt(store, file.url()));
   }
 
   /** An earlier request may yet publish the file, which only reading it would show. */
@@ -117,12 +122,14 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     if (!store.isPending(file.url(), file.token())) {
       throw refusal;
     }
-    return discard() ? Outcome.INTERRUPTED : outcomeSince(version);
+    return !discard() && isNewSince(version, readVersion(store, file.url()))
+        ? Outcome.PUBLISHED
+        : Outcome.INTERRUPTED;
   }
 
   /** A store that gives equal bytes one version may hide the file, but then nothing has changed. */
-  private Outcome outcomeSince(String version) {
-    return readVersion(store, file.url()).equals(version) ? Outcome.INTERRUPTED : Outcome.PUBLISHED;
+  private static boolean isNewSince(String earlier, String version) {
+    return !version.isEmpty() && !version.equals(earlier);
   }
 
   /** Returns true only if that shows that the file has never appeared. */

@@ -225,9 +225,8 @@ final class JobLifecycle {
             .publish(result.change().get(), QueryResultStreamer.inMemoryRows(result.answer()));
       }
       if (attemptContext.sink().isPresent()) {
-        return new AttemptOutcome.Recorded(
-            new OutsidePublisher(context, jobClient)
-                .publish(attemptContext, cancellation, metrics::total));
+        return new OutsidePublisher(context, jobClient)
+            .publish(attemptContext, cancellation, metrics::total);
       }
       if (result.answer() instanceof StatementRows.None) {
         return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));

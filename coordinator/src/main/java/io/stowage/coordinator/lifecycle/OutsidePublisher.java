@@ -63,20 +63,21 @@ final class OutsidePublisher {
     this.jobClient = jobClient;
   }
 
-  /**
-   * Returns the job, which is done, or has ended otherwise, or is another coordinator's. Unless it
-   * is a {@link CatalogUnreachableException}, an error means that nothing was published.
-   */
-  JobRecord publish(
+  /** Unless it is a {@link CatalogUnreachableException}, an error means that nothing was published. */
+  AttemptOutcome publish(
       AttemptContext attempt, StatementCancellation cancellation, Supplier<JobMetrics> metrics) {
     ExternalSink sink = attempt.sink().orElseThrow();
     try {
       if (!start(sink, attempt, cancellation)) {
-        return jobClient.finish(metrics.get());
+        return new AttemptOutcome.Recorded(jobClient.finish(metrics.get()));
       }
       Outcome outcome;
       try {
         outcome = sink.publish(this::requireOwner);
+        if (outcome.equals(Outcome.INTERRUPTED)) {
+          jobClient.noteNothingPublished();
+          return new AttemptOutcome.WriteConflict("its output did not appear");
+        }
       } catch (FencedException | CatalogUnreachableException e) {
         throw e;
       } catch (RuntimeException e) {
@@ -89,9 +90,9 @@ final class OutsidePublisher {
         jobClient.noteNothingPublished();
         throw reason;
       }
-      return end(outcome, metrics.get());
+      return new AttemptOutcome.Recorded(end(outcome, metrics.get()));
     } catch (FencedException e) {
-      return e.job;
+      return new AttemptOutcome.Recorded(e.job);
     }
   }
 
@@ -245,10 +246,10 @@ final class OutsidePublisher {
   }
 
   private JobRecord end(Outcome outcome, JobMetrics metrics) {
-    if (outcome instanceof Outcome.Unknowable(StowageException reason)) {
-      return jobClient.abort(reason, metrics);
-    }
-    JobRecord job = jobClient.finish(metrics);
+    JobRecord job =
+        outcome instanceof Outcome.Unknowable(StowageException reason)
+            ? jobClient.abort(reason, metrics)
+            : jobClient.finish(metrics);
     if (job.ended()) {
       try {
         started().ifPresent(StartedPublication::forget);

@@ -55,13 +55,35 @@ class FilePublicationTest {
     server.close();
   }
 
+  /** The store is the same whether a consumer took the file, or somebody deleted it unpublished. */
   @Test
-  void aFileThatWasTakenAwayHasBeenPublished() {
+  void aFileThatIsGoneIsNeitherConfirmedNorPublishedAgain() {
+    for (boolean hasAppeared : List.of(false, true)) {
+      for (boolean replaces : List.of(false, true)) {
+        if (replaces) {
+          write("old");
+        }
+        Publication.SingleFile file = prepare(store);
+        if (hasAppeared) {
+          store.publish(url, file.token());
+        } else {
+          var _ = store.discard(url, file.token());
+        }
+        store.delete(url);
+        assertThat(new FilePublication(file, store).settle())
+            .isInstanceOf(Outcome.Unknowable.class);
+        assertThat(store.find(url)).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aFolderThatWasEmptiedDoesNotShowThatTheFileHasAppeared() {
+    write("old");
     Publication.SingleFile file = prepare(store);
-    store.publish(url, file.token());
+    store.discardPending(url);
     store.delete(url);
-    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.PUBLISHED);
-    assertThat(store.find(url)).isEmpty();
+    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.INTERRUPTED);
   }
 
   @Test
@@ -82,15 +104,19 @@ class FilePublicationTest {
   }
 
   @Test
-  void aFileThatCannotBeReadGetsADefiniteOutcome() {
+  void aFileThatCannotBeReadIsConfirmedOnlyIfTheStoreAcceptsIt() {
     ObjectStore writeOnly = refusing("find");
     Publication.SingleFile file = prepare(writeOnly);
     assertThatThrownBy(() -> new FilePublication(file, refusing("find", "publish")).settle())
         .hasMessage("refused");
-    for (int owner = 0; owner < 2; owner++) {
-      assertThat(new FilePublication(file, writeOnly).settle()).isEqualTo(Outcome.PUBLISHED);
-      assertThat(read()).isEqualTo("new");
-    }
+    assertThat(file.witness()).as("it might never be discarded").isEmpty();
+    assertThat(new FilePublication(file, writeOnly).settle()).isEqualTo(Outcome.PUBLISHED);
+    assertThat(read()).isEqualTo("new");
+    write("old");
+    Publication.SingleFile lost = prepare(writeOnly);
+    var _ = store.discard(url, lost.token());
+    assertThat(new FilePublication(lost, writeOnly).settle()).isInstanceOf(Outcome.Unknowable.class);
+    assertThat(read()).isEqualTo("old");
   }
 
   /** An owner whom the store may refuse is stopped before each request, and another settles. */
@@ -137,10 +163,11 @@ class FilePublicationTest {
 
   private Publication.SingleFile prepare(ObjectStore seen) {
     String token = store.prepare(url, "new".getBytes(UTF_8));
+    String version = FilePublication.versionAt(seen, url);
     String witness =
-        FilePublication.newWitness(seen, new WrittenObject(url, token, 1, 3, List.of(), List.of()));
-    return new Publication.SingleFile(
-        "lake", url, 1, token, FilePublication.versionAt(seen, url), witness);
+        FilePublication.newWitness(
+            seen, new WrittenObject(url, token, 1, 3, List.of(), List.of()), version);
+    return new Publication.SingleFile("lake", url, 1, token, version, witness);
   }
 
   private void write(String text) {

@@ -243,9 +243,9 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   @Test
   void aFileThatAConsumerTookBeforeTheTakeoverIsNotPublishedAgain() throws IOException {
     takeOverOncePublished(() -> assertThat(lake.resolve("one.csv").toFile().delete()).isTrue());
-    assertThat(run("COPY t TO '@/one.csv'")).isEqualTo("COPY 1000");
+    assertThat(error("COPY t TO '@/one.csv'")).contains("may exist");
     InMemoryTestCluster.eventually(() -> Objects.requireNonNull(lake.toFile().list()).length == 0);
-    assertThat(client.lastJob("state, retries")).isEqualTo("done|0");
+    assertThat(client.lastJob("state, retries")).isEqualTo("failed|0");
     assertThat(namesIn("")).isEmpty();
   }
 
@@ -263,6 +263,13 @@ class CopyToLocationTest extends ExternalFilesTestBase {
     takeOverAsPublishingStarts(this::deleteThePendingRows, other -> other.run(at(copy)));
     assertThat(run(copy)).isEqualTo("COPY 1");
     assertThat(file).hasContent("new");
+  }
+
+  @Test
+  void norIsItAfterATakeoverIfThereWasNoOldFile() {
+    String copy = "SET job_key = 'k'; COPY (SELECT 'new') TO '@/report.csv'";
+    takeOverAsPublishingStarts(this::deleteThePendingRows, other -> other.error(at(copy)));
+    assertThat(error(copy)).contains("may exist");
   }
 
   /** As a clearing by age or by size does, it spares the witness. */

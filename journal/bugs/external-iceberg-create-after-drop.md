@@ -20,5 +20,5 @@ as it was before. So it must answer the late request as it would have answered i
 
 **Changed tests.** The test catalog strikes a registration as it does a commit. The REST script refuses registrations, and is otherwise as it was.
 
-**Cost.** Other engines can see the provisional table for a moment. [It stays](external-provisional-table-left.md) if its coordinator dies just then and the job never gets to publish. `Publication` has the case `IcebergRename` (version 5).
+**Cost.** Other engines can see the provisional table for a moment. `Publication` has the case `IcebergRename` (version 5).
 In a REST catalog a CREATE takes one more file and three more commits, which change only properties, and its description ends in `.create`.

@@ -1,10 +1,8 @@
-# Open: rank 3.
-"""Broken promise: an Iceberg CREATE TABLE in a JDBC catalog that fails after a takeover can leave a table called `_stowage_...`, with its rows.
+"""Broken promise: an Iceberg CREATE TABLE in a JDBC catalog that fails after a takeover could leave a table called `_stowage_...`, with its rows.
 
 Promise: docs/guarantees.md: a job that has failed has published nothing.
 Shown: the coordinator is killed when it has created the table under its provisional name, and the job then fails because its input is dropped.
-Cause: the provisional name is recorded only with the publication, and only a job that has published looks for what earlier attempts have left.
-Fix: record the name in the catalog before the table is created, and have whoever ends the job drop it, also after CANCEL JOB.
+Cause: the provisional name was recorded only after the creation, and only a job that had published looked for what earlier attempts have left.
 """
 import contextlib
 import sqlite3

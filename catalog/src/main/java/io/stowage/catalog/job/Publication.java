@@ -51,9 +51,10 @@ public sealed interface Publication {
       implements Publication {}
 
   /**
-   * A new Iceberg table, which is complete and has yet to get its name.
+   * A new Iceberg table, which is created under a provisional name and then renamed.
    *
-   * @param commit that which has created it under a provisional name
+   * @param commit that which creates it
+   * @param tableId empty unless it has been created already
    */
   record IcebergRename(IcebergSnapshot commit, String table, String tableId)
       implements Publication {

@@ -29,14 +29,18 @@ final class IcebergPublication implements StartedPublication {
       Publication.IcebergSnapshot recorded, Location location, String job, Runnable requireOwner) {
     this.store = ObjectStore.of(location);
     this.requireOwner = requireOwner;
-    this.commit =
-        new IcebergCommit(
-            new IcebergTableName(location, recorded.table()),
-            job,
-            recorded.url(),
-            recorded.tableId(),
-            recorded.baseSnapshot(),
-            recorded.description());
+    this.commit = commitOf(recorded, location, job);
+  }
+
+  static IcebergCommit commitOf(
+      Publication.IcebergSnapshot recorded, Location location, String job) {
+    return new IcebergCommit(
+        new IcebergTableName(location, recorded.table()),
+        job,
+        recorded.url(),
+        recorded.tableId(),
+        recorded.baseSnapshot(),
+        recorded.description());
   }
 
   /** The first tries, before which no commit can be on its way. It throws once one may be. */

@@ -5,7 +5,6 @@ import io.stowage.iceberg.IcebergCommit;
 import io.stowage.iceberg.IcebergWrite;
 import io.stowage.iceberg.ProvisionalTable;
 import io.stowage.iceberg.TableRegistration;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.ExternalSource;
@@ -80,34 +79,26 @@ public final class IcebergSink implements ExternalSink {
             commit.tableId(),
             commit.baseSnapshot(),
             commit.description());
-    if (provisional.isEmpty()) {
-      return snapshot;
-    }
-    if (commit.tryCommit() instanceof IcebergCommit.Outcome.Failure failure) {
-      throw failure.error();
-    }
-    String id =
-        commit
-            .name()
-            .findId()
-            .orElseThrow(() -> commit.name().error(SqlState.SERIALIZATION_FAILURE, "was dropped"));
-    return new Publication.IcebergRename(snapshot, write.name().path(), id);
+    return provisional.isEmpty()
+        ? snapshot
+        : new Publication.IcebergRename(snapshot, write.name().path(), "");
   }
 
   @Override
   public StartedPublication.Outcome publish(Runnable requireOwner) {
     Publication publication = prepared.orElseThrow();
     Location location = write.name().location();
-    return publication instanceof Publication.IcebergSnapshot snapshot
-        ? new IcebergPublication(snapshot, location, job, requireOwner).publish()
-        : StartedPublication.of(publication, location, job, requireOwner).settle();
+    return publication instanceof Publication.IcebergRename rename
+        ? new IcebergRenamePublication(rename, location, job, requireOwner).publish()
+        : new IcebergPublication(
+                (Publication.IcebergSnapshot) publication, location, job, requireOwner)
+            .publish();
   }
 
   @Override
   public void abandon() {
     preparing.lock();
     try {
-      ConcurrentFileActions.cleanUp(() -> provisional.ifPresent(ProvisionalTable::drop));
       ConcurrentFileActions.cleanUp(() -> store.delete(write.descriptionUrl()));
       ConcurrentFileActions.cleanUp(
           () ->

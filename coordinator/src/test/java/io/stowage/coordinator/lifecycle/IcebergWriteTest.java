@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
@@ -455,6 +456,43 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertThat(client.run(create)).isEqualTo("SELECT 100");
     assertThat(tables.get()).containsExactly("t");
     assertThat(lake.tablesIn("db")).isEmpty();
+  }
+
+  /** The first coordinator stays paused at its question, and the job's input goes meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aJobThatFailsAfterATakeoverLeavesNoProvisionalTable(int question) {
+    reachTheCatalogByJdbc();
+    client.run("CREATE TABLE input AS SELECT 1 AS k");
+    InMemoryTestCluster.TestCoordinator other =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    String create = "SET job_key = 'k'; CREATE TABLE lake.db.t AS SELECT * FROM input";
+    AtomicInteger asked = new AtomicInteger();
+    AtomicReference<List<String>> tables = new AtomicReference<>();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof JobCatalogCommand.StartPublishing
+              && asked.incrementAndGet() == question) {
+            other.connect("ann").run("DROP TABLE input");
+            cluster
+                .catalog()
+                .call(
+                    new MembershipCatalogCommand.DeclareCoordinatorDead(
+                        cluster.first().view.self()));
+            other.tick();
+            InMemoryTestCluster.eventually(
+                () ->
+                    other
+                        .connect("ann")
+                        .run("SELECT state FROM system.jobs WHERE sql_text LIKE 'CREATE TABLE lake%'")
+                        .matches("done|failed"));
+            tables.set(lake.tablesIn("db"));
+          }
+          return call.get();
+        };
+    boolean isDone = client.start(create).handle((_, error) -> error == null).join();
+    assertThat(tables.get()).isEqualTo(isDone ? List.of("t") : List.of());
+    assertThat(isDone).as("a table that was complete is finished").isEqualTo(question == 2);
   }
 
   @Test

@@ -190,12 +190,16 @@ public record IcebergCommit(
       }
       transaction = current.newTransaction();
     }
+    boolean merges = mayMergeManifests(transaction.table());
     AppendFiles append =
-        transaction
-            .newAppend()
+        (merges ? transaction.newAppend() : transaction.newFastAppend())
             .set(JOB, job)
             .set(ATTEMPT, attempt())
-            .validateWith(history -> snapshotOf(job, history).isEmpty() && reaches(seen, history));
+            .validateWith(
+                history ->
+                    snapshotOf(job, history).isEmpty()
+                        && reaches(seen, history)
+                        && (!merges || mayMergeManifests(transaction.table())));
     described.files(transaction.table()).forEach(append::appendFile);
     append.commit();
     UpdateProperties marks = transaction.updateProperties().set(COMMITTED + attempt(), description);
@@ -204,6 +208,16 @@ public record IcebergCommit(
         .forEach(mark -> marks.remove(mark.getKey()));
     marks.commit();
     return transaction;
+  }
+
+  /**
+   * The library rewrites the partition values of a dropped column as NULL, and the equality deletes
+   * of one partition then strike the others too.
+   */
+  private static boolean mayMergeManifests(Table table) {
+    return table.specs().values().stream()
+        .flatMap(spec -> spec.fields().stream())
+        .allMatch(field -> table.schema().findField(field.sourceId()) != null);
   }
 
   private boolean isOfEndedJob(String otherDescription) {

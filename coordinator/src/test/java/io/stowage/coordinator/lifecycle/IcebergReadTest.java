@@ -72,6 +72,26 @@ class IcebergReadTest extends IcebergClusterTestBase {
         .isEqualTo("1\n3");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesStayInTheirPartitionAfterItsColumnIsDropped(boolean appends) {
+    for (String table : List.of("db.t", "db.keys")) {
+      client.run("CREATE TABLE lake.%s AS SELECT 0 AS id, 0 AS region WHERE false".formatted(table));
+      lake.table(table).updateSpec().addField("region").commit();
+      client.run("INSERT INTO lake.%s VALUES (1, 7)".formatted(table));
+    }
+    client.run("INSERT INTO lake.db.t VALUES (1, 8)");
+    lake.deleteByKeysOf("db.t", "db.keys", 1);
+    client.run("INSERT INTO lake.db.keys VALUES (5, 9)");
+    lake.deleteByKeysOf("db.t", "db.keys", 1);
+    lake.table("db.t").updateSpec().removeField("region").commit();
+    lake.table("db.t").updateSchema().deleteColumn("region").commit();
+    if (appends) {
+      client.run("INSERT INTO lake.db.t VALUES (2)");
+    }
+    assertThat(client.run("SELECT count(*) FROM lake.db.t WHERE id = 1")).isEqualTo("1");
+  }
+
   @Test
   void aDeleteKeyInNanosecondsIsRefused() {
     client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id");

@@ -5,9 +5,9 @@
 |---|---|---|
 | All | The 32 original scripts, before the changes below | 31 hold. `external-glob-reads-half-published` [cannot tell](external-review.md). |
 | Publishing in S3 | The answer to each completed upload is lost | [Most writes failed](external-lost-answer-fails-write.md). That is the 58P01 that `scripts/publishing-faults` had met. |
-| The witness | Credentials that may only write, and a store that cannot list uploads, each with and without a lost answer | The file is written. Without the right to abort, each witness stays behind as an empty upload. |
-| The witness | Only the pending file is deleted | [A false success](external-pending-file-taken.md), which is partly open. |
-| The provisional table | A crash, after which the job fails | [It stays](external-provisional-table-left.md), which is open. |
+| The witness | Credentials that may only write, and a store that cannot list uploads, each with and without a lost answer | The file is written. Without the right to abort, each witness stayed behind, which [is fixed](external-pending-file-taken.md). |
+| The witness | Only the pending file is deleted | [A false success](external-pending-file-taken.md), which has been fixed. |
+| The provisional table | A crash, after which the job fails | [It stayed](external-provisional-table-left.md), which has been fixed. |
 | A late CREATE | Iceberg's own REST server | [Fixed where tables can be registered](external-iceberg-create-after-drop.md). |
 | One task's files | An open transaction | [Repair went to and fro](job-compact-transaction-pulls-file-back.md). |
 | Erasure after renames | The schema is renamed | [The rows stayed](job-compact-then-schema-rename-keeps-rows.md). |
@@ -25,7 +25,7 @@ Paused at all 178 steps of those and of a COPY to a file and to a folder, 712 of
 - The lost answer and U+FEFF are fixed above.
 - A time that ends in `Z` is inferred as a TIMESTAMP, as sql.md says, and has the value that PostgreSQL gives that text in that type. Declared TIMESTAMPTZ, it is the right instant in every zone, which `ReadCsvTest` now checks.
 - A folder's name is read in the session's zone, as a cast of that text is. types.md now says so.
-- The old snapshot that Iceberg's library refuses was not tried.
+- The old snapshot that Iceberg's library refuses [has been fixed](external-iceberg-old-snapshot-refused.md).
 
 ## Changed tests
 - `scripts/publishing-faults` has the same checks as its earlier form. That one could pass over a job that was slow to reach its turn, and this one fails then. It holds 25 jobs at once, not 30, for at most 50 seconds.

@@ -53,7 +53,7 @@ public final class IcebergSnapshot {
     Table table = snapshot.table();
     this.name = name;
     this.nanos = nanos;
-    this.snapshot = snapshot;
+    this.snapshot = new ManifestPlanningTable(snapshot).newScan();
     this.columns =
         new IcebergColumns(
             table,
@@ -137,8 +137,7 @@ public final class IcebergSnapshot {
   }
 
   private Expression filterOf(Scan scan) {
-    return new PruningFilterTranslator(scan, columns.all(), bucketKeys, snapshot.table().schema())
-        .translate();
+    return new PruningFilterTranslator(scan, columns.all(), bucketKeys).translate();
   }
 
   /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */

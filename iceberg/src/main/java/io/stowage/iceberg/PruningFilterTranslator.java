@@ -1,5 +1,6 @@
 package io.stowage.iceberg;
 
+import static io.stowage.iceberg.ManifestPlanningTable.nameOf;
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 
@@ -13,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
@@ -30,11 +30,8 @@ import org.apache.iceberg.types.Types;
  *
  * @param fields the Iceberg field of each of the table's columns
  * @param bucketKeys the ids of the fields that any of the table's partition specs buckets
- * @param newest the table's newest schema. The library binds names to it or to the snapshot's, so
- *     only a name that means the same field in both is used.
  */
-record PruningFilterTranslator(
-    Scan scan, List<Types.NestedField> fields, Set<Integer> bucketKeys, Schema newest) {
+record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<Integer> bucketKeys) {
   /** Iceberg evaluates expressions by recursion, so longer lists are reduced to their range. */
   private static final int MOST_TERMS = 200;
 
@@ -75,7 +72,7 @@ record PruningFilterTranslator(
   private Expression nullTest(Operation test, Expr operand) {
     return fieldOf(operand)
         .filter(field -> !bucketKeys.contains(field.fieldId()))
-        .<Expression>map(field -> Expressions.predicate(test, field.name()))
+        .<Expression>map(field -> Expressions.predicate(test, nameOf(field.fieldId())))
         .orElse(alwaysTrue());
   }
 
@@ -115,7 +112,7 @@ record PruningFilterTranslator(
     Object bound = IcebergTypes.toIceberg(compared, value);
     return bound == null
         ? alwaysTrue()
-        : Expressions.predicate(operation, field.get().name(), bound);
+        : Expressions.predicate(operation, nameOf(field.get().fieldId()), bound);
   }
 
   /** A file's bounds leave NaN out, which is greater than all other DOUBLEs here. */
@@ -124,11 +121,6 @@ record PruningFilterTranslator(
     return column < 0 || operand.type().isFloatingPoint()
         ? Optional.empty()
         : Optional.of(fields.get(scan.fields().get(column)))
-            .filter(field -> IcebergTypes.isExact(field.type()))
-            .filter(
-                field ->
-                    Optional.ofNullable(newest.findField(field.name()))
-                        .filter(namesake -> namesake.fieldId() == field.fieldId())
-                        .isPresent());
+            .filter(field -> IcebergTypes.isExact(field.type()));
   }
 }

@@ -63,7 +63,9 @@ final class OutsidePublisher {
     this.jobClient = jobClient;
   }
 
-  /** Unless it is a {@link CatalogUnreachableException}, an error means that nothing was published. */
+  /**
+   * Unless it is a {@link CatalogUnreachableException}, an error means that nothing was published.
+   */
   AttemptOutcome publish(
       AttemptContext attempt, StatementCancellation cancellation, Supplier<JobMetrics> metrics) {
     ExternalSink sink = attempt.sink().orElseThrow();

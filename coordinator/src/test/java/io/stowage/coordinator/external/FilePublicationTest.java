@@ -115,7 +115,8 @@ class FilePublicationTest {
     write("old");
     Publication.SingleFile lost = prepare(writeOnly);
     var _ = store.discard(url, lost.token());
-    assertThat(new FilePublication(lost, writeOnly).settle()).isInstanceOf(Outcome.Unknowable.class);
+    assertThat(new FilePublication(lost, writeOnly).settle())
+        .isInstanceOf(Outcome.Unknowable.class);
     assertThat(read()).isEqualTo("old");
   }
 

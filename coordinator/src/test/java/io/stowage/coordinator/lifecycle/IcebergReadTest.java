@@ -76,7 +76,8 @@ class IcebergReadTest extends IcebergClusterTestBase {
   @ValueSource(booleans = {false, true})
   void deletesStayInTheirPartitionAfterItsColumnIsDropped(boolean appends) {
     for (String table : List.of("db.t", "db.keys")) {
-      client.run("CREATE TABLE lake.%s AS SELECT 0 AS id, 0 AS region WHERE false".formatted(table));
+      client.run(
+          "CREATE TABLE lake.%s AS SELECT 0 AS id, 0 AS region WHERE false".formatted(table));
       lake.table(table).updateSpec().addField("region").commit();
       client.run("INSERT INTO lake.%s VALUES (1, 7)".formatted(table));
     }

@@ -484,7 +484,8 @@ class IcebergWriteTest extends IcebergClusterTestBase {
                 () ->
                     other
                         .connect("ann")
-                        .run("SELECT state FROM system.jobs WHERE sql_text LIKE 'CREATE TABLE lake%'")
+                        .run(
+                            "SELECT state FROM system.jobs WHERE sql_text LIKE 'CREATE TABLE lake%'")
                         .matches("done|failed"));
             tables.set(lake.tablesIn("db"));
           }

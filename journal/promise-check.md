@@ -64,6 +64,11 @@
 | 6db27c0b | 413 | 12 | 12,944 | Held |
 | 6db27c0b | 414 | 26 | 6,573 | Held |
 | e988ec77 | 415 | 9 | 6,064 | Held |
+| 1bc94d07 | 501 | 23 | 5,351 | Held |
+| 1bc94d07 | 502 | 19 | 10,767 | Held |
+| 8ce25c18 | 503 | 14 | 8,577 | Held |
+| 8ce25c18 | 504 | 13 | 12,742 | Held |
+| 1bc94d07 | 505 | 4 | 5,182 | Held, once a slip in the new verdict was corrected; see below |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -114,6 +119,11 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 412 | 130 | orders, columns, days, swap, values | the default, after `--upgrade-from` 9b87dbd5 |
 | 413 | 150 | deletes, foreign, s3-folder, revoked, intruder, imports, churn | damage, drain, power cut, pause, aimed, bad store, all coordinators |
 | 415 | 70 | ledger, sessions, churn, names, values, file.parquet, iceberg | aimed (3), pause, kill, lost replies, drain, damage |
+| 501 | 150 | | |
+| 502 | 150 | ledger, sessions, swap, churn, names, file.parquet | aimed (3), pause (2), kill, lost replies, drain, damage |
+| 503 | 200 | ledger, slow, swap, names | amnesia, time travel |
+| 504 | 200 | ledger, imports, days, file.parquet, placement | long hang, hung disk (2), power cut, full disk |
+| 505 | 100 | stops, placement, hostile, exports, ledger, heavy | none, with `--no-automatic-layouts` |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
@@ -150,3 +160,9 @@ That is [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md)
     Nothing that counts deaths, isolates a job or takes it over asks who its user is, so `admin`'s job takes the same path.
 - **In seed 407 the check itself failed.** An importer was writing its input files to the location's disk when the last power cut struck that disk, and its thread ended with EIO. It now sends nothing for
   that batch and goes on; any other error still fails the check. No judgement was changed, and the seed was not run again.
+  That excused any EIO. From seed 503 on the importer records its error, and the verdict fails the run unless a power cut (for EIO) or a full disk (for ENOSPC) struck that very disk at that time.
+- **Added from seed 503 on.** In every run: a write that was rolled back is not `done` (P27), a refused job is in `system.jobs` (P41), and no temporary table outlives its session (P76).
+  Only when named: the workloads of `service.py` (P11, P18, P27, P40, P43, P44, P83, P90), `--no-automatic-layouts` (P36), and the faults `long hang`, `deep amnesia` and `time travel`.
+  Each new judgement has a forged record that it catches. A run also says whether its hung disks and wrong catalog disks were felt.
+- **In seed 505 the new verdict itself failed,** since it looked a statement up by the wrong number. It was corrected, and given from the same record.
+- **In seed 503 `amnesia` was reported as not felt,** because the check did not know the words in which members refuse to start on empty disks. Their logs have those words.

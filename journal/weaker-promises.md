@@ -36,7 +36,7 @@ Those not named here are missed targets of speed, missing features that are refu
 | A transformation can raise the naive bound | See W9. |
 | Planning's bounds are not proved, and all files under a URL are listed | See W10. |
 | Four of the fuzzer's queries run for minutes | Slow, but right, and they can be cancelled. [Partly fixed](bugs/job-join-with-empty-input-runs-on.md). |
-| Cancelling a write to a million partitions took 2.4 s | Not seen again: its client had its answer within 0.3 s. The check now times cancels. |
+| Cancelling a write to a million partitions took 2.4 s | Not reproduced: a table of 250,000 ranges is now refused for the size of its definition. The check times cancels, and none took half a second without a fault. |
 | A long transaction can lose every race | It gets 40001 for a listed conflict, which P70 allows. |
 | Compaction merges only the files of one worker | P36 sets no number of files, and the rows are right. |
 | `retry_bytes` misses some repeats; a worker that cannot write shows as `up`; a member once showed as `down` | Figures that no promise rests on |

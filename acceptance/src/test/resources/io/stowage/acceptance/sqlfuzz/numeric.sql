@@ -134,3 +134,7 @@ SELECT ln(n)::text, log(n)::text, round(ln(1 + discount), 20), round(log(2, n), 
 SELECT round(sum(ln(n) * i), 6), round(sum(ln(n) * ln(n) * i), 6) FROM turnover, generate_series(1, 2000) i;
 SELECT least(bytes, 1e40) > 0, coalesce(price, 1e40) > 0, least(price / 7, 1e308) > 0 FROM turnover;
 SELECT round(sum(bytes) * 100 - ln(max(n))), round(sum(bytes * 1.0 * bytes) / sum(id * 100000.0), -15) FROM turnover;
+SELECT 0.1::float8::numeric * 0.1::float8::numeric AS a, '0.15'::text::numeric * 0.5::real::numeric AS b, '1.50'::text::numeric AS c;
+CREATE TABLE once_huge AS SELECT 1000000000000000000000000000000000 + 0 AS h;
+UPDATE once_huge SET h = 0.005;
+SELECT h * h AS square FROM once_huge;

@@ -48,12 +48,14 @@ public final class OpenScaleDecimals {
           .with(TypeDetail.ofDecimal(List.of(term), Math::max));
     }
     DataType usual = expr.type().isFloatingPoint() ? OF_DOUBLE : ParsedTypeName.BARE_DECIMAL;
-    DataType type =
+    // A constant has just the places that it shows, and none to spare.
+    Optional<DataType> own =
         expr instanceof Literal(Value value, DataType from) && !value.equals(Value.NULL)
-            ? LiteralTyping.decimalType(ValueTextFormat.format(from, value)).orElse(usual)
-            : usual;
+            ? LiteralTyping.decimalType(ValueTextFormat.format(from, value))
+            : Optional.empty();
     return new BoundExpression.Typed(
-        exactly(BoundExpression.of(expr), type), TypeDetail.OpenScale.PLAIN);
+        exactly(BoundExpression.of(expr), own.orElse(usual)),
+        new TypeDetail.OpenScale(own.map(DataType::scale).orElse(0), false));
   }
 
   /**
@@ -157,7 +159,11 @@ public final class OpenScaleDecimals {
     }
     List<BoundExpression> open =
         factors.stream().filter(it -> it.detail() instanceof TypeDetail.OpenScale).toList();
-    int widest = open.stream().mapToInt(it -> it.value().type().scale()).max().orElseThrow();
+    // With fewer places, a product is taken for one that the query rounds, and may become 0.
+    int widest =
+        open.stream()
+            .mapToInt(it -> it.value().type().scale())
+            .reduce(DataType.FEWEST_ROUNDED_PLACES, Math::max);
     int most =
         detail.isRounded()
             ? DecimalTypeRules.placesBeside(call.argument(0).type(), call.argument(1).type())

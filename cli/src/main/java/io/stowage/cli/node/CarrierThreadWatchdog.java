@@ -43,19 +43,28 @@ final class CarrierThreadWatchdog {
 
   private void watch() {
     while (true) {
-      Thread probe = Thread.startVirtualThread(NOTHING);
-      LockSupport.parkNanos(ROUND_NANOS);
-      for (int rounds = 1; probe.isAlive(); rounds++) {
-        if (rounds % ROUNDS == 0) {
-          setCarriers(2 * scheduler.getParallelism(), probe);
-        }
+      try {
+        probeOnce();
+      } catch (OutOfMemoryError _) {
+        // A worker outlives a heap that is full for a moment, unless that ends one of its threads.
         LockSupport.parkNanos(ROUND_NANOS);
       }
-      // Carriers that are still blocked stay replaced.
-      int needed = usualCarriers + scheduler.getMountedVirtualThreadCount();
-      if (needed < scheduler.getParallelism()) {
-        scheduler.setParallelism(needed);
+    }
+  }
+
+  private void probeOnce() {
+    Thread probe = Thread.startVirtualThread(NOTHING);
+    LockSupport.parkNanos(ROUND_NANOS);
+    for (int rounds = 1; probe.isAlive(); rounds++) {
+      if (rounds % ROUNDS == 0) {
+        setCarriers(2 * scheduler.getParallelism(), probe);
       }
+      LockSupport.parkNanos(ROUND_NANOS);
+    }
+    // Carriers that are still blocked stay replaced.
+    int needed = usualCarriers + scheduler.getMountedVirtualThreadCount();
+    if (needed < scheduler.getParallelism()) {
+      scheduler.setParallelism(needed);
     }
   }
 

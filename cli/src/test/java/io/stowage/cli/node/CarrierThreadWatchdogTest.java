@@ -12,6 +12,15 @@ class CarrierThreadWatchdogTest {
 
   @Test
   void aNodeGoesOnAfterAllItsCarriersHaveWaitedForAClass() throws Exception {
+    assertEndsWell(Deadlock.class);
+  }
+
+  @Test
+  void aHeapThatIsFullForAWhileDoesNotEndAWorker() throws Exception {
+    assertEndsWell(FullHeap.class);
+  }
+
+  private static void assertEndsWell(Class<?> main) throws Exception {
     Process node =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -19,7 +28,7 @@ class CarrierThreadWatchdogTest {
                 "-Xmx64m",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Deadlock.class.getName())
+                main.getName())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     try {
@@ -27,6 +36,42 @@ class CarrierThreadWatchdogTest {
       assertThat(node.exitValue()).isZero();
     } finally {
       node.destroyForcibly();
+    }
+  }
+
+  /** A worker exits if an Error ends one of its threads. */
+  public static final class FullHeap {
+    private static final Object[] NOTHING = {};
+    private static Object[] kept = NOTHING;
+
+    private FullHeap() {}
+
+    public static void main(String[] args) throws InterruptedException {
+      CarrierThreadWatchdog.start();
+      Thread.sleep(1);
+      for (int round = 0; round < 4; round++) {
+        for (int size = 1 << 16; size > 0; size /= 16) {
+          fill(size);
+        }
+        Thread.sleep(1000);
+      }
+      kept = NOTHING;
+      boolean goesOn =
+          Thread.getAllStackTraces().keySet().stream()
+              .anyMatch(thread -> thread.getName().equals("carrier-watchdog"));
+      Runtime.getRuntime().halt(goesOn ? 0 : 1);
+    }
+
+    private static void fill(int size) {
+      try {
+        while (true) {
+          Object[] more = new Object[size];
+          more[0] = kept;
+          kept = more;
+        }
+      } catch (OutOfMemoryError _) {
+        // Smaller pieces may still fit.
+      }
     }
   }
 

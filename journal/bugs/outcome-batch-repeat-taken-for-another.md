@@ -7,6 +7,7 @@ Both errors are definite, and nothing was published.
 
 **Cause.** When the first statement fails, it is not yet known that more follow. `KeyOutcomes.settle` records the error under that statement's text, and the repeat's implicit COMMIT is compared with it as a transaction.
 
-**Fix.** None yet; the bug is open.
+**Fix.** A COMMIT that differs from its key's job gets that job's error, if the job failed before it ran and its text is one of the transaction's first 256 statements (`KeyOutcomes.earlyFailure`).
+A transaction without that statement still gets 22023. The converse had the same fault: a transaction that failed in its only write was recorded as `COMMIT`, so that write by itself got 22023. It is now recorded under the write's text.
 
-**Test.** The script, which is expected to fail. A missing table takes the place of the cancel.
+**Test.** `KeyOutcomesTest`: `aBatchThatFailedWhileItsFirstStatementWasPreparedKeepsThatError` and `aTransactionThatFailedInItsFirstWriteIsRepeatedWithOrWithoutBegin`.

@@ -9,8 +9,12 @@
 **Fix.** `UserDropCheck` foresees the refusals in the transaction's own view. A DROP USER that passes is run after the message's COMMIT (`PostponedUserChanges`), and so is a CREATE USER of
 the same name. If it fails there after all, in a race with the user's own CREATE TABLE, the error is 40003 and says what was published.
 
-**Attempt.** One form is still committed in two parts: a message that writes, drops a user, creates one of the same name, and then names that user, as in a GRANT or as the owner of a schema. That needs the new user in the
-catalog, and so the old one gone. Dropping at once, without a COMMIT, would fail for an owner, and would conflict with the message's own copies of tables on which the user has rights.
-A full fix needs users in workspaces. A later error of such a message is now 40003, and no longer claims that nothing was published. The script has been narrowed to this form.
+A message that went on to name the new user was at first still committed in two parts. Now a private change, such as a GRANT on a table or a change of owner, turns the DROP and the CREATE into one `ReplaceUser`.
+The name then means the new user on the transaction's copies, which lose the old one's grants, and COMMIT replaces the user in the step that publishes them (`TransactionUserChanges`). The old user never has the new rights.
+ALTER USER, and grants on ALL TABLES or a location, are checked at once and wait behind the CREATE.
 
-**Test.** `TransactionsTest`: `aDropUserThatFailsPublishesNothingOfItsMessage`, `aMessageThatFailsAfterADropUserPublishesNothing` and `aMessageCanReplaceAUser`.
+**Test.** `TransactionsTest`: `aDropUserThatFailsPublishesNothingOfItsMessage`, `aMessageThatFailsAfterADropUserPublishesNothing`, `aMessageThatFailsAfterItHasNamedAReplacedUserPublishesNothing`,
+`aReplacedUserHasOnlyWhatTheMessageHasGrantedSince` and `aUserIsNotReplacedAfterBecomingAnOwnerMeanwhile`. `aMessageCanReplaceAUser` has lost its last check, which asserted the 40003; the third test has that message.
+
+**Cost.** Cluster version 5 adds the command `ReplaceUser`, and `successors` in a workspace's image. Until an upgrade is finalized, such a message is committed in two parts.
+In `system.jobs` the DROP and the CREATE are one row, and a grant that waits is two.

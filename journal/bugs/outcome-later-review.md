@@ -10,7 +10,7 @@ The earlier tests were not run against the old code.
 [a view that counts rows](outcome-view-reads-namesake.md), [several staging tables](outcome-overtaken-sending-told-unknown.md), [an HTTP refusal](outcome-api-refusal-hides-outcome.md) and [a path in capitals](outcome-search-path-not-folded.md).
 In resumed nights: [a new table](command-run-new-table-before-done-insert.md), [a transaction that only reads](command-run-repeats-reading-transaction.md) and [output in doubt](command-run-repeats-output-in-doubt.md).
 
-**Left open.** [A replaced user who is named again](outcome-drop-user-splits-message.md), and [an overtaken sending that keeps a temporary table](outcome-overtaken-sending-told-unknown.md).
+**Left open then, and fixed since.** [A replaced user who is named again](outcome-drop-user-splits-message.md), and [an overtaken sending that keeps a temporary table](outcome-overtaken-sending-told-unknown.md).
 For the first, granting to the old user and replaying the grant after COMMIT was considered. It gives the old user the right for a moment, and misses a table that the message then renames.
 
 **No bug.** A key that no job has taken outlasts an empty transaction. So does any SET in PostgreSQL, and a driver without autocommit sends `BEGIN; SET job_key; COMMIT` by itself. Dropping the key there would leave the next job

@@ -8,7 +8,6 @@
 
 **Fix.** A temporary table that the transaction has created and dropped no longer counts. A review added the DROP of several tables at once.
 
-**Attempt.** A sending that keeps its temporary tables still gets 40003 once. Publishing only those was considered and rejected: a statement that ran after the other's COMMIT has seen the rows of both
-sendings, and may have copied them into such a table.
+A sending that keeps its temporary tables was [fixed later](outcome-overtaken-sending-keeps-temporary-table.md).
 
 **Test.** `KeyOutcomesTest.aSendingThatIsOvertakenGetsTheOutcomeIfItHasDroppedItsStagingTable`, and `...SeveralStagingTablesAtOnce`.

@@ -6,9 +6,9 @@
 
 **Cause.** One workspace held both the writes that had to be dropped and those that had to be kept.
 
-**Fix.** Such a sending gets 40003. The next is a repeat from its start, and runs its temporary writes. If the key is set after the first write, that cannot work: see
-[`outcome-late-key`](outcome-late-key.md).
+**Fix.** Such a sending gets 40003. The next is a repeat from its start, and runs its temporary writes. From cluster version 5 it
+[gets the first outcome at once](outcome-overtaken-sending-keeps-temporary-table.md).
 
-**Test.** `KeyOutcomesTest.aSendingThatIsOvertakenDoesNotPretendToHaveFilledItsTemporaryTables`.
+**Test.** `KeyOutcomesTest.aSendingThatIsOvertakenKeepsItsWritesToTemporaryTables`.
 
 **Cost.** One more log entry for a keyed transaction that writes a temporary table.

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ public final class AccessCommandExecutor {
 
   private final AccessControl accessControl;
   private final ObjIntConsumer<String> requireShareOfGrants;
+  private final Consumer<CatalogUser> replaceAtCommit;
   private final LongFunction<JobRecord> jobs;
   private final Supplier<Stream<JobRecord>> unfinishedJobs;
   private final BiConsumer<JobRecord, JobFailure> cancel;
@@ -41,11 +43,13 @@ public final class AccessCommandExecutor {
   public AccessCommandExecutor(
       AccessControl accessControl,
       ObjIntConsumer<String> requireShareOfGrants,
+      Consumer<CatalogUser> replaceAtCommit,
       LongFunction<JobRecord> jobs,
       Supplier<Stream<JobRecord>> unfinishedJobs,
       BiConsumer<JobRecord, JobFailure> cancel) {
     this.accessControl = accessControl;
     this.requireShareOfGrants = requireShareOfGrants;
+    this.replaceAtCommit = replaceAtCommit;
     this.jobs = jobs;
     this.unfinishedJobs = unfinishedJobs;
     this.cancel = cancel;
@@ -55,11 +59,12 @@ public final class AccessCommandExecutor {
   public void execute(AccessCommand command, JobRecord job) {
     CatalogUser actor = accessControl.requireUser(job.submission().principal());
     switch (command) {
-      case AccessCommand.CreateUser create ->
-          create(
-              actor,
-              new CatalogUser(
-                  create.name(), create.password(), create.superuser(), job.id(), create.limits()));
+      case AccessCommand.CreateUser create -> create(actor, userOf(create, job));
+      case AccessCommand.ReplaceUser(AccessCommand.CreateUser successor) -> {
+        requireSuperuser(actor, "drop a user");
+        var _ = droppable(actor, successor.name());
+        replaceAtCommit.accept(userOf(successor, job));
+      }
       case AccessCommand.AlterUser alter -> alter(actor, alter);
       case AccessCommand.DropUser drop -> drop(actor, drop);
       case AccessCommand.SetOwner change -> setOwner(actor, change);
@@ -139,18 +144,21 @@ public final class AccessCommandExecutor {
     if (drop.ifExists() && accessControl.find(drop.name()).isEmpty()) {
       return;
     }
-    String name = changeable(drop.name()).name();
-    if (name.equals(actor.name())) {
+    String name = droppable(actor, drop.name());
+    accessControl.requireOwnsNothing(name, _ -> true);
+    accessControl.forgetUser(name);
+  }
+
+  private String droppable(CatalogUser actor, String name) {
+    if (changeable(name).name().equals(actor.name())) {
       throw error(SqlState.OBJECT_IN_USE, "the current user cannot be dropped");
     }
-    Optional<String> owned = accessControl.ownedBy(name).findFirst();
-    if (owned.isPresent()) {
-      throw error(
-          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
-              .formatted(name, StorageKeys.nameOf(owned.get())));
-    }
-    accessControl.forgetUser(name);
+    return name;
+  }
+
+  private static CatalogUser userOf(AccessCommand.CreateUser create, JobRecord job) {
+    return new CatalogUser(
+        create.name(), create.password(), create.superuser(), job.id(), create.limits());
   }
 
   private void grant(CatalogUser actor, AccessCommand.Privileges privileges) {

@@ -361,6 +361,32 @@ public final class AccessControl {
         "user \"%s\" has been dropped; log in as another".formatted(user.name()));
   }
 
+  /** Throws if the user owns one of these objects, and so cannot be dropped. */
+  public void requireOwnsNothing(String name, Predicate<String> keys) {
+    Optional<String> owned = ownedBy(name).filter(keys).findFirst();
+    if (owned.isPresent()) {
+      throw new StowageException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
+              .formatted(name, StorageKeys.nameOf(owned.get())));
+    }
+  }
+
+  /** Drops the user who has the successor's name. The grants on these keys are the successor's. */
+  public void replaceUser(CatalogUser successor, Predicate<String> keys) {
+    List<TableGrant> kept =
+        grants.stream()
+            .filter(grant -> grant.grantee().equals(successor.name()) && keys.test(grant.table()))
+            .toList();
+    forgetUser(successor.name());
+    users.put(successor.name(), successor);
+    grants.addAll(kept);
+  }
+
+  public void revokeAll(String grantee, String key) {
+    grantsOn(key).removeIf(grant -> grant.grantee().equals(grantee));
+  }
+
   /** Removes all that a user leaves behind, which a new user of that name must not get. */
   void forgetUser(String name) {
     users.remove(name);

@@ -162,4 +162,12 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    */
   record FindKeyHolder(UserIdentity user, String key)
       implements JobCatalogCommand<Optional<KeyHolder>> {}
+
+  /**
+   * Tells the catalog the key of an open transaction. From the moment when another sending commits
+   * that key, the transaction keeps only its writes to temporary tables. So none of its statements
+   * sees the rows of both sendings. Replies whether it is open. It needs cluster version 5.
+   */
+  record WatchKey(long transaction, UserIdentity user, String key)
+      implements JobCatalogCommand<Boolean> {}
 }

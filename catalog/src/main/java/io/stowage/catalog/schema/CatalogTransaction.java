@@ -64,6 +64,7 @@ record CatalogTransaction(
     if (!names().contains(name)) {
       String committed = committedKeyOf.apply(name);
       objects.copy(committed, privateKeyOf(name));
+      revokeFromReplacedUsers(name);
       workspace.put(
           new Draft(
               name,
@@ -75,6 +76,35 @@ record CatalogTransaction(
                   .map(_ -> Ancestor.unchanged(name))));
     }
     return privateKeyOf(name);
+  }
+
+  /** See {@link TransactionUserChanges}. */
+  void revokeFromReplacedUsers(String name) {
+    workspace
+        .successors
+        .keySet()
+        .forEach(user -> objects.accessControl().revokeAll(user, privateKeyOf(name)));
+  }
+
+  /** The names whose published objects have the owners, grants and comments that they had. */
+  List<String> namesWithSameAttributes() {
+    return names().stream()
+        .filter(
+            name ->
+                draftOf(name).replaced().map(ObjectState::attributes).equals(attributesOf(name)))
+        .toList();
+  }
+
+  /** Makes the present owner, grants and comments of the published object the expected ones. */
+  void acceptAttributes(String name) {
+    Draft draft = draftOf(name);
+    workspace.put(
+        draft.withReplaced(
+            draft.replaced().flatMap(then -> attributesOf(name).map(then::withAttributes))));
+  }
+
+  private Optional<String> attributesOf(String name) {
+    return objects.stateOf(committedKeyOf.apply(name)).map(ObjectState::attributes);
   }
 
   /** Notes the rights with which the user is about to change an object. */
@@ -249,7 +279,7 @@ record CatalogTransaction(
     return StorageKeys.inWorkspace(workspace.number, name);
   }
 
-  private boolean isOwnKey(String key) {
+  boolean isOwnKey(String key) {
     return key.startsWith(privateKeyOf(""));
   }
 }

@@ -38,6 +38,10 @@ record ObjectState(
         attributes.hash().toString());
   }
 
+  ObjectState withAttributes(String other) {
+    return new ObjectState(definitionVersion, dataVersion, declaredLayouts, other);
+  }
+
   /** Whether the two are the same table, with at most other rows and second layouts. */
   boolean differsOnlyInRowsFrom(ObjectState other) {
     return definitionVersion == other.definitionVersion && attributes.equals(other.attributes);

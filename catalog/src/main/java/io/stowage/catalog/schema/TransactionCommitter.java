@@ -80,6 +80,7 @@ public record TransactionCommitter(Namespace names) {
           view ->
               !dropped.contains(view.name()) && view.version() > transaction.workspace().number);
     }
+    new TransactionUserChanges(names).commit(editor.user());
     transaction.publish(changed);
     dropped.forEach(names.othersViews()::forget);
     names.othersViews().follow(reshaped);

@@ -2,10 +2,13 @@ package io.stowage.catalog.schema;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -20,7 +23,10 @@ public final class Workspace {
       String token,
       CoordinatorId coordinator,
       List<Draft> drafts,
-      List<HeldRights> heldRights) {}
+      List<HeldRights> heldRights,
+      Optional<ByteString> watchedKey,
+      boolean overtaken,
+      List<CatalogUser> successors) {}
 
   final long number;
   final String token;
@@ -35,7 +41,19 @@ public final class Workspace {
   /** By the names of drafts. */
   final Map<String, HeldRights> heldRights = new TreeMap<>();
 
+  /** By name, the users that COMMIT is to put in the place of others. */
+  final Map<String, CatalogUser> successors = new TreeMap<>();
+
+  /** The digest of the transaction's job key, if the catalog has been told it. */
+  Optional<ByteString> watchedKey;
+
+  /** Whether another sending has committed that key. */
+  boolean overtaken;
+
   Workspace(WorkspaceImage image) {
+    watchedKey = image.watchedKey();
+    overtaken = image.overtaken();
+    image.successors().forEach(user -> successors.put(user.name(), user));
     number = image.number();
     token = image.token();
     coordinator = image.coordinator();
@@ -45,17 +63,29 @@ public final class Workspace {
 
   WorkspaceImage image() {
     return new WorkspaceImage(
-        number, token, coordinator, List.copyOf(drafts.values()), List.copyOf(heldRights.values()));
+        number,
+        token,
+        coordinator,
+        List.copyOf(drafts.values()),
+        List.copyOf(heldRights.values()),
+        watchedKey,
+        overtaken,
+        List.copyOf(successors.values()));
   }
 
   void put(Draft draft) {
-    Draft old = drafts.put(draft.name(), draft);
+    remove(draft.name());
+    drafts.put(draft.name(), draft);
+    draft.origin().ifPresent(origin -> origins.add(origin.name()));
+    draftBytes += draft.heapBytes();
+  }
+
+  void remove(String name) {
+    Draft old = drafts.remove(name);
     if (old != null) {
       old.origin().ifPresent(origin -> origins.remove(origin.name()));
       draftBytes -= old.heapBytes();
     }
-    draft.origin().ifPresent(origin -> origins.add(origin.name()));
-    draftBytes += draft.heapBytes();
   }
 
   /** Whether one of the copies was made from this table, and has only had rows appended. */

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.protobuf.ByteString;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
@@ -101,6 +102,38 @@ public final class WorkspaceRegistry {
     return byNumber.values().stream().anyMatch(workspace -> workspace.drafts.containsKey(name));
   }
 
+  /** Returns whether the transaction is open. */
+  public boolean watchKey(long transaction, ByteString key) {
+    find(transaction).ifPresent(workspace -> workspace.watchedKey = Optional.of(key));
+    return find(transaction).isPresent();
+  }
+
+  /** The open transactions that are sendings of this key. */
+  public List<Long> watchersOf(ByteString key) {
+    Optional<ByteString> wanted = Optional.of(key);
+    return byNumber.values().stream()
+        .filter(workspace -> workspace.watchedKey.equals(wanted))
+        .map(workspace -> workspace.number)
+        .toList();
+  }
+
+  public boolean isOvertaken(long transaction) {
+    return find(transaction).filter(workspace -> workspace.overtaken).isPresent();
+  }
+
+  /** Leaves an open transaction only with what it has done to temporary tables. */
+  public void overtake(long transaction) {
+    Workspace workspace = find(transaction).orElseThrow();
+    workspace.overtaken = true;
+    workspace.heldRights.clear();
+    for (String name : List.copyOf(workspace.drafts.keySet())) {
+      if (!ObjectNames.isTemporary(name)) {
+        objects.remove(StorageKeys.inWorkspace(transaction, name));
+        workspace.remove(name);
+      }
+    }
+  }
+
   Optional<Workspace> find(long number) {
     return Optional.ofNullable(byNumber.get(number));
   }
@@ -133,7 +166,9 @@ public final class WorkspaceRegistry {
           "%,d sessions have transactions or temporary tables; try again later".formatted(MOST));
     }
     long number = objects.sequence().getAsLong();
-    add(new Workspace.WorkspaceImage(number, token, coordinator, List.of(), List.of()));
+    add(
+        new Workspace.WorkspaceImage(
+            number, token, coordinator, List.of(), List.of(), Optional.empty(), false, List.of()));
     return number;
   }
 

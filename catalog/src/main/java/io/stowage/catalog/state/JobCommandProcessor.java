@@ -32,6 +32,7 @@ import io.stowage.catalog.schema.NamespaceEditor;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.SchemaCommandExecutor;
 import io.stowage.catalog.schema.TransactionCommitter;
+import io.stowage.catalog.schema.TransactionUserChanges;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.CommitConflictDetector;
 import io.stowage.catalog.table.ManifestPager;
@@ -77,6 +78,7 @@ final class JobCommandProcessor {
   private final WorkspaceRegistry workspaces;
   private final StagedFileStore stagedFiles;
   private final UserQuotaChecker quotas;
+  private final OvertakenSendings overtaken;
   private final SortedMap<Long, JobAttempt> liveAttempts = new TreeMap<>();
 
   JobCommandProcessor(
@@ -96,6 +98,7 @@ final class JobCommandProcessor {
     this.nodes = nodes;
     this.tables = tables;
     this.jobStore = jobStore;
+    overtaken = new OvertakenSendings(jobStore, workspaces);
     quotas = new UserQuotaChecker(accessControl, tables, jobStore, nodes::clusterVersion);
     jobStore.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
@@ -142,6 +145,7 @@ final class JobCommandProcessor {
       case JobCatalogCommand.ReportCrash crash -> reportCrash(crash, now);
       case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
           jobStore.holderOf(user, key, now);
+      case JobCatalogCommand.WatchKey watch -> overtaken.watch(watch, now);
     };
   }
 
@@ -169,7 +173,11 @@ final class JobCommandProcessor {
     if (reply instanceof SubmitReply.Recorded own && own.job().state() == JobState.DONE) {
       run.submission().transaction().ifPresent(jobStore.privateWrites()::notePublished);
     }
-    committer.close();
+    // An overtaken sending has another COMMIT to come, for its temporary tables.
+    if (!(reply instanceof SubmitReply.Repeated
+        && run.submission().transaction().filter(workspaces::isOvertaken).isPresent())) {
+      committer.close();
+    }
     return reply;
   }
 
@@ -239,19 +247,23 @@ final class JobCommandProcessor {
   }
 
   private void runAccessCommand(JobRecord job, AccessCommand accessCommand, CatalogTime now) {
+    NamespaceEditor editor = editorFor(job);
+    var users = new TransactionUserChanges(editor.names());
     AccessCommandExecutor executor =
         new AccessCommandExecutor(
             accessControl,
             workspaces.memory()::requireRoomForGrants,
+            users::replaceAtCommit,
             jobStore::get,
             () -> jobStore.unfinished().stream(),
             (other, reason) ->
                 endFromAfar(other, JobState.CANCELLED, reason, JobMetrics.NONE, now));
 
-    editorFor(job)
+    editor
         .onKeys(accessCommand, command -> executor.requireAllowed(command, job))
-        .ifPresent(command -> executor.execute(command, job));
-    if (!accessCommand.objects().isEmpty()) {
+        .ifPresent(
+            command -> users.withoutOwnConflict(command, () -> executor.execute(command, job)));
+    if (!accessCommand.objects().isEmpty() || accessCommand instanceof AccessCommand.ReplaceUser) {
       noteIfPrivate(job);
     }
   }
@@ -438,6 +450,10 @@ final class JobCommandProcessor {
     String name = StorageKeys.nameOf(target);
     NamespaceEditor editor = editorFor(job);
     editor.names().requireOpenTransaction();
+    if (job.submission().transaction().filter(workspaces::isOvertaken).isPresent()
+        && !editor.names().keyOf(name).equals(target)) {
+      return new CommitReply.Conflict("another sending of the transaction was committed");
+    }
     Optional<String> conflict =
         new CommitConflictDetector(tables, attempt).conflict(command.change());
     if (conflict.isPresent()) {
@@ -720,7 +736,12 @@ final class JobCommandProcessor {
     if (state == JobState.DONE && job.target().isPresent() && !job.submission().writesOutside()) {
       noteIfPrivate(job);
     }
-    return jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
+    JobRecord ended =
+        jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
+    if (state == JobState.DONE) {
+      overtaken.noteDone(job);
+    }
+    return ended;
   }
 
   private void noteIfPrivate(JobRecord write) {

@@ -8,11 +8,13 @@ import io.stowage.catalog.job.JobOutcome;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.model.error.SqlState;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -59,6 +61,16 @@ final class PrivateWriteLog {
   /** What has not been published by now never will be. */
   void noteClosed(long transaction) {
     jobsOfOpen.removeAll(transaction).forEach(job -> transactions.put(job, ROLLED_BACK));
+  }
+
+  /** Rolls back some writes of a transaction that stays open. */
+  void noteDiscarded(long transaction, LongPredicate isDiscarded) {
+    for (long job : List.copyOf(jobsOfOpen.get(transaction))) {
+      if (isDiscarded.test(job)) {
+        jobsOfOpen.remove(transaction, job);
+        transactions.put(job, ROLLED_BACK);
+      }
+    }
   }
 
   Stream<Long> rolledBack(JobFilter.Range ids, boolean newestFirst) {

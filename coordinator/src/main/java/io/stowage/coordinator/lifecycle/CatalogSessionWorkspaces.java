@@ -1,6 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.request.SessionWorkspaces;
@@ -76,6 +77,11 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
       }
       return true;
     }
+  }
+
+  @Override
+  public void watchKey(long transaction, UserIdentity user, String key) {
+    var _ = context.catalog().call(new JobCatalogCommand.WatchKey(transaction, user, key));
   }
 
   @Override

@@ -62,6 +62,7 @@ public record CommandTag(String command, OptionalLong rows) {
     return switch (accessCommand) {
       case AccessCommand.CreateUser _ -> "CREATE ROLE";
       case AccessCommand.AlterUser _ -> "ALTER ROLE";
+      case AccessCommand.ReplaceUser _ -> "CREATE ROLE";
       case AccessCommand.DropUser _ -> "DROP ROLE";
       case AccessCommand.CreateLocation _ -> "CREATE LOCATION";
       case AccessCommand.DropLocation _ -> "DROP LOCATION";

@@ -32,5 +32,10 @@ public interface SessionWorkspaces {
   /** Whether the transaction has been rolled back, as when its coordinator was declared dead. */
   boolean isLost(UserIdentity user, SessionScope scope);
 
+  /**
+   * Has the catalog discard all but the transaction's temporary writes once the key is committed.
+   */
+  void watchKey(long transaction, UserIdentity user, String key);
+
   int clusterVersion();
 }

@@ -11,7 +11,9 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -57,6 +59,30 @@ final class KeyOutcomes {
         .filter(job -> job.state() == JobState.DONE);
   }
 
+  /** See {@link SessionWorkspaces#watchKey}. Returns false if the cluster is too old for that. */
+  boolean watch(String key, long transaction) {
+    Optional<SessionWorkspaces> catalog =
+        executor
+            .workspaces()
+            .filter(own -> own.clusterVersion() >= SoftwareRelease.WATCHED_KEYS_VERSION);
+    catalog.ifPresent(own -> own.watchKey(transaction, user, key));
+    return catalog.isPresent();
+  }
+
+  /**
+   * The key's error, if that was recorded for one of these statements before anything had run.
+   * Nobody could tell then whether more would follow before the Sync.
+   */
+  Optional<StowageException> earlyFailure(String key, Set<String> statementDigests) {
+    return executor
+        .holderOfKey(user, key)
+        .filter(holder -> holder.statement().filter(statementDigests::contains).isPresent())
+        .map(KeyHolder::job)
+        .filter(job -> job.target().isEmpty() && job.attempt().isEmpty())
+        .flatMap(JobRecord::failure)
+        .map(JobFailure::toException);
+  }
+
   /**
    * For the error of one statement.
    *
@@ -77,7 +103,7 @@ final class KeyOutcomes {
    * outcome yet. Nor is any in a transaction that a fault has rolled back, whatever it says.
    */
   StowageException settle(
-      String key, SessionScope scope, boolean recoverable, StowageException error) {
+      String key, String text, SessionScope scope, boolean recoverable, StowageException error) {
     return answer(
         error,
         () -> {
@@ -87,7 +113,9 @@ final class KeyOutcomes {
           }
           return recoverable
               ? committed(key).map(job -> outcomeOf(job, error)).orElse(error)
-              : settle(key, Optional.empty(), error);
+              : record(key, text, error)
+                  .map(holder -> outcomeOf(holder.job(), error))
+                  .orElse(error);
         });
   }
 

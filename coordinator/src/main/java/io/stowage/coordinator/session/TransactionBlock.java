@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * The state of a session's transaction, from its start to its COMMIT or its rollback.
@@ -214,7 +215,7 @@ final class TransactionBlock {
   /** Runs a statement, and keeps what it writes private if it can. */
   StatementReply run(StatementRequest request) {
     if (userChanges.take(
-        request, dropped -> request.jobSettings().key().isEmpty() && mayDropLater(dropped))) {
+        request, dropped -> mayDropLater(request, dropped), this::runForOtherUsers)) {
       return writes
           .changes()
           .runPrivately(() -> new StatementReply.Done(CommandTag.of(request.statement(), 0)));
@@ -228,11 +229,16 @@ final class TransactionBlock {
   }
 
   /**
-   * A user who has been dropped and created again exists only once the statements before are
-   * published. So a statement that names that user has them committed first.
+   * Tells the catalog of the users whom a statement names, and who have been dropped and created
+   * again. In an older cluster such a user exists only once the statements before are committed.
    */
   void prepareFor(SqlStatement statement) {
-    if (userChanges.areNeededBy(statement)) {
+    List<String> needed = userChanges.neededBy(statement);
+    if (hasVersion(SoftwareRelease.REPLACED_USERS_VERSION)) {
+      for (String name : needed) {
+        userChanges.replace(name, both -> job.apply(both.with(settingsInScope())));
+      }
+    } else if (!needed.isEmpty()) {
       State before = state;
       commit();
       beginImplicitly();
@@ -241,8 +247,22 @@ final class TransactionBlock {
     }
   }
 
-  private boolean mayDropLater(String dropped) {
-    return isImplicit() && writes.key().isEmpty() && workspace() != 0 && mayDrop(dropped);
+  /** Without any users it only checks the statement, and leaves nothing to roll back. */
+  private void runForOtherUsers(StatementRequest request) {
+    Supplier<StatementReply> run = () -> job.apply(request.with(settingsInScope()));
+    var _ =
+        PostponedUserChanges.usersNamedBy(request.statement()).isEmpty()
+            ? run.get()
+            : writes.changes().runPublished(request.statement(), run);
+  }
+
+  private boolean mayDropLater(StatementRequest request, String dropped) {
+    boolean isInPrivateMessage =
+        isImplicit()
+            && writes.key().isEmpty()
+            && request.jobSettings().key().isEmpty()
+            && workspace() != 0;
+    return (isInPrivateMessage || userChanges.hasChanged(dropped)) && mayDrop(dropped);
   }
 
   private boolean mayDrop(String dropped) {
@@ -355,10 +375,11 @@ final class TransactionBlock {
   }
 
   boolean keysCoverContext() {
-    return executor
-        .workspaces()
-        .filter(catalog -> catalog.clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION)
-        .isPresent();
+    return hasVersion(SoftwareRelease.KEY_OUTCOMES_VERSION);
+  }
+
+  private boolean hasVersion(int version) {
+    return executor.workspaces().filter(catalog -> catalog.clusterVersion() >= version).isPresent();
   }
 
   void takeKeyIfNone() {
@@ -370,7 +391,10 @@ final class TransactionBlock {
   private StowageException settle(StowageException error, boolean recoverable) {
     return writes
         .keyToSettle()
-        .map(key -> outcomes.settle(key, names.scope(workspace()), recoverable, error))
+        .map(
+            key ->
+                outcomes.settle(
+                    key, writes.textOfFailure(), names.scope(workspace()), recoverable, error))
         .orElse(error);
   }
 

@@ -5,6 +5,7 @@ import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.SqlState;
@@ -16,10 +17,12 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -41,6 +44,8 @@ import java.util.function.Function;
  * </pre>
  */
 final class TransactionWrites {
+  private static final int MOST_EARLY_STATEMENTS = 256;
+
   private final KeyOutcomes outcomes;
   private final WorkspaceSlot workspace;
   private final Function<StatementRequest, StatementReply> job;
@@ -74,6 +79,14 @@ final class TransactionWrites {
 
   private boolean hasOtherWrites;
 
+  /** Whether the catalog discards those as soon as another sending is committed. */
+  private boolean isKeyWatched;
+
+  /** The digests of the first statements, which a client may have prepared before it ran any. */
+  private final Set<String> earlyStatements = new HashSet<>();
+
+  private Optional<String> onlyWrite = Optional.empty();
+
   /** The temporary objects that a rollback would affect, and whether each is new. */
   private final Map<String, Boolean> changedTemporaries = new HashMap<>();
 
@@ -97,6 +110,13 @@ final class TransactionWrites {
   /** The key whose outcome an error must agree with. */
   Optional<String> keyToSettle() {
     return key.filter(_ -> !isAbandoned);
+  }
+
+  /** What an error is recorded under. A transaction with one write counts as that write. */
+  String textOfFailure() {
+    return onlyWrite
+        .filter(text -> earlyStatements.contains(JobSubmissionCodec.digestOf(text)))
+        .orElse(SessionWorkspaces.COMMIT.text());
   }
 
   boolean isNamed(String other) {
@@ -141,6 +161,10 @@ final class TransactionWrites {
       return publish(request, own);
     }
     own.ifPresent(this::adopt);
+    if (earlyStatements.size() < MOST_EARLY_STATEMENTS) {
+      earlyStatements.add(JobSubmissionCodec.digestOf(statement.text()));
+    }
+    watchKeyIf(!changedTemporaries.isEmpty());
     if (isPublishedAtOnce) {
       return publishAsPart(request);
     }
@@ -186,7 +210,13 @@ final class TransactionWrites {
    * Publishes the private writes. {@code settings} are those of the session, in its whole scope.
    */
   void commit(JobSettings settings, boolean withContext) {
-    publishWorkspace(settings, withContext);
+    try {
+      publishWorkspace(settings, withContext);
+    } catch (StowageException e) {
+      throw key.filter(_ -> SubmissionFingerprint.isMismatch(e))
+          .flatMap(own -> outcomes.earlyFailure(own, earlyStatements))
+          .orElse(e);
+    }
     erasures.forEach(this::repeatErasure);
   }
 
@@ -205,15 +235,18 @@ final class TransactionWrites {
   }
 
   private void publishWorkspace(JobSettings settings, boolean withContext) {
+    watchKeyIf(!changedTemporaries.isEmpty());
     if (first.isEmpty()) {
       if (workspace.number() != 0) {
         workspace.closeBy(
-            () -> fingerprint.commit(settings.withKey(key), withContext, this::runCommit));
-        if (!changedTemporaries.isEmpty()
-            && isKeyedFromStart
-            && isCommittedByAnother(settings.scope())) {
-          throw overtaken();
-        }
+            () -> {
+              fingerprint.commit(settings.withKey(key), withContext, this::runCommit);
+              boolean hasTemporaryWrites = isKeyWatched || !changedTemporaries.isEmpty();
+              first = hasTemporaryWrites ? commitOfAnother(settings.scope()) : Optional.empty();
+              // Unless the key is watched, that COMMIT has discarded the temporary writes too.
+              hasOtherWrites = true;
+              return first.isEmpty() || commitTemporaryWrites(settings);
+            });
       }
       return;
     }
@@ -224,25 +257,29 @@ final class TransactionWrites {
       // The rest of a message is skipped after an error, so a true repeat may lack some writes.
       throw forgiven.filter(_ -> SubmissionFingerprint.isMismatch(e)).orElse(e);
     }
+    workspace.closeBy(() -> commitTemporaryWrites(settings));
+  }
+
+  /** For a repeat. Returns whether it had any to keep. */
+  private boolean commitTemporaryWrites(JobSettings settings) {
     requireNotOvertaken();
-    if (!changedTemporaries.isEmpty() && !hasOtherWrites) {
-      try {
-        workspace.closeBy(
-            () ->
-                runCommit(
-                    new StatementRequest(
-                        settings, SessionWorkspaces.COMMIT, List.of(), Duration.ZERO)));
-      } catch (StowageException e) {
-        throw outcomes.settle(key.orElseThrow(), Optional.empty(), e);
-      }
+    if (changedTemporaries.isEmpty()
+        || hasMixedWrites()
+        || hasSameTemporaryTables(first.orElseThrow(), settings)) {
+      return false;
+    }
+    try {
+      runCommit(new StatementRequest(settings, SessionWorkspaces.COMMIT, List.of(), Duration.ZERO));
+      return true;
+    } catch (StowageException e) {
+      throw outcomes.settle(key.orElseThrow(), Optional.empty(), e);
     }
   }
 
-  private boolean isCommittedByAnother(SessionScope own) {
+  private Optional<JobRecord> commitOfAnother(SessionScope own) {
     try {
       return key.flatMap(outcomes::committed)
-          .filter(holder -> !holder.submission().scope().equals(Optional.of(own)))
-          .isPresent();
+          .filter(holder -> !holder.submission().scope().equals(Optional.of(own)));
     } catch (StowageException e) {
       throw new StowageException(
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
@@ -251,9 +288,23 @@ final class TransactionWrites {
     }
   }
 
-  /** Its workspace then has writes that must be kept and writes that must not. */
+  /** A sending that is known for a repeat from its start writes nothing but temporary tables. */
+  private void watchKeyIf(boolean writesTemporaries) {
+    if (writesTemporaries && !isKeyWatched && (first.isEmpty() || hasOtherWrites)) {
+      isKeyWatched = key.filter(own -> outcomes.watch(own, workspace.number())).isPresent();
+    }
+  }
+
+  /**
+   * Whether the workspace of a repeat has writes that must be kept and writes that must not, or has
+   * been closed with both. That happens only before cluster version 5.
+   */
+  private boolean hasMixedWrites() {
+    return !changedTemporaries.isEmpty() && !isKeyWatched && hasOtherWrites;
+  }
+
   private void requireNotOvertaken() {
-    if (first.isPresent() && !changedTemporaries.isEmpty() && hasOtherWrites && isKeyedFromStart) {
+    if (first.isPresent() && hasMixedWrites() && isKeyedFromStart) {
       throw overtaken();
     }
   }
@@ -312,6 +363,7 @@ final class TransactionWrites {
 
   private StatementReply write(StatementRequest request) {
     isKeyedFromStart |= key.isPresent() && !hasWrites();
+    onlyWrite = Optional.of(request.statement().text()).filter(_ -> !hasWrites());
     fingerprint.add(request);
     if (!isKeyLookedUp) {
       var _ = becomesRepeat();
@@ -342,11 +394,13 @@ final class TransactionWrites {
 
   private StatementReply writeOrSkip(StatementRequest request) {
     boolean isTemporary = request.statement().changes().stream().allMatch(ObjectNames::isTemporary);
-    if (first.isPresent() && (!isTemporary || hasSameTemporaryTables(first.get(), request))) {
+    if (first.isPresent()
+        && (!isTemporary || hasSameTemporaryTables(first.get(), request.jobSettings()))) {
       return SkippedWrite.replyTo(request);
     }
     try {
       workspace.open();
+      watchKeyIf(isTemporary);
       hasOtherWrites |= !isTemporary;
       StatementReply reply = changes.runPrivately(() -> job.apply(enlisted(request)));
       noteTemporaryChanges(request.statement());
@@ -381,8 +435,8 @@ final class TransactionWrites {
     }
   }
 
-  private static boolean hasSameTemporaryTables(JobRecord first, StatementRequest request) {
-    return first.submission().temporaryTables() == request.jobSettings().scope().temporary();
+  private static boolean hasSameTemporaryTables(JobRecord first, JobSettings settings) {
+    return first.submission().temporaryTables() == settings.scope().temporary();
   }
 
   /** Whether the key is only now found to have been committed. */
@@ -400,6 +454,7 @@ final class TransactionWrites {
     if (first.isPresent() && changedTemporaries.isEmpty()) {
       workspace.close();
       hasOtherWrites = false;
+      isKeyWatched = false;
     }
   }
 

@@ -8,6 +8,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 
 /**
  * Holds a session's workspace from its first use until it is closed. {@link #shutDown} may be
@@ -49,11 +50,12 @@ final class WorkspaceSlot {
   }
 
   /**
-   * Runs a COMMIT, which closes the workspace itself if it succeeds. A client that leaves meanwhile
-   * does not interrupt it.
+   * Runs a COMMIT, which tells whether it has closed the workspace itself. A client that leaves
+   * meanwhile does not interrupt it.
    */
-  void closeBy(Runnable commit) {
+  void closeBy(BooleanSupplier commit) {
     Optional<WorkspaceHandle> taken = take();
+    boolean isClosed = false;
     try {
       if (taken.isEmpty() && isShutDown) {
         // The COMMIT could only fail, and would use its key up before the client sends it again.
@@ -61,12 +63,12 @@ final class WorkspaceSlot {
             SqlState.QUERY_CANCELED,
             "the transaction was rolled back because its client went away");
       }
-      commit.run();
-    } catch (RuntimeException e) {
-      taken.ifPresent(workspace -> workspaces().close(workspace));
-      throw e;
+      isClosed = commit.getAsBoolean();
     } finally {
       number = 0;
+      if (!isClosed) {
+        taken.ifPresent(workspace -> workspaces().close(workspace));
+      }
     }
   }
 

@@ -180,14 +180,85 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"COMMIT", "INSERT INTO t VALUES (3); COMMIT", "TABLE t; COMMIT"})
-  void aSendingThatIsOvertakenDoesNotPretendToHaveFilledItsTemporaryTables(String rest) {
+  void aSendingThatIsOvertakenKeepsItsWritesToTemporaryTables(String rest) {
     String start = KEY + "BEGIN; INSERT INTO stage VALUES (1); INSERT INTO t VALUES (2); ";
     client.run("CREATE TEMP TABLE stage (k INTEGER)");
     other.run("CREATE TEMP TABLE stage (k INTEGER); " + start);
     client.run(start + rest);
-    assertThat(other.error(rest)).startsWith("40003");
-    assertThat(other.run("ROLLBACK; " + start + rest + "; TABLE stage")).isEqualTo("1");
+    assertThat(other.run(rest + "; TABLE stage")).isEqualTo("1");
     assertThat(other.run("SELECT count(*) FROM t WHERE k = 2")).isEqualTo("1");
+    assertThat(other.run("SELECT state FROM system.jobs WHERE sql_text LIKE '%(2)' ORDER BY id"))
+        .isEqualTo("cancelled\ndone");
+    assertThat(other.run("SELECT state FROM system.jobs WHERE sql_text LIKE '%stage VALUES (1)'"))
+        .isEqualTo("done\ndone");
+  }
+
+  /** The other sending is committed before the statement, as it begins, or as it ends. */
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        JobCatalogCommand.WatchKey.class,
+        JobCatalogCommand.Submit.class,
+        JobCatalogCommand.Commit.class
+      })
+  void aTemporaryTableNeverGetsTheRowsOfBothSendings(Class<?> moment) {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
+    String copy = "CREATE TEMP TABLE seen AS TABLE t; ";
+    other.run(start + copy);
+    client.run(start);
+    cluster.first().before(moment, () -> other.run("COMMIT"));
+    assertThat(client.run(copy + "COMMIT; TABLE seen")).isEqualTo("1");
+    assertThat(client.run("TABLE t")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO t VALUES (2)", "CREATE TABLE u AS SELECT 2", "TRUNCATE source"})
+  void aWriteThatIsOvertakenWhileItRunsIsNotPublishedWithTheTemporaryTables(String write) {
+    String start = KEY + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1; ";
+    other.run(start + write);
+    client.run(start);
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Commit.class,
+            () -> other.run("COMMIT; INSERT INTO source VALUES (7)"));
+    assertThat(client.run(write + "; COMMIT; TABLE stage")).isEqualTo("1");
+    assertThat(client.run("SELECT count(*) < 2 FROM t")).isEqualTo("t");
+    assertThat(client.run("SELECT max(k) FROM source")).isEqualTo("7");
+  }
+
+  @Test
+  void aRepeatWhoseKeyComesLateFillsItsTemporaryTableOnce() {
+    String work =
+        "BEGIN; INSERT INTO stage VALUES (1); " + KEY + "INSERT INTO t VALUES (1); COMMIT; ";
+    String create = "CREATE TEMP TABLE stage (k INTEGER); ";
+    assertThat(client.run(create + work + work + "TABLE stage")).isEqualTo("1");
+    assertThat(other.run(create + work + "TABLE stage")).isEqualTo("1");
+    assertThat(other.run("TABLE t")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO u VALUES (1)", "TABLE u"})
+  void aBatchThatFailedWhileItsFirstStatementWasPreparedKeepsThatError(String first) {
+    String rest = "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)";
+    client.run(KEY);
+    assertThat(stateOf(() -> describe(client, first, true))).startsWith("42P01");
+    client.run("CREATE TABLE u (k INTEGER)");
+    assertThat(other.error(KEY + "BEGIN; " + first + "; " + rest + "; COMMIT")).startsWith("42P01");
+    assertThat(other.error(KEY + "BEGIN; " + rest + "; COMMIT")).startsWith("22023");
+    assertThat(other.run("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void aTransactionThatFailedInItsFirstWriteIsRepeatedWithOrWithoutBegin() {
+    String write = "INSERT INTO u VALUES (1)";
+    assertThat(client.error(KEY + "BEGIN; " + write)).startsWith("42P01");
+    other.run("CREATE TABLE u (k INTEGER)");
+    assertThat(other.error(KEY + write)).startsWith("42P01");
+    assertThat(other.error(KEY + "BEGIN; " + write + "; COMMIT")).startsWith("42P01");
+    assertThat(other.error(KEY + "BEGIN; " + write + "; TRUNCATE t; COMMIT")).startsWith("42P01");
+    assertThat(other.run("TABLE u")).isEmpty();
   }
 
   @ParameterizedTest

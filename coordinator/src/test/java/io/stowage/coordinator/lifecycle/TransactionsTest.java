@@ -313,10 +313,65 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(admin.run(grants)).isEqualTo("1");
     admin.message(replace);
     assertThat(admin.run(grants)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON t TO eve; SELECT 1 / 0",
+        "GRANT SELECT ON ALL TABLES TO eve; SELECT 1 / 0",
+        "ALTER USER eve SUPERUSER; SELECT 1 / 0",
+        "ALTER TABLE t OWNER TO eve; CREATE SCHEMA AUTHORIZATION eve; SELECT 1 / 0",
+        "GRANT SELECT ON missing TO eve",
+        "GRANT SELECT ON ALL TABLES TO eve, nobody",
+        "GRANT SELECT ON LOCATION missing TO eve"
+      })
+  void aMessageThatFailsAfterItHasNamedAReplacedUserPublishesNothing(String rest) {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("CREATE USER eve; GRANT INSERT ON t TO eve");
     assertThat(
             SessionTestClient.errorOf(
-                admin.startMessage(replace + "GRANT SELECT ON t TO eve; SELECT 1 / 0")))
-        .startsWith("40003");
+                admin.startMessage("DELETE FROM t; DROP USER eve; CREATE USER eve; " + rest)))
+        .matches("(22012|42P01|42704) .*")
+        .doesNotContain("published");
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+    assertThat(grantsOfEve(admin)).isEqualTo("t|INSERT");
+  }
+
+  @Test
+  void aReplacedUserHasOnlyWhatTheMessageHasGrantedSince() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("CREATE TABLE u (k INTEGER); CREATE TABLE v (k INTEGER); CREATE USER eve");
+    admin.run("GRANT INSERT, SELECT ON t, u, v TO eve");
+    SessionTestClient old = cluster.first().connect("eve");
+    admin.message(
+        "DELETE FROM t; DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO eve; TRUNCATE u; ALTER TABLE t RENAME TO w; BEGIN");
+    assertThat(old.run(COUNT)).isEqualTo("1000");
+    admin.message("COMMIT");
+    assertThat(grantsOfEve(admin)).isEqualTo("w|SELECT");
+    assertThat(old.error("TABLE w")).startsWith("28000");
+  }
+
+  @Test
+  void aUserIsNotReplacedAfterBecomingAnOwnerMeanwhile() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("CREATE USER eve");
+    admin.message("DELETE FROM t; DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO eve; BEGIN");
+    cluster.first().connect("bob").run("CREATE SCHEMA AUTHORIZATION eve");
+    assertThat(admin.error("COMMIT")).startsWith("2BP01");
+    assertThat(other.run(COUNT)).isEqualTo("1000");
+  }
+
+  @Test
+  void aTransactionDoesNotConflictWithItsOwnDropUser() {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("CREATE USER eve; GRANT SELECT ON t TO eve");
+    admin.run("BEGIN; REVOKE ALL ON t FROM eve; DELETE FROM t; DROP USER eve; COMMIT");
+    assertThat(other.run(COUNT)).isEqualTo("0");
+  }
+
+  private static String grantsOfEve(SessionTestClient admin) {
+    return admin.run("SELECT table_name, privilege FROM system.grants WHERE grantee = 'eve'");
   }
 
   @Test

@@ -344,6 +344,9 @@ final class PostgresWireProtocolTest {
     }
 
     @Override
+    public void watchKey(long transaction, UserIdentity user, String key) {}
+
+    @Override
     public int clusterVersion() {
       return 1;
     }

@@ -31,6 +31,12 @@ public sealed interface AccessCommand {
 
   record DropUser(String name, boolean ifExists) implements AccessCommand {}
 
+  /**
+   * A DROP USER and a CREATE USER of one name, which take effect with their transaction's COMMIT.
+   * Within the transaction, the name means the new user from now on.
+   */
+  record ReplaceUser(CreateUser successor) implements AccessCommand {}
+
   record SetOwner(String table, String owner) implements AccessCommand {}
 
   record GrantPrivileges(Privileges privileges) implements AccessCommand {}

@@ -87,6 +87,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a command on an object of a missing schema fails with 3F000. */
   public static final int MISSING_SCHEMA_ERRORS_VERSION = 5;
 
+  /** The cluster version from which an overtaken sending keeps its writes to temporary tables. */
+  public static final int WATCHED_KEYS_VERSION = 5;
+
+  /** The cluster version from which a COMMIT can put a new user in the place of a dropped one. */
+  public static final int REPLACED_USERS_VERSION = 5;
+
   private static final int OLDEST_VERSION = 1;
   private static final int NEWEST_VERSION = 5;
 

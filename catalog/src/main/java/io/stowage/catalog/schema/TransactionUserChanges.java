@@ -1,0 +1,62 @@
+package io.stowage.catalog.schema;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.List;
+
+/**
+ * Keeps a transaction consistent with the users that it drops.
+ *
+ * <p>Owners and grants go by name. In {@code DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO
+ * eve} the name means the new user on the transaction's copies, and the old one everywhere else,
+ * until COMMIT replaces the user and publishes the copies in one step.
+ */
+public record TransactionUserChanges(Namespace names) {
+  public void replaceAtCommit(CatalogUser successor) {
+    CatalogTransaction transaction = names.transaction().orElseThrow(CatalogTransaction::lost);
+    transaction.workspace().successors.put(successor.name(), successor);
+    transaction.names().forEach(transaction::revokeFromReplacedUsers);
+  }
+
+  /**
+   * Runs a command. A DROP USER takes that user's grants from the published objects and from their
+   * copies alike, and its own transaction must not take that for the work of another session.
+   */
+  public void withoutOwnConflict(AccessCommand command, Runnable execute) {
+    List<String> unchanged =
+        command instanceof AccessCommand.DropUser && names.objects().findsAllConflicts()
+            ? names.transaction().map(CatalogTransaction::namesWithSameAttributes).orElse(List.of())
+            : List.of();
+    execute.run();
+    unchanged.forEach(name -> names.transaction().orElseThrow().acceptAttributes(name));
+  }
+
+  /** Either throws or replaces all the users. The copies must be published right after. */
+  void commit(UserIdentity actor) {
+    CatalogTransaction transaction = names.transaction().orElseThrow();
+    AccessControl accessControl = names.objects().accessControl();
+    List<CatalogUser> successors = List.copyOf(transaction.workspace().successors.values());
+    for (CatalogUser successor : successors) {
+      if (!accessControl.requireUser(actor).superuser()) {
+        throw new StowageException(
+            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only superusers may drop a user");
+      }
+      // A user's number is that of the job which created it.
+      if (accessControl
+          .find(successor.name())
+          .filter(old -> old.since() < successor.since())
+          .isEmpty()) {
+        throw CatalogTransaction.conflict(
+            "user \"%s\" was dropped by another session".formatted(successor.name()));
+      }
+      accessControl.requireOwnsNothing(
+          successor.name(),
+          key -> !transaction.isOwnKey(key) && !transaction.names().contains(key));
+    }
+    successors.forEach(successor -> accessControl.replaceUser(successor, transaction::isOwnKey));
+  }
+}

@@ -134,6 +134,16 @@ public final class ClientSession implements AutoCloseable {
     return transaction.hasFailed();
   }
 
+  /** Throws if the transaction has failed, unless the statement ends or repairs it. */
+  public void requireAccepted(SqlStatement statement) {
+    transaction.requireAccepted(statement);
+  }
+
+  /** The schemas in which unqualified names are looked for. */
+  public List<String> searchPath() {
+    return settings.searchPath();
+  }
+
   /** How long the client may stay silent now. */
   public Optional<Duration> idleLimit() {
     return settings
@@ -351,7 +361,7 @@ public final class ClientSession implements AutoCloseable {
   private StatementReply dispatch(
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     switch (statement) {
-      case SqlStatement.SetSetting set -> settings.set(set.name(), set.value(), set.local());
+      case SqlStatement.SetSetting set -> transaction.set(set);
       case SqlStatement.ResetSetting reset -> {
         if (reset.name().isEmpty() && transaction.isOneJob()) {
           // A key names the whole transaction, though no job may have taken it yet.

@@ -39,11 +39,20 @@ final class ImplicitTransactionRule {
       if (hasWritten && !(statement instanceof SqlStatement.Commit)) {
         return true;
       }
+      if (transaction.size() > 1 && needsTransaction(statement)) {
+        return true;
+      }
       hasWritten |= mayWrite(statement);
       hasBegun |= statement instanceof SqlStatement.Begin;
       hasKeyedQuery |= isKeyed && !hasWritten && isQuery(statement);
     }
     return hasKeyedQuery && (hasWritten || hasBegun);
+  }
+
+  /** A cursor without HOLD may be declared wherever other statements share its message. */
+  private static boolean needsTransaction(SqlStatement statement) {
+    return statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Declare declare)
+        && !declare.withHold();
   }
 
   static Optional<String> firstKeyOf(List<SqlStatement> statements) {

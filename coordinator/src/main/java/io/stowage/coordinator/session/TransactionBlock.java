@@ -49,6 +49,8 @@ final class TransactionBlock {
   /** See {@link #prepareFor}. */
   private boolean isPartlyPublished;
 
+  private boolean hasRun;
+
   /** What the client was told, while the state is FAILED. */
   private Optional<StowageException> failure = Optional.empty();
 
@@ -129,6 +131,20 @@ final class TransactionBlock {
     settings.beginTransaction();
     settings.set(SqlStatement.SetSetting.TRANSACTION, modes, true);
     state = State.OPEN;
+  }
+
+  /** As in PostgreSQL, a transaction that has begun its work as READ ONLY stays so. */
+  void set(SqlStatement.SetSetting set) {
+    boolean wasReadOnly = settings.isReadOnly();
+    settings.set(set.name(), set.value(), set.local());
+    if (wasReadOnly
+        && !settings.isReadOnly()
+        && state == State.OPEN
+        && (hasRun || writes.changes().hasSavepoints())) {
+      throw new StowageException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "a transaction can be made READ WRITE only before its first query or savepoint");
+    }
   }
 
   void beginImplicitly() {
@@ -214,6 +230,7 @@ final class TransactionBlock {
 
   /** Runs a statement, and keeps what it writes private if it can. */
   StatementReply run(StatementRequest request) {
+    hasRun |= state == State.OPEN;
     if (userChanges.take(
         request, dropped -> mayDropLater(request, dropped), this::runForOtherUsers)) {
       return writes
@@ -413,6 +430,7 @@ final class TransactionBlock {
     failure = Optional.empty();
     userChanges = new PostponedUserChanges();
     isPartlyPublished = false;
+    hasRun = false;
     writes = new TransactionWrites(outcomes, workspace, job);
     if (!committed) {
       onRollback.accept(positionAtStart);

@@ -571,4 +571,12 @@ class TransactionsTest extends InMemoryClusterTestBase {
 
     assertThat(other.run("SELECT count(*), sum(w) FROM t")).isEqualTo("901|4485");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "SAVEPOINT p"})
+  void aReadOnlyTransactionThatHasBegunItsWorkStaysReadOnly(String work) {
+    assertThat(client.error("BEGIN READ ONLY; " + work + "; SET TRANSACTION READ WRITE"))
+        .startsWith("25001");
+    client.run("ROLLBACK; BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM t; COMMIT");
+  }
 }

@@ -141,6 +141,7 @@ public final class ClientMessageLoop {
   }
 
   private void execute(SqlStatement statement) throws IOException {
+    client.session().requireAccepted(statement);
     try (StatementPortal portal = extended.portalFor(statement)) {
       Optional<List<ResultColumn>> fields = portal.fields();
       if (fields.isPresent()) {

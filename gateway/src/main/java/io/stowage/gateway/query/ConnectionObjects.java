@@ -45,7 +45,7 @@ final class ConnectionObjects {
     client
         .session()
         .onRollback(
-            kept -> portals.removeIf(portal -> portal.isQuery() && portal.wasOpenedAfter(kept)));
+            kept -> portals.removeIf(portal -> portal.endsWithRollback() && portal.wasOpenedAfter(kept)));
   }
 
   StatementOrPortalRegistry<PreparedSqlStatement> statements() {
@@ -216,6 +216,9 @@ final class ConnectionObjects {
     }
     long rows =
         fetch.direction() == ConnectionCommand.Fetch.Direction.FORWARD ? ahead : Math.min(ahead, 1);
+    if (ahead == 0 && fetch.isMove()) {
+      return new StatementReply.Done(CommandTag.of(statement, cursor.isOnRow() ? 1 : 0));
+    }
     var _ = cursor.skip(ahead - rows);
     return fetch.isMove()
         ? new StatementReply.Done(CommandTag.of(statement, cursor.skip(rows)))

@@ -53,6 +53,7 @@ final class ExtendedQueryProtocol {
       throw new StowageException(
           SqlState.SYNTAX_ERROR, "a prepared statement cannot hold several; send them one by one");
     }
+    client.session().requireAccepted(parsed.getFirst());
     PreparedSqlStatement prepared =
         new PreparedSqlStatement(parsed.getFirst(), declared, client.session().timeZone());
     statements.put(
@@ -67,6 +68,7 @@ final class ExtendedQueryProtocol {
     String name = message.string();
     portals.makeAvailable(name);
     PreparedSqlStatement prepared = statements.get(message.string());
+    client.session().requireAccepted(prepared.statement());
     ValueFormatCodes formats = ValueFormatCodes.read(message);
     var parameters = prepared.parameters(message.list(message::value), formats, client.session());
     // A portal keeps its statement alive, even after that has been closed.
@@ -105,6 +107,7 @@ final class ExtendedQueryProtocol {
   void execute(FrontendMessage message) throws IOException {
     StatementPortal portal = portals.get(message.string());
     int limit = message.int32();
+    client.session().requireAccepted(portal.statement());
     client.session().beginStep(portal.statement(), () -> syncFollows(), this::upcoming);
     portal.execute(limit > 0 ? limit : StatementPortal.ALL_ROWS);
   }

@@ -33,6 +33,9 @@ final class ResultCursor {
   private boolean exhausted;
   private boolean closed;
 
+  /** Whether the client has asked for more rows than there are. */
+  private boolean isPastEnd;
+
   ResultCursor(ResultRowStream rows) {
     this.rows = rows;
     this.fields = rows.columns();
@@ -50,12 +53,17 @@ final class ResultCursor {
         sendAsItIs(out);
       }
     }
+    isPastEnd |= sent < limit;
     return sent;
   }
 
   /** How many rows have been sent or skipped. */
   long position() {
     return position;
+  }
+
+  boolean isOnRow() {
+    return position > 0 && !isPastEnd;
   }
 
   /** Skips up to {@code limit} rows, and returns how many. */
@@ -66,6 +74,7 @@ final class ResultCursor {
       rowsInPage--;
       position++;
     }
+    isPastEnd |= position - start < limit;
     return position - start;
   }
 
@@ -87,6 +96,7 @@ final class ResultCursor {
       public Optional<EncodedResultRows> next() {
         long wanted = limit - (position - start);
         if (wanted <= 0 || !hasMore()) {
+          isPastEnd |= wanted > 0;
           return Optional.empty();
         }
         int from = page.position();

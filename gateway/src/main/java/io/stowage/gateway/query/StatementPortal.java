@@ -1,5 +1,6 @@
 package io.stowage.gateway.query;
 
+import io.stowage.gateway.wire.PlanningCharge;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
@@ -28,6 +29,7 @@ final class StatementPortal implements AutoCloseable {
   private final PreparedSqlStatement prepared;
   private final List<ParameterValue> parameters;
   private final ValueFormatCodes formats;
+  private final List<String> pathAtBind;
 
   /** The statement, or once an EXECUTE has started, the one that it names. */
   private SqlStatement ran;
@@ -53,6 +55,7 @@ final class StatementPortal implements AutoCloseable {
     ran = prepared.statement();
     this.parameters = parameters;
     this.formats = formats;
+    pathAtBind = client.session().searchPath();
     position = client.session().nextPosition();
   }
 
@@ -62,6 +65,11 @@ final class StatementPortal implements AutoCloseable {
 
   boolean isQuery() {
     return prepared.statement() instanceof SqlStatement.Select;
+  }
+
+  /** Whether its statement is a query or a write that has yet to run. */
+  boolean endsWithRollback() {
+    return isQuery() || (reply == null && !statement().changes().isEmpty());
   }
 
   boolean wasOpenedAfter(long other) {
@@ -141,6 +149,7 @@ final class StatementPortal implements AutoCloseable {
 
   private StatementReply start() {
     if (reply == null) {
+      requirePathOfBind();
       ran = connection.meaningOf(prepared.statement());
       reply = connection.execute(prepared, parameters, this);
       switch (reply) {
@@ -152,10 +161,20 @@ final class StatementPortal implements AutoCloseable {
     return reply;
   }
 
+  /** Names are resolved only now, and must not mean other tables than they did at Bind. */
+  private void requirePathOfBind() {
+    if (!pathAtBind.equals(client.session().searchPath())
+        && statement().names().findAny().isPresent()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "search_path has changed since the portal was bound; bind the statement again");
+    }
+  }
+
   private void reserveFor(ResultRowStream rows) {
     try {
       long bytes = MessageMemoryEstimator.of(rows, client.memory());
-      client.memory().reserve(bytes);
+      PlanningCharge.reserveForResult(client.memory(), bytes);
       resultBytes = bytes;
     } catch (StowageException e) {
       rows.close();

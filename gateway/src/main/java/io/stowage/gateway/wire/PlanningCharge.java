@@ -14,6 +14,8 @@ public final class PlanningCharge {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofMillis(50);
 
+  private static final ScopedValue<PlanningCharge> CURRENT = ScopedValue.newInstance();
+
   private final SessionMemory session;
   private final SessionMemory memory;
   private long held;
@@ -29,11 +31,28 @@ public final class PlanningCharge {
       SessionMemory memory, ScopedValue.CallableOp<T, X> work) throws X {
     PlanningCharge charge = new PlanningCharge(memory);
     try {
-      return PlanningMemory.chargedTo(charge::holdAtLeast).call(work);
+      return PlanningMemory.chargedTo(charge::holdAtLeast).where(CURRENT, charge).call(work);
     } finally {
       charge.memory.close();
       charge.setPassing(false);
     }
+  }
+
+  /**
+   * Reserves memory for a result, whose charge includes its plan. So if there is no room for both,
+   * the charge for making that plan gives way.
+   */
+  public static void reserveForResult(SessionMemory memory, long bytes) {
+    if (memory.tryReserve(bytes)) {
+      return;
+    }
+    if (CURRENT.isBound()) {
+      PlanningCharge charge = CURRENT.get();
+      charge.memory.release(charge.held);
+      charge.held = 0;
+      charge.setPassing(false);
+    }
+    memory.reserve(bytes);
   }
 
   private void holdAtLeast(long bytes) {

@@ -272,4 +272,16 @@ final class JdbcDriverTest {
             SQLException.class,
             error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(state));
   }
+
+  @Test
+  void moveZeroTellsWhetherTheCursorIsOnARow() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; DECLARE c CURSOR FOR TABLE shifting");
+      assertThat(statement.executeUpdate("MOVE 0 IN c")).isZero();
+      statement.execute("FETCH c");
+      assertThat(statement.executeUpdate("MOVE 0 IN c")).isOne();
+      statement.execute("FETCH c");
+      assertThat(statement.executeUpdate("MOVE 0 IN c")).isZero();
+    }
+  }
 }

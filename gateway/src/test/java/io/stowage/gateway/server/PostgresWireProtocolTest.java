@@ -1,5 +1,7 @@
 package io.stowage.gateway.server;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.stowage.gateway.server.RawProtocolClient.message;
 import static io.stowage.gateway.server.RawProtocolClient.opening;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -383,6 +385,43 @@ final class PostgresWireProtocolTest {
                 + declare.formatted("c")
                 + "ROLLBACK TO p; FETCH b; FETCH c"));
     assertThat(client.answers()).isEqualTo("C C C C C T D C E:34000 Z:E");
+  }
+
+  @Test
+  void aFailedTransactionRunsNoPortalAndPreparesNothing() throws IOException {
+    client.send(message('Q', "BEGIN; DECLARE c CURSOR FOR TABLE shifting; SAVEPOINT p; TABLE missing"));
+    client.answers();
+    client.send(message('E', "c", 0), message('S'));
+    assertThat(client.answers()).isEqualTo("E:25P02 Z:E");
+    client.send(message('P', "", "TABLE shifting", NONE), message('S'));
+    assertThat(client.answers()).isEqualTo("E:25P02 Z:E");
+    client.send(message('Q', "EXECUTE unknown"));
+    assertThat(client.answers()).isEqualTo("E:25P02 Z:E");
+    client.send(message('Q', "ROLLBACK TO p; FETCH c"));
+    assertThat(client.answers()).isEqualTo("C T D C Z:T");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROLLBACK TO p, 34000", "SET search_path = other, 55000"})
+  void aBoundWriteDoesNotRunAfterItsMeaningHasEnded(String between, String state) throws IOException {
+    client.send(message('Q', "BEGIN; SAVEPOINT p"));
+    client.answers();
+    client.send(
+        message('P', "", "DROP TABLE t", NONE),
+        message('B', "w", "", NONE, NONE, NONE),
+        message('Q', between));
+    assertThat(client.answers()).isEqualTo("1 2 C Z:T");
+    client.send(message('E', "w", 0), message('S'));
+    assertThat(client.answers()).isEqualTo("E:" + state + " Z:E");
+    assertThat(server.published).isEmpty();
+  }
+
+  @Test
+  void aCursorLastsForTheMessageThatDeclaresIt() throws IOException {
+    server.workspaces = Optional.of(new RefusedWorkspaces());
+    client.send(message('Q', "DECLARE c CURSOR FOR TABLE shifting; FETCH c"), message('Q', "FETCH c"));
+    assertThat(List.of(client.answers(), client.answers()))
+        .containsExactly("C T D C Z:I", "E:34000 Z:I");
   }
 
   @Test

@@ -7,7 +7,7 @@
 **Cause.** These statements look up the whole name and do not ask whether its schema exists. That is right only for queries, INSERT, UPDATE and DELETE.
 
 **Fix.** The catalog's commands on tables, views and rights first ask for the schema (`Namespace.requireSchemaOf`), and so does the planner when the table that a statement alters, empties or drops is missing.
-IF EXISTS still passes. COPY still says 42P01.
+IF EXISTS still passes. COPY was [fixed later](outcome-copy-differs-at-its-edges.md).
 
 **Test.** `rare-forms.sql`, beside PostgreSQL.
 

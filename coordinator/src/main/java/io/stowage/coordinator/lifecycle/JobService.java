@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
@@ -420,11 +421,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   private StatementReply startCopyIn(
       StatementRequest request, CopyOptions options, StatementCancellation cancellation) {
     try {
-      int columns =
-          context
-              .snapshot(request.statement(), request.jobSettings(), Instant.now())
-              .inputFields(request.statement())
-              .size();
+      PlanningSnapshot snapshot =
+          context.snapshot(request.statement(), request.jobSettings(), Instant.now());
+      snapshot.requireSchemaOfTarget(request.statement(), context.catalogFor(request.jobSettings()));
+      int columns = snapshot.inputFields(request.statement()).size();
       return receive(request, options, columns, cancellation);
     } catch (CatalogUnreachableException e) {
       throw e;

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -133,15 +134,13 @@ public record PlanningSnapshot(
   }
 
   /**
-   * Throws if the table that a statement changes is missing because its schema is. As in
+   * Throws if the table that a statement changes or copies is missing because its schema is. As in
    * PostgreSQL, a statement that only changes rows does not tell that from any other missing table.
    */
-  void requireSchemaOfTarget(SqlStatement statement, Catalog catalog) {
+  public void requireSchemaOfTarget(SqlStatement statement, Catalog catalog) {
     Optional<String> schema =
-        statement
-            .writes()
-            .filter(_ -> RequiredPrivileges.needsWholeTable(statement))
-            .filter(table -> tables.find(table).isEmpty())
+        tableNamedAsObject(statement)
+            .filter(table -> tables.find(table).isEmpty() && views.stream().noneMatch(view -> view.name().equals(table)))
             .filter(table -> !ObjectNames.isReserved(ObjectNames.schemaOf(table)))
             .flatMap(ObjectNames::requiredSchema);
     if (schema.isPresent() && topology.clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION) {
@@ -154,6 +153,20 @@ public record PlanningSnapshot(
         throw ObjectKind.SCHEMA.missing(schema.get());
       }
     }
+  }
+
+  private static Optional<String> tableNamedAsObject(SqlStatement statement) {
+    if (statement instanceof SqlStatement.CopyOut copy) {
+      return TokenCursor.of(copy.text()).peek(1).is("(")
+          ? Optional.empty()
+          : copy.reads().stream().findFirst();
+    }
+    return statement
+        .writes()
+        .filter(
+            _ ->
+                statement instanceof SqlStatement.CopyIn
+                    || RequiredPrivileges.needsWholeTable(statement));
   }
 
   /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */

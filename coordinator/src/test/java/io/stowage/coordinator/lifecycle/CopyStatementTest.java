@@ -103,4 +103,22 @@ class CopyStatementTest extends InMemoryClusterTestBase {
     assertThatThrownBy(() -> client.reply("COPY t FROM STDIN"))
         .hasMessageContaining("does not exist");
   }
+
+  @Test
+  void aMissingSchemaIsToldFromAMissingTableAsInPostgres() {
+    assertThat(client.error("COPY nowhere.t FROM STDIN")).startsWith("3F000");
+    assertThat(client.error("COPY nowhere.t (k) TO STDOUT")).startsWith("3F000");
+    assertThat(client.error("COPY (TABLE nowhere.t) TO STDOUT")).startsWith("42P01");
+    client.run("CREATE SCHEMA s");
+    assertThat(client.error("COPY s.t FROM STDIN")).startsWith("42P01");
+    assertThat(client.error("COPY s.t TO STDOUT")).startsWith("42P01");
+  }
+
+  @Test
+  void aBackslashAtTheVeryEndIsDroppedAsInPostgres() {
+    client.run("CREATE TABLE t (v TEXT)");
+    client.copy("COPY t FROM STDIN", "a\\");
+    client.copy("COPY t FROM STDIN", "b\\\\");
+    assertThat(client.run("TABLE t ORDER BY v")).isEqualTo("a\nb\\");
+  }
 }

@@ -61,8 +61,12 @@ final class CopyTextTokenizer implements LineTokenizer {
       if (next == delimiter || bytes.endsRow(next)) {
         return next == delimiter;
       }
+      if (next == '\\' && bytes.peek() == LineCountingInput.END) {
+        // As in PostgreSQL, a backslash that has nothing to escape is dropped.
+        continue;
+      }
       cell.putByte(next);
-      if (next == '\\' && bytes.peek() != LineCountingInput.END) {
+      if (next == '\\') {
         escaped = true;
         sawEndMark |= bytes.peek() == '.' && delimiter != '.';
         cell.putByte(bytes.take());

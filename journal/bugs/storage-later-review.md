@@ -20,7 +20,7 @@ It covers stored files, limits, and the fixes for the order of exports and for c
 
 **Leads, read from the code and not reproduced.**
 - A job that freezes each coordinator for long enough to be declared dead, but never kills one, was taken over without end. [Since fixed](job-freezing-job-taken-over-for-ever.md).
-- A cursor keeps its plan, which is charged only while it is made. That of a very large view may take much more than its text.
+- A cursor keeps its plan, which is charged only while it is made. That of a very large view may take much more than its text. Since confirmed, and [fixed](outcome-cursor-plan-not-charged.md).
 - A long name that a user had got from a file could be used for new objects too. That was reproduced later, and [is fixed](access-long-name-from-file.md).
 
 **Changed tests.** `scripts/large-catalog`, `LargeManifestTest`, the tests of lookups and `SystemTableReadLimiterTest` are at least as strict as before. `noCopyIsGivenUpByAJobThatCouldReadNone` checks the same, but reports now wait for a read,

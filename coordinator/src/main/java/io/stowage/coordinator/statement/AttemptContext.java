@@ -110,10 +110,11 @@ public final class AttemptContext implements AutoCloseable {
   }
 
   /**
-   * The heap that the pinned tables take. A definition is read twice, for planning and at Begin.
+   * The heap that the pinned tables and the plan take. A definition is read twice, for planning and
+   * at Begin. A finished plan keeps at most a quarter of what it took to make.
    */
   public long inputBytes() {
-    return inputs.values().stream()
+    return metrics.planBytes() / 4 + inputs.values().stream()
         .mapToLong(
             input ->
                 2 * MetadataSize.of(input.table())

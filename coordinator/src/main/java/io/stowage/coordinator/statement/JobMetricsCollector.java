@@ -36,6 +36,7 @@ public final class JobMetricsCollector {
   private boolean running;
 
   private volatile boolean readsClosedTables;
+  private long planBytes;
 
   /** When the wait for memory began, if the job is in one. */
   private OptionalLong queueingSince = OptionalLong.empty();
@@ -153,6 +154,15 @@ public final class JobMetricsCollector {
   /** Notes that a plan reads tables that the job's user may read only through views. */
   public void noteClosedTables() {
     readsClosedTables = true;
+  }
+
+  public void notePlanBytes(long bytes) {
+    planBytes = Math.max(planBytes, bytes);
+  }
+
+  /** The most heap that making one of the job's plans has taken. */
+  long planBytes() {
+    return planBytes;
   }
 
   public boolean readsClosedTables() {

@@ -215,7 +215,9 @@ final class HttpJob {
     switch (reply) {
       case StatementReply.Done(CommandTag tag) -> end(new HttpJobState.Done(tag));
       case StatementReply.Rows(ResultRowStream rows) -> {
-        reserve(MessageMemoryEstimator.of(rows, memory));
+        long bytes = MessageMemoryEstimator.of(rows, memory);
+        PlanningCharge.reserveForResult(memory, bytes);
+        statementBytes += bytes;
         state = new HttpJobState.Ready(rows);
         executed.complete(true);
       }

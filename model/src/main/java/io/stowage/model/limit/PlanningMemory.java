@@ -17,6 +17,8 @@ public final class PlanningMemory {
 
   private static final ScopedValue<LongConsumer> CURRENT = ScopedValue.newInstance();
 
+  private static final ScopedValue<LongConsumer> METER = ScopedValue.newInstance();
+
   private PlanningMemory() {}
 
   /**
@@ -32,8 +34,16 @@ public final class PlanningMemory {
     return chargedTo(observer.andThen(CURRENT.orElse(_ -> {}))).call(work::get);
   }
 
+  /** Does some work, and tells {@code meter} the size of its plans, however small. */
+  public static <T> T measuredBy(LongConsumer meter, Supplier<T> work) {
+    return ScopedValue.where(METER, meter).call(work::get);
+  }
+
   /** Says that the plan which this thread is making takes at least so many bytes. */
   public static void holdAtLeast(long bytes) {
+    if (METER.isBound()) {
+      METER.get().accept(bytes);
+    }
     if (isCharged(bytes) && CURRENT.isBound()) {
       CURRENT.get().accept(bytes - FREE_BYTES);
     }

@@ -10,7 +10,7 @@ So did `system.tables`, `partitions`, `layouts`, `schemas`, `views`, `view_input
 
 **Fix.** A statement's first listing has the leader keep a `ListingSnapshot`, which shares the state's immutable values, and `SnapshotCatalog` reads all its listings from that. So no amount of DDL makes
 it wait or start again. It starts again, up to ten times, only if the snapshot is gone: after an election, or because the member needed the memory.
-`system.jobs`, `system.nodes` and the tables of activity are still read as they are just then, and so are the rows of ordinary tables in the same query.
+`system.jobs`, `system.nodes` and the tables of activity are still read as they are just then. The rows of ordinary tables in the same query were [fixed later](outcome-system-query-mixes-moments.md).
 
 **Test.** `ListingSnapshotTest` renames a schema after every request that the reader makes, and takes its snapshot away in the middle. `CatalogCodecTest` learned to look inside the new request.
 

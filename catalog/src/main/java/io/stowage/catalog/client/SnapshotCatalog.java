@@ -23,6 +23,7 @@ public final class SnapshotCatalog implements Catalog {
   private final Catalog catalog;
   private final UserIdentity user;
   private OptionalLong snapshot = OptionalLong.empty();
+  private boolean hasListed;
   private boolean failed;
   private boolean lost;
 
@@ -34,7 +35,8 @@ public final class SnapshotCatalog implements Catalog {
   /** Does work that only reads, perhaps more than once. Its result must not read any later. */
   public static <T> T read(
       Catalog catalog, int clusterVersion, UserIdentity user, Function<Catalog, T> work) {
-    if (clusterVersion < SoftwareRelease.LISTING_SNAPSHOTS_VERSION) {
+    if (clusterVersion < SoftwareRelease.LISTING_SNAPSHOTS_VERSION
+        || catalog instanceof SnapshotCatalog) {
       return work.apply(catalog);
     }
     for (int attempt = 1; ; attempt++) {
@@ -51,6 +53,11 @@ public final class SnapshotCatalog implements Catalog {
     }
   }
 
+  /** Whether more than the user's own rights has been read from a snapshot through this catalog. */
+  public static boolean hasListed(Catalog catalog) {
+    return catalog instanceof SnapshotCatalog frozen && frozen.hasListed;
+  }
+
   @Override
   public <R> R call(CatalogRequest<R> request) {
     if (!(request instanceof CatalogQuery<R> query && SnapshotQuery.covers(query))) {
@@ -58,6 +65,7 @@ public final class SnapshotCatalog implements Catalog {
     }
     long id = snapshot.orElseGet(() -> catalog.call(new CatalogQuery.OpenListingSnapshot(user)));
     snapshot = OptionalLong.of(id);
+    hasListed |= !(query instanceof CatalogQuery.ReadVisibility);
     try {
       return catalog.call(new SnapshotQuery<>(id, query));
     } catch (StowageException e) {

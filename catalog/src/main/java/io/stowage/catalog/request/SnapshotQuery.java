@@ -12,6 +12,8 @@ public record SnapshotQuery<R>(long snapshot, CatalogQuery<R> query) implements 
         || query instanceof CatalogQuery.ListPartitions
         || query instanceof CatalogQuery.ListSecondLayoutsAfter
         || query instanceof CatalogQuery.ListSchemaObjects
+        || query instanceof CatalogQuery.ReadFirstManifestPage
+        || query instanceof CatalogQuery.ReadNextManifestPage
         || query instanceof CatalogQuery.ListUsers
         || query instanceof CatalogQuery.ListGrantsAfter
         || query instanceof CatalogQuery.ListLocations

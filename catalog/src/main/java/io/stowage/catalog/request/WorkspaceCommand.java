@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.model.schema.SessionScope;
 import io.stowage.catalog.node.CoordinatorId;
 
 /**
@@ -16,4 +17,10 @@ public sealed interface WorkspaceCommand extends CatalogCommand<Long> {
 
   /** Drops all that is in a workspace. Answers with its number, or with 0 if it is not open. */
   record CloseWorkspace(String token) implements WorkspaceCommand {}
+
+  /**
+   * Gives a transaction's copies the rows that others have appended since, as a job's Begin does.
+   * Answers with the transaction's number, or with 0 if it is not open. It needs cluster version 5.
+   */
+  record CatchUp(SessionScope scope) implements WorkspaceCommand {}
 }

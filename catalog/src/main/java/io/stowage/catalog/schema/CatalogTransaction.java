@@ -220,6 +220,12 @@ record CatalogTransaction(
     }
   }
 
+  /** Catches up the copies that have no conflict. Returns the transaction's number. */
+  long catchUpAll() {
+    List.copyOf(names()).stream().filter(name -> conflictOver(name).isEmpty()).forEach(this::catchUp);
+    return workspace.number;
+  }
+
   /** The files that the transaction's tables have, and that no other table has. */
   Stream<DataFile> writtenFiles() {
     TableMetadataStore tables = objects.tables();

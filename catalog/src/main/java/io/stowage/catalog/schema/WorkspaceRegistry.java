@@ -69,6 +69,8 @@ public final class WorkspaceRegistry {
           open(token, coordinator);
       case WorkspaceCommand.CloseWorkspace(String token) ->
           byToken.containsKey(token) ? close(byToken.get(token)) : 0;
+      case WorkspaceCommand.CatchUp(SessionScope scope) ->
+          namespaceOf(scope).transaction().map(CatalogTransaction::catchUpAll).orElse(0L);
     };
   }
 

@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
@@ -40,14 +42,22 @@ record ListingSnapshot(
                   topology)
               .get();
       case CatalogQuery.ListPartitions(String name) ->
-          Optional.ofNullable(tables.get(name))
-              .map(table -> TableSummaryBuilder.partitions(table.versions(), topology))
+          versionsOf(name).map(versions -> TableSummaryBuilder.partitions(versions, topology))
               .orElse(List.of());
       case CatalogQuery.ListSecondLayoutsAfter(String after) ->
           TableSummaryBuilder.secondLayouts(
               TableSummaryBuilder.pageAfter(withSecondLayouts, after), topology);
       case CatalogQuery.ListSchemaObjects(String after) ->
           NamespaceReader.pageOf(definitions.tailMap(after, false).values().stream());
+      case CatalogQuery.ReadFirstManifestPage(String name) ->
+          versionsOf(name)
+              .flatMap(
+                  versions ->
+                      versions
+                          .current()
+                          .map(version -> pager().first(name, versions, version, _ -> true)));
+      case CatalogQuery.ReadNextManifestPage(ManifestPosition from) ->
+          versionsOf(from.key()).flatMap(versions -> pager().next(versions, from));
       case CatalogQuery.ListUsers() -> users;
       case CatalogQuery.ListGrantsAfter(Optional<TableGrant> after) ->
           NamespaceReader.pageOf(grants, after);
@@ -58,6 +68,14 @@ record ListingSnapshot(
               SqlState.PROTOCOL_VIOLATION,
               "this snapshot cannot answer " + query.getClass().getSimpleName());
     };
+  }
+
+  private Optional<TableVersionSet> versionsOf(String name) {
+    return Optional.ofNullable(tables.get(name)).map(TableSummaryBuilder.OwnedTable::versions);
+  }
+
+  private ManifestPager pager() {
+    return ManifestPager.forOneReply(topology.clusterVersion());
   }
 
   private boolean isOf(UserIdentity user) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.model.limit.PlanningMemory;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.request.CatalogQuery;
@@ -69,8 +70,10 @@ record CoordinatorContext(
         statement, settings.user(), now, catalogFor(settings), clusterView::topology);
   }
 
+  /** The {@code lookups} are the session's catalog, as the planner is to read it. */
   PlannedStatement prepare(
       StatementRequest request,
+      Catalog lookups,
       Optional<CopyInputSpool> input,
       JobIdentity job,
       Instant now,
@@ -85,7 +88,7 @@ record CoordinatorContext(
     }
     StatementPlanner planner =
         new StatementPlanner(
-            metrics.excludedFromPlanningTime(catalogFor(request.jobSettings())),
+            lookups,
             workload,
             activity,
             snapshot,
@@ -103,7 +106,7 @@ record CoordinatorContext(
                                 () ->
                                     BindingEnvironment.inStatement(
                                         request.statementStart(),
-                                        () -> planner.plan(request, input, job)))))
+                                        () -> PlanningMemory.measuredBy(metrics::notePlanBytes, () -> planner.plan(request, input, job))))))
         .through(snapshot.views());
   }
 

@@ -167,6 +167,7 @@ final class JobLifecycle {
                       () ->
                           context.prepare(
                               request,
+                              metrics.excludedFromPlanningTime(context.catalogFor(request.jobSettings())),
                               input,
                               new JobIdentity(jobClient.token(), jobClient.hasBegun()),
                               now,

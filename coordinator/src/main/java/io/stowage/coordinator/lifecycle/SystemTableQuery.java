@@ -1,5 +1,11 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.model.table.View;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.catalog.client.SnapshotCatalog;
+import io.stowage.catalog.client.Catalog;
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.client.ManifestReader;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
@@ -23,8 +29,9 @@ import java.util.Optional;
 
 /**
  * Runs a query that reads system tables. Such a query is not a job: it bypasses the job queue and
- * writes nothing to the catalog's log. Ordinary tables in it are verified but not pinned, so the
- * query starts again if one of them is replaced meanwhile.
+ * outside a transaction writes nothing to the catalog's log. The files of its ordinary tables come
+ * from the same snapshot as its listings. They are not pinned, so the query starts again if one of
+ * those tables is replaced meanwhile.
  */
 record SystemTableQuery(
     CoordinatorContext context,
@@ -32,6 +39,9 @@ record SystemTableQuery(
     StatementCancellation cancellation,
     Instant now,
     JobMonitor monitor) {
+  private record PlanAndInputs(
+      PlannedStatement planned, Map<String, TableManifest> inputs, List<String> stale) {}
+
   AttemptOutcome.Final run() {
     try {
       return new JobRetryLoop(request, context.patience(), monitor, cancellation, () -> false)
@@ -51,11 +61,30 @@ record SystemTableQuery(
   }
 
   private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
+    JobSettings session = request.jobSettings();
+    int version = context.clusterView().topology().clusterVersion();
+    if (session.scope().transaction() != 0 && version >= SoftwareRelease.LISTING_SNAPSHOTS_VERSION) {
+      var _ = context.catalog().call(new WorkspaceCommand.CatchUp(session.scope()));
+    }
+    PlanAndInputs read =
+        SnapshotCatalog.read(
+            monitor.metrics().excludedFromPlanningTime(context.catalogFor(session)),
+            version,
+            session.user(),
+            frozen -> plan(settings, reader, frozen, version));
+    return read.stale().isEmpty()
+        ? deliver(read.planned(), read.inputs())
+        : new AttemptOutcome.StalePlan(read.stale());
+  }
+
+  private PlanAndInputs plan(
+      OptimizerSettings settings, SystemTableReadLimiter.Reader reader, Catalog frozen, int version) {
     PlannedStatement planned =
         cancellation.polled(
             () ->
                 context.prepare(
                     request,
+                    frozen,
                     Optional.empty(),
                     JobIdentity.NONE,
                     now,
@@ -63,18 +92,29 @@ record SystemTableQuery(
                     monitor.metrics(),
                     reader));
     Map<String, TableManifest> inputs = new HashMap<>();
+    List<String> stale = new ArrayList<>();
     for (TableVersionAssumption assumption : planned.readWriteSet().assumptions()) {
-      Optional<TableManifest> input =
-          ManifestReader.current(
-                  context.catalogFor(request.jobSettings()),
-                  assumption.table(),
-                  context.clusterView().topology().clusterVersion())
-              .filter(found -> assumption.holdsFor(found.table()));
-      if (input.isEmpty()) {
-        return new AttemptOutcome.StalePlan(List.of(assumption.table()));
-      }
-      inputs.put(assumption.table(), input.get());
+      ManifestReader.current(frozen, assumption.table(), version)
+          .filter(found -> assumption.holdsFor(found.table()))
+          .ifPresentOrElse(
+              input -> inputs.put(assumption.table(), input), () -> stale.add(assumption.table()));
     }
+    stale.addAll(changedViews(planned.readWriteSet().views()));
+    return new PlanAndInputs(planned, inputs, stale);
+  }
+
+  /** Views are read before the snapshot is taken. */
+  private List<String> changedViews(Map<String, Long> versions) {
+    if (versions.isEmpty()) {
+      return List.of();
+    }
+    return context.snapshot(request.statement(), request.jobSettings(), now).views().stream()
+        .filter(view -> versions.getOrDefault(view.name(), 0L) != view.version())
+        .map(View::name)
+        .toList();
+  }
+
+  private AttemptOutcome deliver(PlannedStatement planned, Map<String, TableManifest> inputs) {
     AttemptContext attemptContext =
         context.attemptContext(
             TempQuotaAttemptExecution.engine(

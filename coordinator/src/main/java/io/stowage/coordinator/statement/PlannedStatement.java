@@ -1,5 +1,8 @@
 package io.stowage.coordinator.statement;
 
+import java.util.OptionalLong;
+import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.model.table.TableLookup;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.model.table.View;
 import java.util.List;
@@ -24,6 +27,27 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
   /** The same, with Begin verifying the views that the plan was made from. */
   public PlannedStatement through(List<View> views) {
     return new PlannedStatement(readWriteSet.through(views), memoryEstimate, body);
+  }
+
+  /** The same, with Begin verifying that its inputs still have the rows that they have here. */
+  PlannedStatement assumingRowsOf(TableLookup tables) {
+    List<TableVersionAssumption> exact =
+        readWriteSet.assumptions().stream()
+            .map(
+                input ->
+                    new TableVersionAssumption(
+                        input.table(),
+                        input.layoutVersion(),
+                        tables
+                            .find(input.table())
+                            .map(table -> OptionalLong.of(table.dataVersion()))
+                            .orElse(input.dataVersion()),
+                        input.secondLayouts()))
+            .toList();
+    return new PlannedStatement(
+        new JobReadWriteSet(exact, readWriteSet.target(), readWriteSet.purpose(), readWriteSet.views()),
+        memoryEstimate,
+        body);
   }
 
   /** A statement that reads no table, and whose result is known already. */

@@ -49,6 +49,9 @@ public final class StatementPlanner {
   private final TableChangeBuilder targets;
   private final SystemTableReadLimiter.Reader reader;
 
+  /** Whether system tables have been read at a moment of their own, before the job's Begin. */
+  private boolean hasListed;
+
   public StatementPlanner(
       Catalog catalog,
       WorkloadProfileUpdater workload,
@@ -70,6 +73,13 @@ public final class StatementPlanner {
 
   /** Plans a request. A COPY FROM also brings its input. */
   public PlannedStatement plan(
+      StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
+    PlannedStatement planned = planStatement(request, input, job);
+    // Rows that are the same before the listing and at Begin are those of the listing's moment.
+    return hasListed ? planned.assumingRowsOf(snapshot.tables()) : planned;
+  }
+
+  private PlannedStatement planStatement(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     SqlStatement statement = request.statement();
     if (job.hasBegun()) {
@@ -151,13 +161,7 @@ public final class StatementPlanner {
                         catalog,
                         snapshot.topology().clusterVersion(),
                         snapshot.user(),
-                        frozen ->
-                            SystemTableScanInliner.inline(
-                                bound,
-                                new SystemTableSources(
-                                    frozen, workload, snapshot.cluster(), activity),
-                                snapshot.user(),
-                                reader))));
+frozen -> withSystemRows(bound, frozen))));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
   }
 
@@ -168,6 +172,14 @@ public final class StatementPlanner {
         throw SqlIdentifiers.tooLong(field.name());
       }
     }
+  }
+
+  private LogicalQuery withSystemRows(LogicalQuery query, Catalog frozen) {
+    var sources = new SystemTableSources(frozen, workload, snapshot.cluster(), activity);
+    LogicalQuery inlined = SystemTableScanInliner.inline(query, sources, snapshot.user(), reader);
+    // A caller that brings its own snapshot takes the other tables from that too.
+    hasListed |= !frozen.equals(catalog) && SnapshotCatalog.hasListed(frozen);
+    return inlined;
   }
 
   /** Tells a write without a declared layout what the readers of such tables have wanted. */

@@ -98,4 +98,34 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
     assertThat(cluster.first().call(new CatalogQuery.CloseListingSnapshot(opened.getLast())))
         .isFalse();
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT count(*) FROM a) - (SELECT count(*) FROM b) FROM system.jobs LIMIT 1",
+        "SELECT row_count - (SELECT count(*) FROM a) FROM system.tables WHERE name = 'a'",
+        "CREATE TABLE c AS SELECT row_count - (SELECT count(*) FROM a) FROM system.tables WHERE name = 'a'; TABLE c"
+      })
+  void ordinaryTablesBesideSystemTablesAreReadAtTheSameMoment(String query) {
+    other.run("CREATE TABLE a AS SELECT 1 AS k; CREATE TABLE b AS TABLE a");
+    AtomicInteger commits = new AtomicInteger();
+    cluster.first().interceptor =
+        (_, call) -> {
+          Object reply = call.get();
+          if (commits.incrementAndGet() < 20) {
+            other.run("BEGIN; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); COMMIT");
+          }
+          return reply;
+        };
+    assertThat(client.run(query)).isEqualTo("0");
+  }
+
+  @Test
+  void aTransactionThatHasAppendedSeesWhatOthersHaveAppendedSince() {
+    client.run("BEGIN; INSERT INTO s1000.t VALUES (2)");
+    other.run("INSERT INTO s1000.t VALUES (3)");
+    assertThat(client.run("SELECT count(*), max(row_count) FROM s1000.t, system.tables"))
+        .isEqualTo("3|3");
+    assertThat(client.run("COMMIT; SELECT count(*) FROM s1000.t")).isEqualTo("3");
+  }
 }

@@ -1,7 +1,7 @@
 package io.stowage.catalog.request;
 
-import io.stowage.model.schema.SessionScope;
 import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.model.schema.SessionScope;
 
 /**
  * Opens and closes workspaces, which hold objects that only one session sees. The catalog closes a

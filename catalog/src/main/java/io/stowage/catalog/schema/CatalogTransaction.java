@@ -222,7 +222,9 @@ record CatalogTransaction(
 
   /** Catches up the copies that have no conflict. Returns the transaction's number. */
   long catchUpAll() {
-    List.copyOf(names()).stream().filter(name -> conflictOver(name).isEmpty()).forEach(this::catchUp);
+    List.copyOf(names()).stream()
+        .filter(name -> conflictOver(name).isEmpty())
+        .forEach(this::catchUp);
     return workspace.number;
   }
 

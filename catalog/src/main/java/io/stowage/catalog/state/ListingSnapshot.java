@@ -1,14 +1,14 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.reply.ManifestPosition;
-import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.schema.NamespaceReader;
+import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.TableSummaryBuilder;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.access.UserIdentity;
@@ -42,7 +42,8 @@ record ListingSnapshot(
                   topology)
               .get();
       case CatalogQuery.ListPartitions(String name) ->
-          versionsOf(name).map(versions -> TableSummaryBuilder.partitions(versions, topology))
+          versionsOf(name)
+              .map(versions -> TableSummaryBuilder.partitions(versions, topology))
               .orElse(List.of());
       case CatalogQuery.ListSecondLayoutsAfter(String after) ->
           TableSummaryBuilder.secondLayouts(

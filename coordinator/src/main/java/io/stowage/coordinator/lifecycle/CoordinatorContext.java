@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.model.limit.PlanningMemory;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.request.CatalogQuery;
@@ -27,6 +26,7 @@ import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.PlanningClock;
+import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.table.TableManifest;
 import io.stowage.optimizer.OptimizerSettings;
@@ -87,13 +87,7 @@ record CoordinatorContext(
       metrics.noteClosedTables();
     }
     StatementPlanner planner =
-        new StatementPlanner(
-            lookups,
-            workload,
-            activity,
-            snapshot,
-            settings,
-            reader);
+        new StatementPlanner(lookups, workload, activity, snapshot, settings, reader);
     return metrics
         .planning(
             () ->
@@ -106,7 +100,10 @@ record CoordinatorContext(
                                 () ->
                                     BindingEnvironment.inStatement(
                                         request.statementStart(),
-                                        () -> PlanningMemory.measuredBy(metrics::notePlanBytes, () -> planner.plan(request, input, job))))))
+                                        () ->
+                                            PlanningMemory.measuredBy(
+                                                metrics::notePlanBytes,
+                                                () -> planner.plan(request, input, job))))))
         .through(snapshot.views());
   }
 

@@ -167,7 +167,8 @@ final class JobLifecycle {
                       () ->
                           context.prepare(
                               request,
-                              metrics.excludedFromPlanningTime(context.catalogFor(request.jobSettings())),
+                              metrics.excludedFromPlanningTime(
+                                  context.catalogFor(request.jobSettings())),
                               input,
                               new JobIdentity(jobClient.token(), jobClient.hasBegun()),
                               now,

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
@@ -30,6 +29,7 @@ import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
@@ -423,7 +423,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     try {
       PlanningSnapshot snapshot =
           context.snapshot(request.statement(), request.jobSettings(), Instant.now());
-      snapshot.requireSchemaOfTarget(request.statement(), context.catalogFor(request.jobSettings()));
+      snapshot.requireSchemaOfTarget(
+          request.statement(), context.catalogFor(request.jobSettings()));
       int columns = snapshot.inputFields(request.statement()).size();
       return receive(request, options, columns, cancellation);
     } catch (CatalogUnreachableException e) {

@@ -1,13 +1,10 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.model.table.View;
-import io.stowage.protocol.version.SoftwareRelease;
-import io.stowage.catalog.request.WorkspaceCommand;
-import io.stowage.catalog.client.SnapshotCatalog;
-import io.stowage.catalog.client.Catalog;
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.ManifestReader;
+import io.stowage.catalog.client.SnapshotCatalog;
+import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.engine.TempQuotaAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
@@ -20,8 +17,11 @@ import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.model.table.View;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,8 @@ record SystemTableQuery(
   private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
     JobSettings session = request.jobSettings();
     int version = context.clusterView().topology().clusterVersion();
-    if (session.scope().transaction() != 0 && version >= SoftwareRelease.LISTING_SNAPSHOTS_VERSION) {
+    if (session.scope().transaction() != 0
+        && version >= SoftwareRelease.LISTING_SNAPSHOTS_VERSION) {
       var _ = context.catalog().call(new WorkspaceCommand.CatchUp(session.scope()));
     }
     PlanAndInputs read =
@@ -78,7 +79,10 @@ record SystemTableQuery(
   }
 
   private PlanAndInputs plan(
-      OptimizerSettings settings, SystemTableReadLimiter.Reader reader, Catalog frozen, int version) {
+      OptimizerSettings settings,
+      SystemTableReadLimiter.Reader reader,
+      Catalog frozen,
+      int version) {
     PlannedStatement planned =
         cancellation.polled(
             () ->

@@ -51,7 +51,8 @@ final class ImplicitTransactionRule {
 
   /** A cursor without HOLD may be declared wherever other statements share its message. */
   private static boolean needsTransaction(SqlStatement statement) {
-    return statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Declare declare)
+    return statement
+            instanceof SqlStatement.OnConnection(String _, ConnectionCommand.Declare declare)
         && !declare.withHold();
   }
 

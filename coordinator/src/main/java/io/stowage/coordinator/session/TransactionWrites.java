@@ -396,7 +396,7 @@ final class TransactionWrites {
     boolean isTemporary = request.statement().changes().stream().allMatch(ObjectNames::isTemporary);
     if (first.isPresent()
         && (!isTemporary || hasSameTemporaryTables(first.get(), request.jobSettings()))) {
-      return SkippedWrite.replyTo(request);
+      return skip(request);
     }
     try {
       workspace.open();
@@ -407,11 +407,36 @@ final class TransactionWrites {
       return reply;
     } catch (StowageException e) {
       // What an earlier sending has committed, perhaps just now, may have made this statement fail.
-      if (e.state().leavesOutcomeUnknown() || (first.isEmpty() && !becomesRepeat())) {
+      if (e.state().leavesOutcomeUnknown()
+          || (first.isEmpty() && !becomesRepeat())
+          || (isTemporary && isInterruption(e))) {
         throw e;
       }
-      return SkippedWrite.replyTo(request);
+      return isTemporary ? SkippedWrite.replyTo(request) : skip(request);
     }
+  }
+
+  /** Such an error is not the first sending's doing, and must not pass for a filled table. */
+  private static boolean isInterruption(StowageException error) {
+    return error.state().code().matches("(53|57|58|XX)...");
+  }
+
+  /** A DROP of published and temporary objects together still drops the latter. */
+  private StatementReply skip(StatementRequest request) {
+    if (request.statement() instanceof SqlStatement.ChangeSchema change
+        && change.command() instanceof SchemaCommand.DropObjects drop) {
+      List<String> own = drop.names().stream().filter(ObjectNames::isTemporary).toList();
+      if (!own.isEmpty() && own.size() < drop.names().size()) {
+        var part = new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade());
+        return writeOrSkip(
+            new StatementRequest(
+                request.jobSettings(),
+                new SqlStatement.ChangeSchema(change.text(), part),
+                List.of(),
+                Duration.ZERO));
+      }
+    }
+    return SkippedWrite.replyTo(request);
   }
 
   /** A staging table that has been created and dropped again leaves nothing to keep. */

@@ -114,12 +114,13 @@ public final class AttemptContext implements AutoCloseable {
    * at Begin. A finished plan keeps at most a quarter of what it took to make.
    */
   public long inputBytes() {
-    return metrics.planBytes() / 4 + inputs.values().stream()
-        .mapToLong(
-            input ->
-                2 * MetadataSize.of(input.table())
-                    + input.allFiles().mapToLong(MetadataSize::of).sum())
-        .sum();
+    return metrics.planBytes() / 4
+        + inputs.values().stream()
+            .mapToLong(
+                input ->
+                    2 * MetadataSize.of(input.table())
+                        + input.allFiles().mapToLong(MetadataSize::of).sum())
+            .sum();
   }
 
   TableManifest input(String table) {

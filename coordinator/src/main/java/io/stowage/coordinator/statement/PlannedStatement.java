@@ -1,12 +1,12 @@
 package io.stowage.coordinator.statement;
 
-import java.util.OptionalLong;
-import io.stowage.model.table.TableVersionAssumption;
-import io.stowage.model.table.TableLookup;
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A statement that has been planned against one state of the catalog.
@@ -45,7 +45,8 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
                         input.secondLayouts()))
             .toList();
     return new PlannedStatement(
-        new JobReadWriteSet(exact, readWriteSet.target(), readWriteSet.purpose(), readWriteSet.views()),
+        new JobReadWriteSet(
+            exact, readWriteSet.target(), readWriteSet.purpose(), readWriteSet.views()),
         memoryEstimate,
         body);
   }

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -34,6 +33,7 @@ import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.PlanSizeLimit;
 import io.stowage.sql.bind.StatementBinder;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Instant;
 import java.util.List;
@@ -140,7 +140,10 @@ public record PlanningSnapshot(
   public void requireSchemaOfTarget(SqlStatement statement, Catalog catalog) {
     Optional<String> schema =
         tableNamedAsObject(statement)
-            .filter(table -> tables.find(table).isEmpty() && views.stream().noneMatch(view -> view.name().equals(table)))
+            .filter(
+                table ->
+                    tables.find(table).isEmpty()
+                        && views.stream().noneMatch(view -> view.name().equals(table)))
             .filter(table -> !ObjectNames.isReserved(ObjectNames.schemaOf(table)))
             .flatMap(ObjectNames::requiredSchema);
     if (schema.isPresent() && topology.clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION) {

@@ -161,7 +161,7 @@ public final class StatementPlanner {
                         catalog,
                         snapshot.topology().clusterVersion(),
                         snapshot.user(),
-frozen -> withSystemRows(bound, frozen))));
+                        frozen -> withSystemRows(bound, frozen))));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
   }
 

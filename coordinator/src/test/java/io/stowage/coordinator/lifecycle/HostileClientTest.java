@@ -311,8 +311,11 @@ class HostileClientTest extends InMemoryClusterTestBase {
 
   @Test
   void anOpenResultIsChargedForThePlanOfItsView() {
-    client.run("CREATE TABLE numbers AS SELECT n, md5(n::text) AS v FROM generate_series(1, 100000) g(n)");
-    client.run("CREATE VIEW large AS SELECT * FROM numbers WHERE v <> '%s'".formatted("x".repeat(900_000)));
+    client.run(
+        "CREATE TABLE numbers AS SELECT n, md5(n::text) AS v FROM generate_series(1, 100000) g(n)");
+    client.run(
+        "CREATE VIEW large AS SELECT * FROM numbers WHERE v <> '%s'"
+            .formatted("x".repeat(900_000)));
     try (var rows = ((StatementReply.Rows) client.reply("TABLE large")).rows()) {
       assertThat(rows.inputBytes()).isGreaterThan(900_000);
     }

@@ -617,4 +617,24 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     client.run(work);
     assertThat(other.run(work + "; TABLE t")).isEqualTo("1");
   }
+
+  @Test
+  void aRepeatDropsTheTemporaryTableThatIsNamedBesideAPublishedOne() {
+    String work =
+        KEY
+            + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1; DROP TABLE stage, source; CREATE TEMP TABLE stage AS SELECT 2; COMMIT; TABLE stage";
+    assertThat(client.run(work)).isEqualTo("2");
+    assertThat(other.run(work)).isEqualTo("2");
+  }
+
+  @Test
+  void aRepeatIsToldIfItsWriteToATemporaryTableIsCancelled() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); CREATE TEMP TABLE stage (k INTEGER); ";
+    String fill = "INSERT INTO stage TABLE source; ";
+    other.run(start + fill + "COMMIT");
+    client.run(start);
+    cluster.first().before(JobCatalogCommand.Submit.class, () -> client.session().cancel());
+    assertThat(client.error(fill)).startsWith("40003").contains("has been committed", "57014");
+    assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
+  }
 }

@@ -45,7 +45,9 @@ final class ConnectionObjects {
     client
         .session()
         .onRollback(
-            kept -> portals.removeIf(portal -> portal.endsWithRollback() && portal.wasOpenedAfter(kept)));
+            kept ->
+                portals.removeIf(
+                    portal -> portal.endsWithRollback() && portal.wasOpenedAfter(kept)));
   }
 
   StatementOrPortalRegistry<PreparedSqlStatement> statements() {

@@ -1,11 +1,11 @@
 package io.stowage.gateway.query;
 
-import io.stowage.gateway.wire.PlanningCharge;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.gateway.wire.BackendMessageWriter;
+import io.stowage.gateway.wire.PlanningCharge;
 import io.stowage.gateway.wire.ValueFormatCodes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;

@@ -1,7 +1,5 @@
 package io.stowage.gateway.server;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.stowage.gateway.server.RawProtocolClient.message;
 import static io.stowage.gateway.server.RawProtocolClient.opening;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -30,6 +28,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The protocol byte by byte, as drivers do not speak it. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -389,7 +389,8 @@ final class PostgresWireProtocolTest {
 
   @Test
   void aFailedTransactionRunsNoPortalAndPreparesNothing() throws IOException {
-    client.send(message('Q', "BEGIN; DECLARE c CURSOR FOR TABLE shifting; SAVEPOINT p; TABLE missing"));
+    client.send(
+        message('Q', "BEGIN; DECLARE c CURSOR FOR TABLE shifting; SAVEPOINT p; TABLE missing"));
     client.answers();
     client.send(message('E', "c", 0), message('S'));
     assertThat(client.answers()).isEqualTo("E:25P02 Z:E");
@@ -403,7 +404,8 @@ final class PostgresWireProtocolTest {
 
   @ParameterizedTest
   @CsvSource({"ROLLBACK TO p, 34000", "SET search_path = other, 55000"})
-  void aBoundWriteDoesNotRunAfterItsMeaningHasEnded(String between, String state) throws IOException {
+  void aBoundWriteDoesNotRunAfterItsMeaningHasEnded(String between, String state)
+      throws IOException {
     client.send(message('Q', "BEGIN; SAVEPOINT p"));
     client.answers();
     client.send(
@@ -419,7 +421,8 @@ final class PostgresWireProtocolTest {
   @Test
   void aCursorLastsForTheMessageThatDeclaresIt() throws IOException {
     server.workspaces = Optional.of(new RefusedWorkspaces());
-    client.send(message('Q', "DECLARE c CURSOR FOR TABLE shifting; FETCH c"), message('Q', "FETCH c"));
+    client.send(
+        message('Q', "DECLARE c CURSOR FOR TABLE shifting; FETCH c"), message('Q', "FETCH c"));
     assertThat(List.of(client.answers(), client.answers()))
         .containsExactly("C T D C Z:I", "E:34000 Z:I");
   }

@@ -253,7 +253,7 @@ final class TransactionBlock {
     List<String> needed = userChanges.neededBy(statement);
     if (hasVersion(SoftwareRelease.REPLACED_USERS_VERSION)) {
       for (String name : needed) {
-        userChanges.replace(name, both -> job.apply(both.with(settingsInScope())));
+        userChanges.replace(name, this::runInScope);
       }
     } else if (!needed.isEmpty()) {
       State before = state;
@@ -291,10 +291,14 @@ final class TransactionBlock {
 
   private void runAfterCommit(StatementRequest change) {
     try {
-      var _ = job.apply(change.with(settingsInScope()));
+      runInScope(change);
     } catch (StowageException e) {
       throw partlyPublished(e);
     }
+  }
+
+  private void runInScope(StatementRequest change) {
+    var _ = job.apply(change.with(settingsInScope()));
   }
 
   /** A definite error would say that nothing was published. */

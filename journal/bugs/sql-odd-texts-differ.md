@@ -1,11 +1,15 @@
-# A few odd texts and casts give another value than in PostgreSQL
+# A few odd texts and casts gave another value than in PostgreSQL
 
-**Scripts.** `sql-odd-texts-differ`, which is open. [The second review](sql-second-review.md) found these, and no fix has been tried.
+**Scripts.** `sql-odd-texts-differ`. [The second review](sql-second-review.md) found these.
 
-- `"char"` and `oid` are cast as TEXT and BIGINT (`PgType.castTarget`), so nothing is cut to one byte or wrapped to 32 bits.
-- PostgreSQL rounds half a microsecond to even in `00:00:00.0000015` and down in `0.0000015 s`. `IntervalParser` has one rule.
-- MSK and EST5EDT take the rules of Moscow and New York, which have local mean time before 1900.
-- An empty path gives the json as it was written, with the spaces around it.
-- A DATE or TIMESTAMP skips any word of three or four letters that ends in T, since only some of PostgreSQL's abbreviations are known here.
+**How it showed.** `'abc'::"char"` was `abc`, `(-1)::oid` was -1, and `TIMESTAMP '2024-01-01 10:00 FOOT'` was accepted. MSK was also an hour off in every summer up to 2010.
 
-The review also met a backslash as the last byte of a COPY, one empty capture among 9,000 regular expressions, and a user's table named `pg_class`, which is refused. The script has none of these.
+**Cause and fix.**
+
+- `"char"` and `oid` were cast as TEXT and BIGINT. `CatalogTypeCasts` cuts the one to a byte and wraps the other to 32 bits, in jobs and in queries of the catalogs. A `"char"` beyond ASCII is refused.
+- PostgreSQL rounds half a microsecond to even in a clock time and drops it elsewhere, and takes fractions through DOUBLEs. `IntervalParser` now takes the same steps.
+- MSK had all the rules of Moscow, and is now its standard time. (Only the hour that it skipped on 2011-03-27 is still read with the earlier offset.) EST5EDT and its three siblings had those of a city, and now have only the country's.
+- An empty path gave the json with the spaces around it. As in PostgreSQL, only those before a scalar stay.
+- A DATE or TIMESTAMP skipped whatever looked like a zone. It must now be an abbreviation that PostgreSQL knows, a region, or an offset in range.
+
+**Test.** `odd-texts.sql` of `ScriptsAgreeWithPostgresTest`. It compares EST5EDT only from 1967 on, since before that PostgreSQL's own answer depends on how its zone database was built. `SqlTimeZoneTest` has the earlier years.

@@ -73,6 +73,7 @@ class ScriptsAgreeWithPostgresTest {
     "names.sql, false",
     "untyped.sql, false",
     "rare-forms.sql, false",
+    "odd-texts.sql, false",
     "prepared.sql, false",
     "numeric.sql, false",
     "char.sql, false",

@@ -130,7 +130,10 @@ public final class JsonText {
             switch (parser.currentToken()) {
               case VALUE_NULL -> Optional.empty();
               case VALUE_STRING -> Optional.of(storable(parser.getText()));
-              default -> Optional.of(spelling(parser, json));
+              default -> {
+                parser.skipChildren();
+                yield Optional.of(json);
+              }
             });
   }
 

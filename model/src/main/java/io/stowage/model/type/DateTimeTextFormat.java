@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and formats dates and timestamps in PostgreSQL's ISO style. */
 final class DateTimeTextFormat {
@@ -22,7 +23,7 @@ final class DateTimeTextFormat {
   private static final int DATE_END = USUAL.indexOf(' ');
   private static final int SECONDS_END = USUAL.indexOf('.');
 
-  /** Only a TIMESTAMPTZ takes notice of the zone. */
+  /** Only a TIMESTAMPTZ takes notice of the zone. SAT looks like one, but is the day of the week. */
   private static final Pattern MOMENT =
       Pattern.compile(
           """
@@ -30,7 +31,7 @@ final class DateTimeTextFormat {
           (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
               (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) \\b )? )?
           (?: \\s* (?<early>BC|AD) )?
-          (?: \\s* (?: (?<zone> Z | UTC | GMT | MSK | [A-Z]{2,3}T | [A-Z]+ / [A-Z_/-]+ )
+          (?: \\s* (?: SAT | (?<zone> Z | UTC | GMT | MSK | [A-Z]{2,3}T | [A-Z]+ / [A-Z_/-]+ )
                      | (?<sign>[+-]) (?<hours>\\d\\d?) (?: :? (?<minutes>\\d\\d) (?: : (?<seconds>\\d\\d) )? )?
                      ) )?
           (?: \\s+ (?<late>BC|AD) )?
@@ -50,11 +51,19 @@ final class DateTimeTextFormat {
   }
 
   static long parseDate(String text) {
-    return parse("date", text).day();
+    return withoutZone("date", text).day();
   }
 
   static long parseTimestamp(String text) {
-    return microsOf(parse("timestamp", text), text);
+    return microsOf(withoutZone("timestamp", text), text);
+  }
+
+  /** A zone or an offset has no effect, but must be one. */
+  private static Moment withoutZone(String type, String text) {
+    Moment moment = parse(type, text);
+    moment.parts().filter(parts -> parts.group("sign") != null).ifPresent(parts -> offsetOf(parts, text));
+    moment.parts().map(parts -> parts.group("zone")).filter(zone -> zone.contains("/")).ifPresent(SqlTimeZone::named);
+    return moment;
   }
 
   /** A text without a zone or an offset is a time in the zone that is given. */
@@ -108,7 +117,9 @@ final class DateTimeTextFormat {
             COMPACT_DATE
                 .matcher(moment)
                 .replaceFirst(date -> centuryOf(date.group(1), moment) + "$1-$2-$3"));
-    if (!parts.matches() || (parts.group("early") != null && parts.group("late") != null)) {
+    if (!parts.matches()
+        || (parts.group("early") != null && parts.group("late") != null)
+        || isUnknownWord(parts.group("zone"))) {
       throw new StowageException(
           SqlState.INVALID_DATETIME_FORMAT,
           "invalid input syntax for type %s: \"%s\"".formatted(type, text));
@@ -122,6 +133,10 @@ final class DateTimeTextFormat {
     }
     long day = epochDay(year, number(parts, "month"), number(parts, "day"), text);
     return new Moment(day, microOfDay(parts, text), Optional.of(parts));
+  }
+
+  private static boolean isUnknownWord(@Nullable String zone) {
+    return zone != null && !zone.contains("/") && !SqlTimeZone.isAbbreviation(zone);
   }
 
   /**

@@ -7,10 +7,14 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,6 +50,30 @@ public record SqlTimeZone(String name, ZoneRules rules) {
           .map(entry -> entry.split("=", 2))
           .collect(Collectors.toMap(entry -> entry[0], entry -> Integer.parseInt(entry[1])));
 
+  /** PostgreSQL's other abbreviations of the usual form. Their offsets are not known here. */
+  private static final Set<String> RARE_ABBREVIATIONS =
+      Set.of(
+          """
+          acdt act aft almt amst amt anat arst art azot azst azt bdst bdt bnt bort bot brst btt cadt
+          cast cct chut ckt clst clt cot cxt davt ddut east eat egst egt fet fjst fjt fkst fkt fnst
+          fnt galt gamt gest get gft gilt gyt ict idt iot irkt irt jayt kdt kgst kgt kost krat lhdt
+          lhst ligt lint lkt magt mart mawt mht mmt mpt must mut mvt myt ndt nft novt npt nut nzt
+          omst pet pett pgt pht pkst pmdt pmst pont pwt pyst pyt ret sadt sct taht tft tjt tkt tmt
+          tot trut tvt ulat uyst uyt uzst uzt vet vlat volt vut wadt wakt wast wat wdt wft wgst wgt
+          xjt yakt yapt yekt"""
+              .split("\\s"));
+
+  /** MSK is Moscow's standard time, which was an hour later from 2011 to 2014. */
+  private static final List<ZoneOffsetTransition> CHANGES_OF_MSK =
+      List.of(
+          ZoneOffsetTransition.of(
+              LocalDateTime.of(2011, 3, 27, 2, 0), ZoneOffset.ofHours(3), ZoneOffset.ofHours(4)),
+          ZoneOffsetTransition.of(
+              LocalDateTime.of(2014, 10, 26, 2, 0), ZoneOffset.ofHours(4), ZoneOffset.ofHours(3)));
+
+  private static final Set<String> OF_UNITED_STATES =
+      Set.of("EST5EDT", "CST6CDT", "MST7MDT", "PST8PDT");
+
   /** The zones' rules are loaded only when a name is first looked up. */
   private static final class Regions {
     static final Map<String, String> BY_LOWER_CASE =
@@ -74,7 +102,7 @@ public record SqlTimeZone(String name, ZoneRules rules) {
       return UTC;
     }
     return Optional.ofNullable(Regions.BY_LOWER_CASE.get(name.toLowerCase(Locale.ROOT)))
-        .map(id -> new SqlTimeZone(id, ZoneId.of(id).getRules()))
+        .map(id -> new SqlTimeZone(id, rulesOf(id)))
         .or(() -> abbreviated(name))
         .or(() -> posix(name))
         .orElseThrow(
@@ -92,10 +120,37 @@ public record SqlTimeZone(String name, ZoneRules rules) {
     return ofSetting("<%s>%s%s".formatted(east, seconds < 0 ? "+" : "-", east.substring(1)));
   }
 
+  /** Whether PostgreSQL knows this abbreviation, which is enough where a zone has no effect. */
+  static boolean isAbbreviation(String word) {
+    return abbreviated(word).isPresent() || RARE_ABBREVIATIONS.contains(word.toLowerCase(Locale.ROOT));
+  }
+
+  /**
+   * The JDK takes EST5EDT for New York. But it has only the summer times of the whole country, which
+   * before 1967 were those of the two wars.
+   */
+  private static ZoneRules rulesOf(String region) {
+    ZoneRules rules = ZoneId.of(region).getRules();
+    if (!OF_UNITED_STATES.contains(region)) {
+      return rules;
+    }
+    IntPredicate isNational = year -> year >= 1967 || Set.of(1918, 1919, 1942, 1945).contains(year);
+    return changing(
+        rules.getTransitions().stream()
+            .filter(change -> isNational.test(change.getDateTimeBefore().getYear()))
+            .toList(),
+        rules.getTransitionRules());
+  }
+
+  private static ZoneRules changing(
+      List<ZoneOffsetTransition> changes, List<ZoneOffsetTransitionRule> afterwards) {
+    ZoneOffset first = changes.getFirst().getOffsetBefore();
+    return ZoneRules.of(first, first, List.of(), changes, afterwards);
+  }
+
   private static Optional<SqlTimeZone> abbreviated(String name) {
     if (name.equalsIgnoreCase("msk")) {
-      // Its offset has changed over the years.
-      return Optional.of(new SqlTimeZone(name, ZoneId.of("Europe/Moscow").getRules()));
+      return Optional.of(new SqlTimeZone(name, changing(CHANGES_OF_MSK, List.of())));
     }
     return Optional.ofNullable(ABBREVIATIONS.get(name.toLowerCase(Locale.ROOT)))
         .map(minutes -> new SqlTimeZone(name, ZoneOffset.ofTotalSeconds(60 * minutes).getRules()));

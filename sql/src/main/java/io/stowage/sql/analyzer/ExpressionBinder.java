@@ -11,6 +11,7 @@ import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.CatalogTypeCasts;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
@@ -127,7 +128,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
     }
     return type.isArray()
         ? ArrayTyping.cast(bind(cast.operand()), type)
-        : cast(bind(cast.operand()), Optional.of(type.castTarget()));
+        : CatalogTypeCasts.cast(bind(cast.operand()), type);
   }
 
   private BoundExpression caseExpression(ExpressionSyntax.Case choice) {

@@ -37,9 +37,12 @@ final class KernelCall {
   private static BoundExpression standIn(Expr value, PgType type) {
     return BoundExpression.of(value)
         .with(
-            type.is(PgBaseType.BPCHAR)
-                ? TypeDetail.Padded.ANY_LENGTH
-                : type.is(PgBaseType.VARCHAR) ? TypeDetail.Simple.VARCHAR : TypeDetail.Simple.NONE);
+            switch (type.isArray() ? PgBaseType.TEXT : type.base()) {
+              case BPCHAR -> TypeDetail.Padded.ANY_LENGTH;
+              case VARCHAR -> TypeDetail.Simple.VARCHAR;
+              case CHAR -> TypeDetail.Simple.SINGLE_BYTE;
+              default -> TypeDetail.Simple.NONE;
+            });
   }
 
   /** {@code binder} builds an expression from stand-ins for the arguments. */

@@ -9,6 +9,7 @@ import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.PgValues;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.CatalogTypeCasts;
 import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
@@ -44,12 +45,14 @@ record PgTypeCoercion(VirtualDatabase database) {
     InterpretedExpression cast =
         from.dataType().equals(to.dataType())
                 && to.characterLength().isEmpty()
+                && !to.is(PgBaseType.CHAR)
+                && (from.isOid() || !to.isOid())
                 && (!from.is(PgBaseType.BPCHAR) || to.is(PgBaseType.BPCHAR))
             ? value
             : KernelCall.of(
                 List.of(value),
                 bound ->
-                    PaddedText.shown(TypeCoercion.cast(bound.getFirst(), to.castTarget())).value());
+                    PaddedText.shown(CatalogTypeCasts.cast(bound.getFirst(), to)).value());
     return new InterpretedExpression(
         to.is(PgBaseType.NUMERIC) ? cast.type() : to, cast.evaluator(), cast.isConstant(), _ -> {});
   }
@@ -122,7 +125,7 @@ record PgTypeCoercion(VirtualDatabase database) {
       throw new StowageException(
           SqlState.DATATYPE_MISMATCH, "types %s and %s cannot be matched".formatted(a, b));
     }
-    if ((isOid(a) && b.dataType().isInteger()) || (isOid(b) && a.dataType().isInteger())) {
+    if ((a.isOid() && b.dataType().isInteger()) || (b.isOid() && a.dataType().isInteger())) {
       return PgBaseType.OID.type();
     }
     if (a.is(PgBaseType.BPCHAR) && isText(b)) {
@@ -167,7 +170,4 @@ record PgTypeCoercion(VirtualDatabase database) {
     return type.dataType().equals(DataType.TEXT);
   }
 
-  private static boolean isOid(PgType type) {
-    return type.is(PgBaseType.OID) || type.base().isOidAlias();
-  }
 }

@@ -103,6 +103,11 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     return !isArray && base == other;
   }
 
+  /** Whether it is {@code oid}, or a type such as {@code regclass} whose values are those. */
+  public boolean isOid() {
+    return is(PgBaseType.OID) || base.isOidAlias();
+  }
+
   public PgType array() {
     return new PgType(base, true, modifier);
   }

@@ -5,7 +5,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.pgtype.PgArrayText;
 import io.stowage.sql.pgtype.PgType;
 import java.util.List;
@@ -62,9 +61,8 @@ public final class ArrayTyping {
 
   /** Casts each element to that of an array type. */
   public static BoundExpression cast(BoundExpression array, PgType type) {
-    ParsedTypeName target = type.element().castTarget();
     return new BoundExpression.ArrayElements(
-        elements(array).stream().map(element -> TypeCoercion.cast(element, target)).toList());
+        elements(array).stream().map(element -> CatalogTypeCasts.cast(element, type.element())).toList());
   }
 
   private static List<BoundExpression> parse(BoundExpression.Untyped array) {

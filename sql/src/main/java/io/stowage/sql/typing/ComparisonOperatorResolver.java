@@ -60,12 +60,16 @@ public final class ComparisonOperatorResolver {
     FunctionArguments arguments =
         new FunctionArguments(
             operator,
-            List.of(PaddedText.comparedWith(left, right), PaddedText.comparedWith(right, left)));
+            List.of(comparedWith(left, right), comparedWith(right, left)));
     List<Expr> pair = arguments.pair();
     Expr b = exactlyAs(pair.getLast(), pair.getFirst().type());
     Expr a = exactlyAs(pair.getFirst(), b.type());
     DataType common = TypeCoercion.ofOperands(a, b).orElseThrow(arguments::mismatch);
     return FunctionCall.predicate(function, comparable(a, common), comparable(b, common));
+  }
+
+  private static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
+    return PaddedText.comparedWith(CatalogTypeCasts.beside(term, other.detail()), other);
   }
 
   /** Literals that need no cast on the value go into one IN; the others are compared one by one. */

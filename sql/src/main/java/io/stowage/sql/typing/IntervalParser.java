@@ -136,30 +136,34 @@ final class IntervalParser {
                 Objects.requireNonNullElse(part.group("third"), "0"));
     add(Unit.HOUR, numbers.getFirst(), sign);
     add(Unit.MINUTE, Integer.toString(below(60, numbers.get(1))), sign);
-    add(Unit.SECOND, below(61, numbers.getLast()) + fraction, sign);
+    add(Unit.SECOND, Integer.toString(below(61, numbers.getLast())), sign);
+    // Only here does half a microsecond go to the even neighbour.
+    addMicros(sign * Math.rint(Double.parseDouble("0" + fraction) * IntervalArithmetic.SECOND));
     take(Unit.MILLISECOND);
     take(Unit.MICROSECOND);
   }
 
+  /** A fraction takes PostgreSQL's steps in DOUBLEs, so that the last microsecond is the same. */
   private void add(Unit unit, String digits, int sign) {
     take(unit);
     BigDecimal amount = times(new BigDecimal(digits), sign);
+    BigDecimal whole = amount.setScale(0, RoundingMode.DOWN);
+    double fraction = amount.subtract(whole).doubleValue();
     switch (unit) {
-      case CENTURY -> addYears(times(amount, 100));
-      case DECADE -> addYears(times(amount, 10));
-      case YEAR -> addYears(amount);
+      case CENTURY -> addYears(times(whole, 100), fraction * 100);
+      case DECADE -> addYears(times(whole, 10), fraction * 10);
+      case YEAR -> addYears(whole, fraction);
       case MONTH -> {
-        BigDecimal whole = amount.setScale(0, RoundingMode.DOWN);
         months = months.add(whole);
-        addDays(times(amount.subtract(whole), 30));
+        addDays(BigDecimal.ZERO, fraction * 30);
       }
-      case WEEK -> addDays(times(amount, 7));
-      case DAY -> addDays(amount);
-      case HOUR -> addMicros(amount, IntervalArithmetic.HOUR);
-      case MINUTE -> addMicros(amount, IntervalArithmetic.MINUTE);
-      case SECOND -> addMicros(amount, IntervalArithmetic.SECOND);
-      case MILLISECOND -> addMicros(amount, 1000);
-      case MICROSECOND -> addMicros(amount, 1);
+      case WEEK -> addDays(times(whole, 7), fraction * 7);
+      case DAY -> addDays(whole, fraction);
+      case HOUR -> addUnits(whole, fraction, IntervalArithmetic.HOUR);
+      case MINUTE -> addUnits(whole, fraction, IntervalArithmetic.MINUTE);
+      case SECOND -> addUnits(whole, fraction, IntervalArithmetic.SECOND);
+      case MILLISECOND -> addUnits(whole, fraction, 1000);
+      case MICROSECOND -> addUnits(whole, fraction, 1);
     }
   }
 
@@ -170,17 +174,24 @@ final class IntervalParser {
   }
 
   /** A fraction of a year is rounded to months. */
-  private void addYears(BigDecimal amount) {
-    months = months.add(times(amount, 12).setScale(0, RoundingMode.HALF_EVEN));
+  private void addYears(BigDecimal whole, double rest) {
+    months = months.add(times(whole, 12)).add(BigDecimal.valueOf((long) Math.rint(rest * 12)));
   }
 
-  private void addDays(BigDecimal amount) {
-    days = days.add(amount.setScale(0, RoundingMode.DOWN));
-    addMicros(amount, IntervalArithmetic.DAY);
+  private void addDays(BigDecimal whole, double rest) {
+    BigDecimal count = whole.add(BigDecimal.valueOf((long) rest));
+    days = days.add(count);
+    addUnits(count, rest % 1, IntervalArithmetic.DAY);
   }
 
-  private void addMicros(BigDecimal amount, long unit) {
-    micros = micros.add(times(amount, unit).setScale(0, RoundingMode.HALF_DOWN));
+  private void addUnits(BigDecimal whole, double fraction, long unit) {
+    micros = micros.add(times(whole, unit));
+    addMicros(fraction * (double) unit);
+  }
+
+  /** Half a microsecond is dropped. */
+  private void addMicros(double amount) {
+    micros = micros.add(new BigDecimal(amount).setScale(0, RoundingMode.HALF_DOWN));
   }
 
   private static BigDecimal times(BigDecimal amount, long factor) {

@@ -111,6 +111,15 @@ final class JsonFunctionSignatures {
   }
 
   private static Expr path(Expr json, List<Expr> steps) {
+    if (steps.isEmpty()) {
+      // PostgreSQL keeps the spaces before a scalar, and no others around the value.
+      return call(
+          ScalarFunction.REGEXP_REPLACE,
+          call(ScalarFunction.RTRIM, call(ScalarFunction.JSON_CHECK, unchecked(json)), Literal.text(" \t\n\r")),
+          Literal.text("^\\s+([[{])"),
+          Literal.text("\\1"),
+          Literal.text(""));
+    }
     Expr part = json;
     for (Expr step : steps) {
       part = part(ScalarFunction.JSON_PATH_STEP, part, step);

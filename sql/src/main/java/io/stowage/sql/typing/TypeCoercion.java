@@ -38,6 +38,9 @@ public final class TypeCoercion {
       throw new StowageException(
           SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(expr.type(), type));
     }
+    if (term.detail() == TypeDetail.Simple.SINGLE_BYTE && isNumber(type)) {
+      return cast(ScalarFunctionResolver.call("ascii", term), name);
+    }
     if (name.bare()) {
       return OpenScaleDecimals.cast(term);
     }
@@ -92,7 +95,7 @@ public final class TypeCoercion {
                     ? PaddedText.held(term, length)
                     : term instanceof BoundExpression.Untyped && detail == TypeDetail.Simple.JSONB
                         ? ScalarFunctionResolver.call("::jsonb", term).value()
-                        : to(term, type))
+                        : to(CatalogTypeCasts.beside(term, detail), type))
         .toList();
   }
 

@@ -39,6 +39,10 @@ public sealed interface TypeDetail {
     QUOTIENT,
     /** Its trailing spaces count, except against a CHAR(n). */
     VARCHAR,
+    /** A {@code "char"}, whose INTEGER is its code. */
+    SINGLE_BYTE,
+    /** An {@code oid}, which equals the INTEGER with the same bits. */
+    OID,
     JSONB
   }
 
@@ -104,6 +108,9 @@ public sealed interface TypeDetail {
     }
     if (details.contains(Simple.JSONB)) {
       return Simple.JSONB;
+    }
+    if (details.contains(Simple.OID) && type.isInteger()) {
+      return Simple.OID;
     }
     if (type.equals(DataType.TEXT)) {
       // Of CHAR, VARCHAR and TEXT, the first wins.

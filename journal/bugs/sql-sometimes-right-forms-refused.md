@@ -1,6 +1,6 @@
 # Forms that were right for some values were refused for all
 
-**Scripts.** `sql-sometimes-right-forms-refused`, which is open for the last two below.
+**Scripts.** `sql-sometimes-right-forms-refused`
 
 **How it showed.** [The second review](sql-second-review.md) ran its statements on the release before too.
 
@@ -12,7 +12,11 @@
 - A regular expression reads `\141` as octal unless it has so many groups.
 - ILIKE takes any ESCAPE, a letter or a column too.
 - A series may stand beside DISTINCT ON if it is a key of that or of ORDER BY, or if there is no ORDER BY. Only the form that was wrong is still refused.
+- A jsonb has a key that sorts as it does (`JsonbSortKey`). That serves `<`, ORDER BY, windows, `greatest` and `least`. `min` and `max`, which PostgreSQL
+  lacks for jsonb too, and the ordered aggregates are still refused. Queries of the catalogs had gone on comparing a jsonb as a text, and now use the key too.
+- A RANGE's frame says how many days of which zone are in its distances, and `RangeFrameEdge` adds those by the calendar.
 
-**Left.** The order of jsonb needs a sort key that the engine lacks, and a RANGE of days where the clocks change needs a frame whose width differs from row to row. No code was tried for either.
+**Test.** `rare-forms.sql`, `json.sql` and `intervals.sql`, beside PostgreSQL. In `errors.txt` the refusal of a letter as ESCAPE is gone, and that of a series beside DISTINCT ON now has the ORDER BY that made it wrong.
+The two refusals of a jsonb's order are gone from it too, and that of `max` has another message.
 
-**Test.** `rare-forms.sql`, beside PostgreSQL. In `errors.txt` the refusal of a letter as ESCAPE is gone, and that of a series beside DISTINCT ON now has the ORDER BY that made it wrong.
+**Cost.** Plans have `WindowFrame.days` and the function `JSON_SORT_KEY`.

@@ -49,3 +49,7 @@ SELECT span::text FROM (SELECT DISTINCT id / 2 * INTERVAL '1 day 30 hours' AS sp
 SELECT span::text, n FROM (SELECT INTERVAL '1 day' AS span, count(*) AS n FROM shifts GROUP BY ROLLUP (1)) q ORDER BY 1;
 SELECT date_trunc('month', day), date_bin('1 day', day, DATE '2024-01-01'), date_bin('1 day', day, TIMESTAMP '2024-01-01') FROM shifts ORDER BY id;
 SELECT count(*), max(t) FROM generate_series(DATE '2024-03-31', DATE '2024-04-01', INTERVAL '1 hour') t;
+CREATE TABLE ticks AS SELECT i, i % 2 AS k, CASE WHEN i % 97 > 0 THEN TIMESTAMPTZ '2024-03-29 00:00+00' + i / 400 * INTERVAL '5040 hours' + i % 400 * INTERVAL '20 minutes' END AS t FROM generate_series(0, 799) i;
+SELECT i, count(*) OVER (ORDER BY t RANGE INTERVAL '1 day' PRECEDING) AS a, sum(i) OVER (PARTITION BY k ORDER BY t DESC RANGE BETWEEN '2 days 1 hour' PRECEDING AND '1 day' FOLLOWING) AS b, max(i) OVER (ORDER BY t RANGE BETWEEN '1 day -23:30' PRECEDING AND '1 day -24:00' FOLLOWING) AS c FROM ticks ORDER BY i;
+SELECT i, count(*) OVER (ORDER BY t RANGE BETWEEN '2 days' PRECEDING AND '1 day' PRECEDING) AS a, first_value(t) OVER (ORDER BY t RANGE BETWEEN '1 day' FOLLOWING AND '30 hours' FOLLOWING) AS b FROM ticks ORDER BY i;
+DROP TABLE ticks;

@@ -162,6 +162,7 @@ public final class ScalarKernelRegistry {
       case JSON_NORMALIZE ->
           returningText((in, i) -> Utf8Slice.of(JsonText.normalized(in.string(0, i))));
       case JSON_KEY -> returningText((in, i) -> Utf8Slice.of(JsonText.key(in.string(0, i))));
+      case JSON_SORT_KEY -> returningText((in, i) -> Utf8Slice.of(JsonText.sortKey(in.string(0, i))));
       case JSON_FIELD -> findingText((in, i) -> JsonText.field(in.string(0, i), in.string(1, i)));
       case JSON_ELEMENT ->
           findingText((in, i) -> JsonText.element(in.string(0, i), in.longs(1)[i]));

@@ -20,7 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 
 /**
  * Reads parts of JSON texts, as PostgreSQL's operators on json do. A part keeps the spelling and
@@ -50,7 +51,30 @@ public final class JsonText {
           Comparator.<byte[]>comparingInt(bytes -> bytes.length)
               .thenComparing(Arrays::compareUnsigned));
 
+  private static final Notation SORT_KEY =
+      new Notation(
+          JsonbSortKey::ofObject,
+          String::concat,
+          JsonbSortKey::ofArray,
+          JsonbSortKey::ofString,
+          JsonbSortKey::ofNumber,
+          word ->
+              switch (word) {
+                case VALUE_TRUE -> JsonbSortKey.TRUE;
+                case VALUE_FALSE -> JsonbSortKey.FALSE;
+                default -> JsonbSortKey.NULL;
+              });
+
   private JsonText() {}
+
+  /** How each kind of a jsonb's values is written, from the texts of its parts. */
+  private record Notation(
+      Function<Collection<String>, String> object,
+      BinaryOperator<String> field,
+      Function<Collection<String>, String> array,
+      Function<String, String> string,
+      Function<BigDecimal, String> number,
+      Function<JsonToken, String> word) {}
 
   /** Reads the value at whose first token a parser stands, up to its last token. */
   private interface ValueReader<T> {
@@ -139,12 +163,18 @@ public final class JsonText {
 
   /** The text as jsonb writes it. */
   public static String normalized(String json) {
-    return read(json, parser -> normalized(parser, UnaryOperator.identity()));
+    return read(json, parser -> rewritten(parser, normalForm(BigDecimal::toPlainString)));
   }
 
   /** The same text for all values that jsonb takes as equal. */
   public static String key(String json) {
-    return read(json, parser -> normalized(parser, BigDecimal::stripTrailingZeros));
+    Notation shortest = normalForm(number -> number.stripTrailingZeros().toPlainString());
+    return read(json, parser -> rewritten(parser, shortest));
+  }
+
+  /** A text that is equal and ordered as the jsonb is. */
+  public static String sortKey(String json) {
+    return JsonbSortKey.ofWhole(read(json, parser -> rewritten(parser, SORT_KEY)));
   }
 
   private static Optional<List<String>> elements(String json) {
@@ -172,8 +202,17 @@ public final class JsonText {
     return json.substring(start, (int) parser.currentLocation().getCharOffset());
   }
 
-  private static String normalized(JsonParser parser, UnaryOperator<BigDecimal> numbers)
-      throws IOException {
+  private static Notation normalForm(Function<BigDecimal, String> number) {
+    return new Notation(
+        fields -> "{" + String.join(", ", fields) + "}",
+        (key, value) -> key + ": " + value,
+        elements -> "[" + String.join(", ", elements) + "]",
+        JsonText::quoted,
+        number,
+        JsonToken::asString);
+  }
+
+  private static String rewritten(JsonParser parser, Notation notation) throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
         Map<String, String> fields = new TreeMap<>(KEY_ORDER);
@@ -181,31 +220,27 @@ public final class JsonText {
         while (parser.nextToken() != JsonToken.END_OBJECT) {
           String key = parser.currentName();
           parser.nextToken();
-          String field = quoted(key) + ": " + normalized(parser, numbers);
+          String field = notation.field().apply(notation.string().apply(storable(key)), rewritten(parser, notation));
           fields.put(key, field);
           length += field.length();
           requireRoom(length);
         }
-        yield joined("{", fields.values(), "}");
+        yield notation.object().apply(fields.values());
       }
       case START_ARRAY -> {
         List<String> elements = new ArrayList<>();
         long length = 0;
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(normalized(parser, numbers));
+          elements.add(rewritten(parser, notation));
           length += elements.getLast().length();
           requireRoom(length);
         }
-        yield joined("[", elements, "]");
+        yield notation.array().apply(elements);
       }
-      case VALUE_STRING -> quoted(parser.getText());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> plain(numbers.apply(parser.getDecimalValue()));
-      default -> parser.getText();
+      case VALUE_STRING -> notation.string().apply(storable(parser.getText()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> notation.number().apply(inRange(parser.getDecimalValue()));
+      default -> notation.word().apply(parser.currentToken());
     };
-  }
-
-  private static String joined(String open, Collection<String> parts, String close) {
-    return open + String.join(", ", parts) + close;
   }
 
   private static void requireRoom(long length) {
@@ -214,18 +249,17 @@ public final class JsonText {
     }
   }
 
-  private static String plain(BigDecimal number) {
+  private static BigDecimal inRange(BigDecimal number) {
     if (Math.abs((long) number.scale()) > MOST_DIGITS) {
       throw new StowageException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a number in JSON overflows the numeric format");
     }
-    return number.toPlainString();
+    return number;
   }
 
   private static String quoted(String text) {
     StringBuilder quoted = new StringBuilder("\"");
-    storable(text)
-        .chars()
+    text.chars()
         .forEach(
             c -> {
               int brief = "\"\\\b\f\n\r\t".indexOf(c);

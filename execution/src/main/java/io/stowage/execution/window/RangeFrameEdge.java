@@ -1,5 +1,6 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -8,13 +9,17 @@ import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** An edge of a RANGE frame at a distance along the sort key, found by one forward pass. */
 final class RangeFrameEdge implements WindowFrameBounds.Edge {
+  private static final long DAY = TimeUnit.DAYS.toMicros(1);
+
   private final int position;
   private final SortDirection direction;
   private final boolean isEnd;
@@ -29,10 +34,15 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
   /** The step if it fits a long, and otherwise zero. */
   private final long shortStep;
 
+  /** The days of the zone's calendar that are in the step, as 24 hours each. */
+  private final long days;
+
+  private final SqlTimeZone zone;
+
   private long edge;
 
   RangeFrameEdge(
-      SortKey key, Value distance, boolean isEnd, WindowRowBuffer pages, List<Column> columns) {
+      SortKey key, Value distance, long days, SqlTimeZone zone, boolean isEnd, WindowRowBuffer pages, List<Column> columns) {
     this.position = ColumnPositions.position(key.column(), columns);
     this.direction = key.direction();
     this.isEnd = isEnd;
@@ -44,7 +54,10 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
           case Value.Real _, Value.Null _, Value.Text _, Value.Binary _ -> BigInteger.ZERO;
         };
     double real = distance instanceof Value.Real(double value) ? value : 0;
-    this.precedes = units.signum() < 0 || real < 0;
+    // With days of uneven length, '1 day -23:30' can lead either way.
+    this.precedes = days == 0 ? units.signum() < 0 || real < 0 : days < 0 && units.longValue() <= days * DAY;
+    this.days = direction.descending() ? -days : days;
+    this.zone = zone;
     this.step = direction.descending() ? units.negate() : units;
     this.shortStep = step.bitLength() < Long.SIZE ? step.longValue() : 0;
     this.realStep = direction.descending() ? -real : real;
@@ -87,6 +100,12 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
   private int compareToStepped(Vector key, int index, Vector base, int at) {
     if (key instanceof DoubleVector reals) {
       return compareReals(reals.values()[index], ((DoubleVector) base).values()[at]);
+    }
+    if (days != 0) {
+      long local = zone.toLocal(((LongVector) base).values()[at]);
+      long sameTime = zone.fromLocal(DateTimeArithmetic.addDaysToTimestamp(local, days));
+      BigInteger time = step.subtract(BigInteger.valueOf(days * DAY));
+      return unscaled(key, index).compareTo(BigInteger.valueOf(sameTime).add(time));
     }
     if (key instanceof LongVector a && base instanceof LongVector b && shortStep != 0) {
       long from = b.values()[at];

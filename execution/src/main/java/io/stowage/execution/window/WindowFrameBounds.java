@@ -4,6 +4,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.List;
@@ -42,9 +43,11 @@ final class WindowFrameBounds {
           if (frame.unit() == WindowFrame.Unit.ROWS) {
             return rowsAway(((Value.Whole) value).value(), isEnd);
           }
-          return isZero(value)
+          long days = frame.days().map(it -> isEnd ? it.inEnd() : it.inStart()).orElse(0L);
+          SqlTimeZone zone = frame.days().map(it -> SqlTimeZone.named(it.zone())).orElse(SqlTimeZone.UTC);
+          return isZero(value) && days == 0
               ? edgeOf(CurrentWindowPage::peers, isEnd)
-              : new RangeFrameEdge(order.getFirst(), value, isEnd, pages, columns);
+              : new RangeFrameEdge(order.getFirst(), value, days, zone, isEnd, pages, columns);
         };
     this.start = edge.apply(frame.start(), false);
     this.end = edge.apply(frame.end(), true);

@@ -179,6 +179,8 @@ public enum ScalarFunction {
    * the same text.
    */
   JSON_KEY,
+  /** A JSON text: a TEXT that is equal and ordered as its jsonb is. */
+  JSON_SORT_KEY,
   /** A JSON text and a key: the text of the object's last field of that name, or NULL. */
   JSON_FIELD,
   /**

@@ -226,7 +226,6 @@ final class SelectBinder {
     Map<Column, SortKey> order = new LinkedHashMap<>();
     for (int i = 0; i < keys.size(); i++) {
       if (!keys.get(i).isConstant()) {
-        IntervalArithmetic.requireOrdered(keys.get(i));
         Column column = keyColumn(keys.get(i));
         order.putIfAbsent(column, new SortKey(column, written.get(i).direction()));
       }
@@ -273,7 +272,7 @@ final class SelectBinder {
 
   private Column keyColumn(BoundExpression key) {
     return plan.column(
-        IntervalArithmetic.distinguishable(
+        IntervalArithmetic.sortable(
             key.map(value -> column(value, OutputColumnNames.UNNAMED))));
   }
 

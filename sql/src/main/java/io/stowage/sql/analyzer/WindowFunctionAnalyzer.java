@@ -8,6 +8,7 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.type.SortDirection;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -61,7 +63,7 @@ final class WindowFunctionAnalyzer {
           keys.stream()
               .map(reading)
               .filter(key -> !key.isConstant())
-              .map(key -> plan.column(IntervalArithmetic.distinguishable(key)))
+              .map(key -> plan.column(IntervalArithmetic.sortable(key)))
               .toList(),
           usesInputOrder
               ? inputOrder
@@ -228,10 +230,19 @@ final class WindowFunctionAnalyzer {
     if ((start.isUnbounded() && end.isUnbounded()) || (isRange && sortKeys == 0)) {
       return WindowFrame.WHOLE;
     }
+    Optional<Literal> first = distance(start, clause.unit(), trial, binder);
+    Optional<Literal> last = distance(end, clause.unit(), trial, binder);
+    ToLongFunction<FrameBound> days =
+        bound ->
+            bound.offset().filter(_ -> isRange).map(offset -> bound.sign() * trial.unevenDays(binder.bind(offset))).orElse(0L);
+    var calendar =
+        new WindowFrame.CalendarDays(
+            SqlTimeZone.current().unambiguousName(), days.applyAsLong(start), days.applyAsLong(end));
     return new WindowFrame(
         clause.unit(),
-        distance(start, clause.unit(), trial, binder),
-        distance(end, clause.unit(), trial, binder));
+        first,
+        last,
+        Optional.of(calendar).filter(it -> it.inStart() != 0 || it.inEnd() != 0));
   }
 
   private static Optional<Literal> distance(

@@ -201,7 +201,7 @@ record ExpressionInterpreter(
             .session()
             .sessionValue(name.value())
             .orElseThrow(() -> ScalarFunctionResolver.missing(name));
-    return KernelCall.of(List.of(), _ -> value.value());
+    return KernelCall.of(List.of(), _ -> value);
   }
 
   static InterpretedExpression coalesce(List<InterpretedExpression> values) {

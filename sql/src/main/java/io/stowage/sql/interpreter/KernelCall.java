@@ -28,9 +28,7 @@ final class KernelCall {
   private KernelCall() {}
 
   static InterpretedExpression of(String function, List<InterpretedExpression> arguments) {
-    return of(
-        arguments,
-        bound -> PaddedText.shown(ScalarFunctionResolver.apply(function, bound)).value());
+    return of(arguments, bound -> ScalarFunctionResolver.apply(function, bound));
   }
 
   /** Here every CHAR is held with its spaces. */
@@ -41,13 +39,13 @@ final class KernelCall {
               case BPCHAR -> TypeDetail.Padded.ANY_LENGTH;
               case VARCHAR -> TypeDetail.Simple.VARCHAR;
               case CHAR -> TypeDetail.Simple.SINGLE_BYTE;
-              default -> TypeDetail.Simple.NONE;
+              default -> type.equals(PgType.JSONB) ? TypeDetail.Simple.JSONB : TypeDetail.Simple.NONE;
             });
   }
 
   /** {@code binder} builds an expression from stand-ins for the arguments. */
   static InterpretedExpression of(
-      List<InterpretedExpression> arguments, Function<List<BoundExpression>, Expr> binder) {
+      List<InterpretedExpression> arguments, Function<List<BoundExpression>, BoundExpression> binder) {
     List<InterpretedExpression> varying = new ArrayList<>();
     List<Column> inputs = new ArrayList<>();
     List<BoundExpression> bound = new ArrayList<>();
@@ -65,15 +63,17 @@ final class KernelCall {
         bound.add(standIn(inputs.getLast(), argument.type()));
       }
     }
-    Expr call = binder.apply(bound);
+    BoundExpression result = binder.apply(bound);
+    Expr call = PaddedText.shown(result).value();
+    PgType resultType = result.detail() == TypeDetail.Simple.JSONB ? PgType.JSONB : PgType.of(call.type());
     if (call instanceof Literal literal) {
-      return InterpretedExpression.of(literal);
+      return InterpretedExpression.constant(resultType, literal.value());
     }
     List<DataType> types = inputs.stream().map(Column::type).toList();
     Supplier<CompiledProjection> kernel =
         Suppliers.memoize(() -> CompiledProjection.compile(List.of(call), inputs));
     return new InterpretedExpression(
-        PgType.of(call.type()),
+        resultType,
         () ->
             kernel
                 .get()

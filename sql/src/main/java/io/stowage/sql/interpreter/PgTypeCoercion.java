@@ -10,7 +10,6 @@ import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.PgValues;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.CatalogTypeCasts;
-import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +33,9 @@ record PgTypeCoercion(VirtualDatabase database) {
     if (to.isArray()) {
       return toArray(value, to);
     }
+    if (to.equals(PgType.JSONB)) {
+      return KernelCall.of("::jsonb", List.of(value));
+    }
     if (to.base().isOidAlias() && isText(from)) {
       return value.map(to, name -> PgValues.of(oidOf(to.base(), PgValues.string(name))));
     }
@@ -52,7 +54,7 @@ record PgTypeCoercion(VirtualDatabase database) {
             : KernelCall.of(
                 List.of(value),
                 bound ->
-                    PaddedText.shown(CatalogTypeCasts.cast(bound.getFirst(), to)).value());
+                    CatalogTypeCasts.cast(bound.getFirst(), to));
     return new InterpretedExpression(
         to.is(PgBaseType.NUMERIC) ? cast.type() : to, cast.evaluator(), cast.isConstant(), _ -> {});
   }

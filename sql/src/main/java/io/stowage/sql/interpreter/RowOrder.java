@@ -1,6 +1,7 @@
 package io.stowage.sql.interpreter;
 
 import com.google.common.base.CharMatcher;
+import io.stowage.columns.text.JsonText;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -38,8 +39,12 @@ final class RowOrder {
             : known.compare(a, b);
   }
 
-  /** What counts of a value when it is compared: all but the trailing spaces of a CHAR. */
+  /** What counts of a value when it is compared: all but the trailing spaces of a CHAR, and the
+   * key of a jsonb. */
   static Value key(Value value, PgType type) {
+    if (type.equals(PgType.JSONB) && value instanceof Value.Text(String json)) {
+      return new Value.Text(JsonText.sortKey(json));
+    }
     return type.is(PgBaseType.BPCHAR) && value instanceof Value.Text(String text)
         ? new Value.Text(CharMatcher.is(' ').trimTrailingFrom(text))
         : value;

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 public record PgType(PgBaseType base, boolean isArray, int modifier) {
   public static final int NO_MODIFIER = -1;
 
+  /** A jsonb in a query of the catalogs. It is a TEXT to clients, as that of a job is. */
+  public static final PgType JSONB = new PgType(PgBaseType.TEXT, false, 0);
+
   private static final int MODIFIER_OFFSET = 4;
 
   public static PgType of(DataType type) {

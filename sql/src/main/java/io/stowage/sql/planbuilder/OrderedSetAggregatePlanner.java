@@ -15,6 +15,7 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.JsonFunctionSignatures;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.ScalarFunctionResolver;
@@ -83,7 +84,7 @@ public final class OrderedSetAggregatePlanner {
                 filter.map(f -> ConditionalFunctionResolver.when(f, value)).orElse(value),
                 descending);
     BoundExpression sorted = arguments.get(position);
-    IntervalArithmetic.requireOrdered(sorted);
+    JsonFunctionSignatures.refuseAsText(name, sorted);
     return switch (name) {
       case "mode" ->
           IntervalArithmetic.unified(

@@ -83,11 +83,6 @@ public final class WindowPlanner {
           SqlState.FEATURE_NOT_SUPPORTED, "RANGE with an offset cannot be ordered by " + key);
     }
     boolean isTime = key.isDateOrTime();
-    if (IntervalArithmetic.hasUnevenDays(key) && IntervalArithmetic.require(distance).hasDays()) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a RANGE of days over a TIMESTAMPTZ is not supported in a zone whose clocks change; write hours, or order by a TIMESTAMP");
-    }
     BoundExpression amount =
         isTime
             ? BoundExpression.of(IntervalArithmetic.micros(IntervalArithmetic.require(distance)))
@@ -108,6 +103,15 @@ public final class WindowPlanner {
     }
     return LiteralTyping.require(
         ScalarFunctionResolver.call(sign < 0 ? "-" : "+", offset).value(), field.name());
+  }
+
+  /** The days in a RANGE's {@link #offset} that may have other than 24 hours. */
+  public long unevenDays(BoundExpression distance) {
+    return IntervalArithmetic.hasUnevenDays(order.getFirst().column().type())
+        ? LiteralTyping.whole(
+                BoundExpression.of(IntervalArithmetic.require(distance).days()), "a frame's offset")
+            .orElse(0)
+        : 0;
   }
 
   public void finish() {

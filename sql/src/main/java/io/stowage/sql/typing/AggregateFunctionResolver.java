@@ -115,7 +115,7 @@ public final class AggregateFunctionResolver {
       return ofIntervals(name, interval, into);
     }
     if (name.equals("min") || name.equals("max")) {
-      JsonFunctionSignatures.refuseOrderOf(arguments);
+      JsonFunctionSignatures.refuseAsText(name, a.get(0));
     }
     if (Set.of("sum", "avg").contains(name) && a.areExact()) {
       return ofExact(name, a, into);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -51,11 +52,11 @@ public final class ComparisonOperatorResolver {
           function, IntervalArithmetic.length(left), IntervalArithmetic.length(right));
     }
     if (JsonFunctionSignatures.isJsonb(left) || JsonFunctionSignatures.isJsonb(right)) {
-      if (Set.of("<", "<=", ">", ">=").contains(operator)) {
-        JsonFunctionSignatures.refuseOrderOf(List.of(left, right));
-      }
-      return FunctionCall.predicate(
-          function, JsonFunctionSignatures.key(left), JsonFunctionSignatures.key(right));
+      Function<BoundExpression, Expr> key =
+          Set.of("<", "<=", ">", ">=").contains(operator)
+              ? JsonFunctionSignatures::sortKey
+              : JsonFunctionSignatures::key;
+      return FunctionCall.predicate(function, key.apply(left), key.apply(right));
     }
     FunctionArguments arguments =
         new FunctionArguments(

@@ -72,14 +72,16 @@ public final class ConditionalFunctionResolver {
   }
 
   private static BoundExpression oneOf(ScalarFunction function, FunctionArguments arguments) {
-    if (function != ScalarFunction.COALESCE) {
-      JsonFunctionSignatures.refuseOrderOf(arguments.terms());
-    }
     Function<List<Expr>, Expr> pick =
         values ->
             values.size() == 1
                 ? values.getFirst()
                 : new FunctionCall(function, values, values.getFirst().type());
+    if (function != ScalarFunction.COALESCE
+        && arguments.terms().stream().anyMatch(JsonFunctionSignatures::isJsonb)) {
+      return IntervalArithmetic.unified(
+          arguments.terms(), values -> JsonFunctionSignatures.extreme(values, pick));
+    }
     boolean comparesPadded =
         function != ScalarFunction.COALESCE
             && arguments.terms().stream()

@@ -93,16 +93,9 @@ public final class IntervalArithmetic {
 
   /** A value that sorts and groups as the term does. */
   public static Expr sortable(BoundExpression term) {
-    requireOrdered(term);
-    return distinguishable(term);
-  }
-
-  public static void requireOrdered(BoundExpression term) {
-    JsonFunctionSignatures.refuseOrderOf(List.of(term));
-  }
-
-  /** A value that is equal where the term is. */
-  public static Expr distinguishable(BoundExpression term) {
+    if (JsonFunctionSignatures.isJsonb(term)) {
+      return JsonFunctionSignatures.sortKey(term);
+    }
     return term instanceof Interval ? length(term) : groupable(term);
   }
 

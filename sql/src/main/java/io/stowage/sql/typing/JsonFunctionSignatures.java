@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * TEXT: a json as it was written, and a jsonb as PostgreSQL would write it. A part of a normalized
  * text is the normalized part.
  */
-final class JsonFunctionSignatures {
+public final class JsonFunctionSignatures {
   private JsonFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
@@ -56,16 +56,38 @@ final class JsonFunctionSignatures {
 
   /** A text that is the same for equal values of jsonb. */
   static Expr key(BoundExpression term) {
-    Expr key = call(ScalarFunction.JSON_KEY, TypeCoercion.to(term, DataType.TEXT));
+    return key(ScalarFunction.JSON_KEY, term);
+  }
+
+  /** A longer one, which also sorts as they do. */
+  static Expr sortKey(BoundExpression term) {
+    return key(ScalarFunction.JSON_SORT_KEY, term);
+  }
+
+  private static Expr key(ScalarFunction kind, BoundExpression term) {
+    Expr key = call(kind, TypeCoercion.to(term, DataType.TEXT));
     return term.isConstant() ? ExpressionSimplifier.value(key) : key;
   }
 
-  /** Throws if any term is a jsonb, which is held as its text but is not ordered like that. */
-  static void refuseOrderOf(List<BoundExpression> terms) {
-    if (terms.stream().anyMatch(JsonFunctionSignatures::isJsonb)) {
+  /**
+   * The least or the greatest of some jsonb texts. {@code pick} gets each behind its key and a line
+   * break, which the text of no jsonb has.
+   */
+  static Expr extreme(List<Expr> values, Function<List<Expr>, Expr> pick) {
+    Literal mark = Literal.text("\n");
+    List<Expr> marked =
+        values.stream()
+            .map(json -> call(ScalarFunction.CONCAT, sortKey(BoundExpression.of(json)), mark, json))
+            .toList();
+    return call(ScalarFunction.SPLIT_PART, pick.apply(marked), mark, LiteralTyping.integer(-1));
+  }
+
+  /** Throws for a jsonb, which an aggregate would order and tell from others by its text. */
+  public static void refuseAsText(String aggregate, BoundExpression term) {
+    if (isJsonb(term)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "the order of jsonb is not supported; take the value with ->>, and cast it");
+          aggregate + " of jsonb is not supported; take the value with ->>, and cast it");
     }
   }
 

@@ -80,6 +80,7 @@ public enum RuntimeErrorRisk {
           JSON_CHECK,
           JSON_NORMALIZE,
           JSON_KEY,
+          JSON_SORT_KEY,
           JSON_FIELD,
           JSON_ELEMENT,
           JSONB_ELEMENT,

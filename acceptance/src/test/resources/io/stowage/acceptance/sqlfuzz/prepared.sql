@@ -16,12 +16,16 @@ PREPARE widened AS SELECT coalesce(NULL::date, $1, at) FROM visits WHERE at < $1
 EXECUTE widened('2024-01-01 10:00');
 SET TIME ZONE 'Asia/Tokyo';
 PREPARE began AS SELECT TIMESTAMPTZ '2024-01-01', '2024-01-01' AS same, count(*) FROM visits WHERE seen = '2024-01-01' AND day = '2024-01-01' AND at::timestamptz > '2024-01-01';
+PREPARE listed AS SELECT count(*) FILTER (WHERE seen = ANY ('{2024-01-01, NULL}')) AS a, TIMESTAMPTZ '2023-12-31 15:00+00' = ANY ('{"2024-01-01 00:00"}'::timestamptz[]) AS b, TIMESTAMPTZ '2023-12-31 15:00+00' = ANY (ARRAY['2024-01-01']::timestamptz[]) AS c FROM visits;
+PREPARE cataloged AS SELECT TIMESTAMPTZ '2024-01-01' AS a, '2024-01-01' AS b, TIMESTAMPTZ '2023-12-31 15:00+00' = '2024-01-01' AS c, TIMESTAMPTZ '2023-12-31 15:00+00' = ANY ('{2024-01-01}') AS d, TIMESTAMPTZ '2023-12-31 15:00+00' = ANY (ARRAY['2024-01-01']::timestamptz[]) AS e FROM pg_namespace WHERE nspname = 'public';
 PREPARE noted AS INSERT INTO visits (k, seen) VALUES (8, '2024-02-01');
 CREATE TABLE stamps (k int, a timestamptz DEFAULT DATE '2024-01-01', b timestamp DEFAULT TIMESTAMPTZ '2024-01-01', c timestamptz DEFAULT '2024-01-01', d timestamptz DEFAULT TIMESTAMP '2024-01-01'::timestamptz, e date);
 INSERT INTO stamps (k) VALUES (1);
 ALTER TABLE stamps ALTER e SET DEFAULT TIMESTAMPTZ '2024-01-01', ADD COLUMN f timestamptz DEFAULT TIMESTAMP '2024-01-01';
 SET TIME ZONE 'UTC';
 EXECUTE began;
+EXECUTE listed;
+EXECUTE cataloged;
 EXECUTE noted;
 INSERT INTO visits (k) VALUES (9);
 SELECT k, seen FROM visits ORDER BY k;

@@ -20,6 +20,7 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.PgArrayText;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -89,13 +90,21 @@ final class PreparedSqlStatement {
     }
     StringBuilder text = new StringBuilder(instants.getFirst().source());
     for (SqlToken literal : instants.reversed()) {
-      Value instant =
-          preparedIn.apply(() -> ValueTextFormat.parse(DataType.TIMESTAMPTZ, literal.value()));
       String withOffset =
-          SqlTimeZone.UTC.apply(() -> ValueTextFormat.format(DataType.TIMESTAMPTZ, instant));
+          literal.value().stripLeading().startsWith("{")
+              ? PgArrayText.format(
+                  PgArrayText.parse(literal.value()).stream()
+                      .map(element -> element.map(this::withOffset))
+                      .toList())
+              : withOffset(literal.value());
       text.replace(literal.start(), literal.end(), "'" + withOffset + "'");
     }
     return session.parse(text.toString()).getFirst();
+  }
+
+  private String withOffset(String text) {
+    Value instant = preparedIn.apply(() -> ValueTextFormat.parse(DataType.TIMESTAMPTZ, text));
+    return SqlTimeZone.UTC.apply(() -> ValueTextFormat.format(DataType.TIMESTAMPTZ, instant));
   }
 
   private List<Optional<DataType>> declaredTypes() {

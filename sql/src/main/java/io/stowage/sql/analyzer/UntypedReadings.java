@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ public final class UntypedReadings {
     return left;
   }
 
-  /** The statement's own strings that were read as a TIMESTAMPTZ, in the order of its text. */
+  /** The statement's own strings that were read as a TIMESTAMPTZ or an array of those, in the order of its text. */
   public List<SqlToken> instants() {
     return List.copyOf(instants);
   }
@@ -72,10 +73,13 @@ public final class UntypedReadings {
   BoundExpression.Untyped string(SqlToken token, Optional<SqlTimeZone> zoneOfView) {
     return new BoundExpression.Untyped(
         Optional.of(token.value()),
-        notesInstants && zoneOfView.isEmpty()
-            ? Optional.of(new StringListener(token))
-            : Optional.empty(),
+        listenerFor(token).filter(_ -> zoneOfView.isEmpty()),
         zoneOfView);
+  }
+
+  /** What is to be told the type that one of the statement's strings is read as. */
+  public Optional<Consumer<PgType>> listenerFor(SqlToken string) {
+    return notesInstants ? Optional.of(new StringListener(string)) : Optional.empty();
   }
 
   int count() {
@@ -97,7 +101,7 @@ public final class UntypedReadings {
 
     @Override
     public void accept(PgType type) {
-      if (type.equals(PgType.of(DataType.TIMESTAMPTZ))) {
+      if (type.base() == PgBaseType.TIMESTAMPTZ) {
         instants.add(token);
       }
     }

@@ -1,5 +1,6 @@
 package io.stowage.sql.interpreter;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -89,6 +90,9 @@ record ExpressionInterpreter(
               .cast(
                   compile(cast.operand()),
                   PgType.of(cast.type().orElseThrow(() -> token.unsupported("an INTERVAL here"))));
+      case ExpressionSyntax.PgCast(_, ExpressionSyntax.ArrayOfList list, PgType type)
+          when type.isArray() && !list.elements().isEmpty() ->
+          arrays().of(compile(list.elements()).stream().map(element -> types().cast(element, type.element())).toList());
       case ExpressionSyntax.PgCast cast -> types().cast(compile(cast.operand()), cast.type());
       case ExpressionSyntax.Case choice -> choice(choice);
       case ExpressionSyntax.Between between -> between(between);
@@ -128,7 +132,7 @@ record ExpressionInterpreter(
     return switch (token.kind()) {
       case NUMBER -> InterpretedExpression.of(LiteralTyping.number(token.value()));
       case STRING ->
-          InterpretedExpression.constant(PgBaseType.UNKNOWN.type(), PgValues.of(token.value()));
+          new InterpretedExpression(PgBaseType.UNKNOWN.type(), Suppliers.ofInstance(PgValues.of(token.value())), true, context.session().readings().listenerFor(token).orElse(_ -> {}));
       case PARAMETER -> context.parameter(token);
       case WORD ->
           token.is("null")

@@ -4,6 +4,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.analyzer.UntypedReadings;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -73,12 +74,17 @@ public record QueryInterpreter(VirtualDatabase database, BindingEnvironment sess
               true,
               found -> inferred.putIfAbsent(index, found)));
     }
-    List<ResultColumn> result = forClient(query, parameters).columns();
+    var noting =
+        new BindingEnvironment(
+            session.tables(), List.of(), session.now(), session.user(), new UntypedReadings(true));
+    List<ResultColumn> result =
+        new QueryInterpreter(database, noting).forClient(query, parameters).columns();
     return new StatementDescription(
         IntStream.range(0, declared.size())
             .mapToObj(i -> inferred.getOrDefault(i, PgBaseType.TEXT.type()))
             .toList(),
-        Optional.of(result));
+        Optional.of(result),
+        noting.readings().instants());
   }
 
   /** Values of types such as regclass are sent as text, by their names. */

@@ -138,3 +138,9 @@ SELECT 0.1::float8::numeric * 0.1::float8::numeric AS a, '0.15'::text::numeric *
 CREATE TABLE once_huge AS SELECT 1000000000000000000000000000000000 + 0 AS h;
 UPDATE once_huge SET h = 0.005;
 SELECT h * h AS square FROM once_huge;
+CREATE TABLE stakes (id int, amount numeric(20,2));
+INSERT INTO stakes VALUES (1, 0.01), (2, 1000000000000000), (3, 5);
+SELECT id FROM (SELECT id, amount / sum(amount) OVER () AS share FROM stakes) q WHERE share > 0.01;
+SELECT round(amount / sum(amount) OVER () * 100, 2), round(amount / sum(amount) OVER (), 12), (amount / sum(amount) OVER ())::numeric(15,12), trunc(coalesce(-amount / sum(amount) OVER (), 0), 4) FROM stakes ORDER BY id;
+SELECT CASE WHEN s * s >= 0.25 THEN 'most' ELSE 'some' END, 0.5 < abs(s * s), round(s * s * 10000, 1) FROM (SELECT id, price / sum(price) OVER () AS s FROM turnover) q ORDER BY id;
+SELECT id FROM stakes GROUP BY id, amount / 1000000000000000.5 HAVING amount / 1000000000000000.5 < 1 ORDER BY id;

@@ -18,7 +18,7 @@
 One quotient in `meanings.txt` has 16 places now. The script's cases of `ln(1.00000)` and `coalesce(k, 1e40)` hold and have moved into those tests; it has a logarithm with more places instead.
 
 **Cost.** Jobs that used to get a 0 now fail, such as the square of a share below 1e-8, [though not inside a sum](sql-tiny-term-fails-its-sum.md). A quotient of a sum has 22 whole digits, not 28. The root of a DECIMAL is slower, and such a logarithm much slower. What is added to a logarithm may have only 17 whole digits.
-A stored column that shows exactly 16 places is taken for a quotient, although a product can have 16. In plans, SQRT of a DECIMAL has a second argument, and it, LN and LOG can return a DECIMAL.
+In plans, SQRT of a DECIMAL has a second argument, and it, LN and LOG can return a DECIMAL.
 
 **Attempt.** Each remaining case was built and run on a cluster beside PostgreSQL 15, with 20,000 rows. Each change made its case in the script hold, and broke queries that are right today:
 

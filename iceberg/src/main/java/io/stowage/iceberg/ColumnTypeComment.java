@@ -14,7 +14,7 @@ import org.apache.iceberg.types.Types;
  */
 final class ColumnTypeComment {
   private static final Pattern NUMERIC =
-      Pattern.compile("Stowage: NUMERIC, shown with (\\d\\d?) or more places");
+      Pattern.compile("Stowage: NUMERIC, shown with (\\d\\d?) or more places(, exact|, rounded)?");
   private static final Pattern CHAR = Pattern.compile("Stowage: CHAR\\(([1-9]\\d{0,8})\\)");
   private static final String ANY_CHAR = "Stowage: BPCHAR";
 
@@ -27,8 +27,10 @@ final class ColumnTypeComment {
               ? "Stowage: CHAR(" + rules.length().getAsInt() + ")"
               : ANY_CHAR);
     }
+    boolean isUsual = rules.rounded() == FieldConstraints.isUsuallyRounded(rules.fewestPlaces());
+    String origin = isUsual ? "" : rules.rounded() ? ", rounded" : ", exact";
     return rules.fewestPlaces().stream()
-        .mapToObj(places -> "Stowage: NUMERIC, shown with " + places + " or more places")
+        .mapToObj(places -> "Stowage: NUMERIC, shown with " + places + " or more places" + origin)
         .findAny();
   }
 
@@ -37,7 +39,7 @@ final class ColumnTypeComment {
     String comment = column.doc() == null ? "" : column.doc();
     boolean isString = column.type().typeId() == Type.TypeID.STRING;
     OptionalInt length = isString ? number(CHAR, comment) : OptionalInt.empty();
-    return new FieldConstraints(
+    var rules = new FieldConstraints(
         false,
         length,
         Value.NULL,
@@ -47,6 +49,9 @@ final class ColumnTypeComment {
                 .filter(places -> places <= decimal.scale())
                 .findAny()
             : OptionalInt.empty());
+    return rules.fewestPlaces().isEmpty() || comment.endsWith("places")
+        ? rules
+        : rules.withRounded(comment.endsWith("rounded"));
   }
 
   private static OptionalInt number(Pattern pattern, String comment) {

@@ -137,6 +137,13 @@ class SessionStatementsTest {
   }
 
   @Test
+  void aProductThatShowsThePlacesOfAQuotientIsNotRoundedLikeOne() {
+    run("CREATE TABLE t AS SELECT 0.12345678 * 0.12345679 AS product, 1 / 7.0 AS quotient");
+    assertThat(outcome("UPDATE t SET product = product * 1.19")).isEqualTo("22003");
+    run("UPDATE t SET quotient = quotient * 1.19");
+  }
+
+  @Test
   void aNumberThatIsNotZeroKeepsItsLeadingDigitsOrFails() {
     run("CREATE TABLE t (whole numeric(38,0), k bigint, a numeric, b numeric)");
     run("INSERT INTO t VALUES (1, 1000000000000, 0.000000000012, 0.000000123456)");

@@ -18,6 +18,8 @@ import java.util.OptionalInt;
  *     to that scale, and trailing zeros are shown only up to so many places.
  * @param zonedDefault present if it takes a time zone to convert the DEFAULT. Each write then does
  *     that in its own zone, and {@code fallback} is the result in the zone that declared it.
+ * @param rounded whether such a DECIMAL was made of a quotient or a root, so that what is computed
+ *     from it may be rounded too
  */
 public record FieldConstraints(
     boolean required,
@@ -25,7 +27,8 @@ public record FieldConstraints(
     Value fallback,
     boolean padded,
     OptionalInt fewestPlaces,
-    Optional<ZonedDefault> zonedDefault) {
+    Optional<ZonedDefault> zonedDefault,
+    boolean rounded) {
   /** A DEFAULT as it was written, in another type than its column's. */
   public record ZonedDefault(Value value, DataType type) {}
 
@@ -50,19 +53,31 @@ public record FieldConstraints(
       Value fallback,
       boolean padded,
       OptionalInt fewestPlaces) {
-    this(required, length, fallback, padded, fewestPlaces, Optional.empty());
+    this(required, length, fallback, padded, fewestPlaces, Optional.empty(), isUsuallyRounded(fewestPlaces));
   }
 
   public FieldConstraints withRequired(boolean other) {
-    return new FieldConstraints(other, length, fallback, padded, fewestPlaces, zonedDefault);
+    return new FieldConstraints(other, length, fallback, padded, fewestPlaces, zonedDefault, rounded);
   }
 
   public FieldConstraints withFallback(Value other) {
-    return new FieldConstraints(required, length, other, padded, fewestPlaces);
+    return new FieldConstraints(required, length, other, padded, fewestPlaces, Optional.empty(), rounded);
   }
 
   public FieldConstraints withZonedDefault(Optional<ZonedDefault> other) {
-    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, other);
+    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, other, rounded);
+  }
+
+  public FieldConstraints withRounded(boolean other) {
+    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, zonedDefault, other);
+  }
+
+  /**
+   * What {@link #rounded} is unless it is stored. Nearly every column that shows just the places of
+   * a quotient was made of one.
+   */
+  public static boolean isUsuallyRounded(OptionalInt fewestPlaces) {
+    return fewestPlaces.equals(OptionalInt.of(16));
   }
 
   /** As a cluster before version 5 can store them. */

@@ -44,6 +44,9 @@ public final class TableMessageCodec {
                     .setType(ValueMessageCodec.encode(written.type())));
     field.rules().length().ifPresent(message::setLength);
     field.rules().fewestPlaces().ifPresent(message::setFewestPlaces);
+    if (field.rules().rounded() != FieldConstraints.isUsuallyRounded(field.rules().fewestPlaces())) {
+      message.setRounded(field.rules().rounded());
+    }
     field
         .identity()
         .ifPresent(
@@ -56,21 +59,22 @@ public final class TableMessageCodec {
   }
 
   public static Field decode(ModelProto.Field message) {
+    OptionalInt fewestPlaces =
+        message.hasFewestPlaces() ? OptionalInt.of(message.getFewestPlaces()) : OptionalInt.empty();
     var rules =
         new FieldConstraints(
             message.getRequired(),
             message.hasLength() ? OptionalInt.of(message.getLength()) : OptionalInt.empty(),
             message.hasFallback() ? ValueMessageCodec.decode(message.getFallback()) : Value.NULL,
             message.getPadded(),
-            message.hasFewestPlaces()
-                ? OptionalInt.of(message.getFewestPlaces())
-                : OptionalInt.empty(),
+            fewestPlaces,
             message.hasZonedDefault()
                 ? Optional.of(
                     new FieldConstraints.ZonedDefault(
                         ValueMessageCodec.decode(message.getZonedDefault().getValue()),
                         ValueMessageCodec.decode(message.getZonedDefault().getType())))
-                : Optional.empty());
+                : Optional.empty(),
+            message.hasRounded() ? message.getRounded() : FieldConstraints.isUsuallyRounded(fewestPlaces));
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(

@@ -126,7 +126,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
         ? new Field(
             name,
             OpenScaleDecimals.columnFor(value, magnitudes.get().of(value.value())),
-            ofOpenScale(value))
+            ofOpenScale(value).withRounded(value.detail().isRounded()))
         : new Field(name, type);
   }
 

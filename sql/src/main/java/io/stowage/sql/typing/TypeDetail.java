@@ -79,10 +79,7 @@ public sealed interface TypeDetail {
   static TypeDetail of(Field field) {
     FieldConstraints rules = field.rules();
     return rules.fewestPlaces().isPresent()
-        // Nearly every column that shows just the places of a quotient was made of one.
-        ? new OpenScale(
-            rules.fewestPlaces().getAsInt(),
-            rules.fewestPlaces().getAsInt() == DecimalTypeRules.USUAL_PLACES)
+        ? new OpenScale(rules.fewestPlaces().getAsInt(), rules.rounded())
         : of(new ParsedTypeName(field.type(), false, rules.length(), rules.padded()));
   }
 

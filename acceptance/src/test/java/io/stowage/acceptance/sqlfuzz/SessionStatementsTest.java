@@ -144,6 +144,12 @@ class SessionStatementsTest {
   }
 
   @Test
+  void aProductThatGivesUpItsSparePlacesDoesNotRoundAFactor() {
+    run("CREATE TABLE t AS SELECT 1000000000000000.01 AS total; INSERT INTO t VALUES (0.125)");
+    assertThat(outcome("SELECT max(total * total) FROM t")).isEqualTo("22003");
+  }
+
+  @Test
   void aNumberThatIsNotZeroKeepsItsLeadingDigitsOrFails() {
     run("CREATE TABLE t (whole numeric(38,0), k bigint, a numeric, b numeric)");
     run("INSERT INTO t VALUES (1, 1000000000000, 0.000000000012, 0.000000123456)");

@@ -148,3 +148,11 @@ CREATE TABLE coarse_means AS SELECT avg(a % 7 + 0::numeric(30,0)) AS mean, sqrt(
 UPDATE coarse_means SET mean = 10 / 7.0;
 UPDATE coarse_means SET mean = mean * 1.19;
 SELECT round(mean, 6), root FROM coarse_means;
+CREATE TABLE fortunes AS SELECT id, sum(amount) AS total, sum(id * 1000000000000000) AS cents FROM stakes GROUP BY id;
+SELECT total * total AS a, cents * cents AS b, total * cents AS c, (total + 1) * -total AS d, total * 1000000000000 AS e, round(total * total, 1) AS f FROM fortunes ORDER BY id;
+SELECT sum(total * total) AS a, max(total) * min(total) AS b FROM fortunes;
+SELECT total * total AS square, count(*) FROM fortunes GROUP BY total * total ORDER BY 1;
+CREATE TABLE fortunes_squared AS SELECT total * total AS square FROM fortunes;
+SELECT * FROM fortunes_squared ORDER BY 1;
+UPDATE fortunes SET total = 10 / 7.0 WHERE id = 1;
+SELECT round(total * total, 2) AS a, round(total * total, 6) AS b FROM fortunes ORDER BY id;

@@ -12,6 +12,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +42,7 @@ record BoundQuery(
         new RelationPlan(
             LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE)),
             positions.stream()
-                .map(i -> BoundExpression.of(columns.get(i), table.fields().get(i)))
+                .map(i -> BoundExpression.of(columns.get(i)).with(TypeDetail.of(table.fields().get(i), table.statistics().ofField(i))))
                 .toList()),
         table.fields().stream().map(Field::name).toList());
   }

@@ -86,7 +86,9 @@ record RelationBinder(StatementBindingContext context) {
 
   private BoundQuery scan(Table table) {
     context.tablesRead.put(table.name(), table);
-    return BoundQuery.scan(table, context.ids);
+    // A product's type tells how large its factors get, also in the rows that a view hides.
+    boolean isClosed = context.environment.tables().isClosed(table.name());
+    return BoundQuery.scan(isClosed ? table.withoutValuesInStatistics() : table, context.ids);
   }
 
   private BoundQuery expand(View view) {

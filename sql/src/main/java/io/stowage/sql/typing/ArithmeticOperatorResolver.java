@@ -191,7 +191,7 @@ final class ArithmeticOperatorResolver {
       if (a.get(side) instanceof BoundExpression.Interval interval) {
         // Months take no fraction, but a NUMERIC without a scale may well hold whole numbers.
         boolean mustBeWhole =
-            interval.hasMonths() && a.get(1 - side).detail().equals(TypeDetail.OpenScale.PLAIN);
+            interval.hasMonths() && a.get(1 - side).detail().mayBeWhole();
         return IntervalArithmetic.scaled(
             interval,
             ScalarFunction.MULTIPLY,

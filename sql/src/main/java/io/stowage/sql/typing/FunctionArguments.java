@@ -59,7 +59,7 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
    * An integer argument. A DECIMAL of scale 0 is accepted too, since EXTRACT and SUM return those.
    */
   Expr integer(int index) {
-    if (get(index).detail().equals(TypeDetail.OpenScale.PLAIN) && get(index).is(Kind.DECIMAL)) {
+    if (get(index).detail().mayBeWhole() && get(index).is(Kind.DECIMAL)) {
       return TypeCoercion.to(
           OpenScaleDecimals.exactly(get(index), DataType.decimal(DataType.MAX_PRECISION, 0)),
           DataType.BIGINT);

@@ -26,6 +26,9 @@ public final class OpenScaleDecimals {
   /** Enough for ten places of each factor. */
   private static final int PRODUCT_PLACES = 20;
 
+  /** A large product leaves these free if it can, since it is often added to others. */
+  private static final int DIGITS_FOR_SUMS = 4;
+
   private OpenScaleDecimals() {}
 
   /**
@@ -150,7 +153,8 @@ public final class OpenScaleDecimals {
    * must not add up: two columns of cents, each stored with 16 places, give 16 and not 32, which
    * would leave no room for whole digits. The places that the factors show are always kept, as far
    * as those of any product are. The further ones that a root has for tiny values give way to whole
-   * digits.
+   * digits. So do all spare places if the stored values are too large for them, and the product
+   * then fails for a factor that has more.
    */
   static BoundExpression product(BoundExpression product, List<BoundExpression> factors) {
     if (!(product
@@ -178,6 +182,19 @@ public final class OpenScaleDecimals {
             : Math.min(call.type().scale(), most);
     int exact = call.argument(0).type().scale() + call.argument(1).type().scale();
     int places = Math.min(exact, Math.max(shown, spare));
+    int room = DataType.MAX_PRECISION - detail.wholeDigits();
+    if (room < places
+        && detail.fewestPlaces() < places
+        && !detail.isRounded()
+        && open.stream().noneMatch(OpenScaleDecimals::hasUnknownPlaces)) {
+      int each = Math.max(room - DIGITS_FOR_SUMS - detail.fewestPlaces(), 0) / open.size();
+      return new BoundExpression.Typed(
+          ArithmeticOperatorResolver.numbers(
+              ScalarFunction.MULTIPLY,
+              withSparePlaces(each, factors.getFirst(), call.argument(0)),
+              withSparePlaces(each, factors.getLast(), call.argument(1))),
+          detail);
+    }
     return places == call.type().scale()
         ? product
         : new BoundExpression.Typed(
@@ -186,6 +203,13 @@ public final class OpenScaleDecimals {
                 call.arguments(),
                 DataType.decimal(DataType.MAX_PRECISION, places)),
             detail);
+  }
+
+  private static Expr withSparePlaces(int spare, BoundExpression factor, Expr value) {
+    int places = TypeDetail.fewestPlaces(factor) + spare;
+    return factor.detail() instanceof TypeDetail.OpenScale && places < value.type().scale()
+        ? exactly(factor, DataType.decimal(DataType.MAX_PRECISION, places))
+        : value;
   }
 
   /** As with a plain NUMERIC column, no query has said how many places its values usually have. */

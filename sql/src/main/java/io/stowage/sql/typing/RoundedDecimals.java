@@ -4,6 +4,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -20,7 +21,17 @@ public final class RoundedDecimals {
 
   /** An expression that rounds to so many places as this one does, and fails less often. */
   static Expr beforeRounding(Expr number, long places) {
-    if (!(number instanceof FunctionCall call) || places >= call.type().scale()) {
+    if (!(number instanceof FunctionCall call)) {
+      return number;
+    }
+    List<Expr> factors = call.arguments().stream().map(RoundedDecimals::withAllPlaces).toList();
+    if (call.function() == ScalarFunction.MULTIPLY
+        && !factors.equals(call.arguments())
+        && 0 <= places
+        && places < DataType.FEWEST_ROUNDED_PLACES) {
+      return new FunctionCall(call.function(), factors, DataType.decimal(DataType.MAX_PRECISION, (int) places));
+    }
+    if (places >= call.type().scale()) {
       return number;
     }
     if (places >= 0 && call.function() == ScalarFunction.EXACT_CAST) {
@@ -42,11 +53,20 @@ public final class RoundedDecimals {
         : unchecked;
   }
 
+  /** Takes back the limit that {@link OpenScaleDecimals#product} puts on a factor's places. */
+  private static Expr withAllPlaces(Expr factor) {
+    return factor instanceof FunctionCall cast
+            && cast.function() == ScalarFunction.EXACT_CAST
+            && cast.argument(0).type().kind() == DataType.Kind.DECIMAL
+        ? cast.argument(0)
+        : factor;
+  }
+
   /** Whether {@link #beforeRounding} can have made the first expression of the second. */
   public static boolean standsFor(FunctionCall simplified, Expr original) {
     return simplified.type().kind() == DataType.Kind.DECIMAL
         && (unchecked(original).equals(simplified)
-            || IntStream.range(0, original.type().scale())
+            || IntStream.range(0, Math.max(original.type().scale(), DataType.FEWEST_ROUNDED_PLACES))
                 .anyMatch(places -> beforeRounding(original, places).equals(simplified)));
   }
 

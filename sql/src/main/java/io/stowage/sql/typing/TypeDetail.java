@@ -1,10 +1,14 @@
 package io.stowage.sql.typing;
 
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.ParsedTypeName;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntBinaryOperator;
@@ -51,9 +55,14 @@ public sealed interface TypeDetail {
    * places.
    *
    * @param isRounded whether it is computed from a quotient or a root
+   * @param wholeDigits how many the greatest of its stored values has, or 0 if that is not known
    */
-  record OpenScale(int fewestPlaces, boolean isRounded) implements TypeDetail {
+  record OpenScale(int fewestPlaces, boolean isRounded, int wholeDigits) implements TypeDetail {
     static final OpenScale PLAIN = new OpenScale(0, false);
+
+    OpenScale(int fewestPlaces, boolean isRounded) {
+      this(fewestPlaces, isRounded, 0);
+    }
   }
 
   /** A CHAR(n); see {@link PaddedText}. */
@@ -71,6 +80,11 @@ public sealed interface TypeDetail {
     return this == Simple.QUOTIENT;
   }
 
+  /** Whether it is that of a NUMERIC without a scale that may well hold only whole numbers. */
+  default boolean mayBeWhole() {
+    return this instanceof OpenScale open && open.fewestPlaces() == 0 && !open.isRounded();
+  }
+
   /** Whether it is that of a DOUBLE which is a NUMERIC in PostgreSQL. */
   default boolean standsForNumeric() {
     return this == Simple.APPROXIMATE_NUMERIC || this == Simple.WIDE_LITERAL;
@@ -81,6 +95,16 @@ public sealed interface TypeDetail {
     return rules.fewestPlaces().isPresent()
         ? new OpenScale(rules.fewestPlaces().getAsInt(), rules.rounded())
         : of(new ParsedTypeName(field.type(), false, rules.length(), rules.padded()));
+  }
+
+  /** That of a table's column, whose values have these statistics. */
+  static TypeDetail of(Field field, FieldStatistics values) {
+    return of(field) instanceof OpenScale open
+        ? new OpenScale(
+            open.fewestPlaces(),
+            open.isRounded(),
+            Math.max(wholeDigits(values.min()), wholeDigits(values.max())))
+        : of(field);
   }
 
   static TypeDetail of(ParsedTypeName name) {
@@ -120,13 +144,14 @@ public sealed interface TypeDetail {
     return type.kind() == DataType.Kind.DECIMAL ? ofDecimal(present, Math::max) : Simple.NONE;
   }
 
-  /** That of a DECIMAL which is made of these numbers. An open scale has their places combined. */
+  /** That of a DECIMAL which is made of these numbers. An open scale has their digits combined. */
   static TypeDetail ofDecimal(List<BoundExpression> numbers, IntBinaryOperator combined) {
     List<TypeDetail> details = numbers.stream().map(BoundExpression::detail).toList();
     boolean isRounded = details.stream().anyMatch(TypeDetail::isRounded);
     if (details.stream().anyMatch(OpenScale.class::isInstance)) {
       return new OpenScale(
-          numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined), isRounded);
+          numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined), isRounded,
+ numbers.stream().mapToInt(TypeDetail::wholeDigits).reduce(0, combined));
     }
     if (isRounded) {
       return Simple.QUOTIENT;
@@ -141,10 +166,26 @@ public sealed interface TypeDetail {
     return number.detail() == Simple.TOTAL || DecimalTypeRules.isWithin(number, 19);
   }
 
+  private static int wholeDigits(BoundExpression number) {
+    return switch (number) {
+      case BoundExpression.Typed(_, OpenScale open) -> open.wholeDigits();
+      case BoundExpression.Typed(Literal constant, _) -> wholeDigits(constant.value());
+      default -> 0;
+    };
+  }
+
+  private static int wholeDigits(Value value) {
+    return switch (value) {
+      case Value.Exact(BigDecimal number) -> Math.max(number.precision() - number.scale(), 0);
+      case Value.Whole(long number) -> BigDecimal.valueOf(number).precision();
+      default -> 0;
+    };
+  }
+
   /** How many places a number shows at least. */
   static int fewestPlaces(BoundExpression number) {
     return switch (number) {
-      case BoundExpression.Typed(Expr expr, OpenScale(int places, _)) ->
+      case BoundExpression.Typed(Expr expr, OpenScale(int places, _, _)) ->
           Math.min(places, expr.type().scale());
       case BoundExpression.Typed(Expr expr, _) -> expr.type().scale();
       case BoundExpression.Untyped untyped ->

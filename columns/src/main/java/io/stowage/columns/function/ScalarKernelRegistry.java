@@ -60,7 +60,7 @@ public final class ScalarKernelRegistry {
               call, RoundingRule.TOWARD_ZERO, x -> x < 0 ? Math.ceil(x) : Math.floor(x));
       case POWER ->
           takesDecimals(call)
-              ? NumericKernels.ofDecimals(call, DecimalPowers::power)
+              ? call.type().isFloatingPoint() ? NumericKernels.ofDecimals(call, DecimalPowers::power) : NumericKernels.exactlyOfDecimals(call, DecimalPowers::wholePower)
               : NumericKernels.reals(CheckedDoubleMath::power);
       case SQRT ->
           takesDecimals(call)

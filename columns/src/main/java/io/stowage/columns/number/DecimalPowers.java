@@ -11,7 +11,7 @@ import java.math.RoundingMode;
  */
 public final class DecimalPowers {
   private static final MathContext AMPLE = new MathContext(80);
-  private static final int LARGEST_EXACT_EXPONENT = 100_000;
+  public static final int LARGEST_EXACT_EXPONENT = 100_000;
   private static final MathContext PRECISE = new MathContext(40);
   private static final BigDecimal LN_OF_TEN = preciseLn(BigDecimal.TEN);
 
@@ -31,6 +31,14 @@ public final class DecimalPowers {
     }
     // As a DOUBLE, every huge exponent is even.
     return exponent.toBigInteger().testBit(0) ? Math.copySign(roughly, base.signum()) : roughly;
+  }
+
+  /** For a whole exponent from 1 to {@link #LARGEST_EXACT_EXPONENT}. */
+  public static BigDecimal wholePower(BigDecimal base, BigDecimal exponent) {
+    BigDecimal power = base.pow(exponent.intValueExact(), AMPLE);
+    // Far beyond any DECIMAL, writing out the zeros would take long.
+    int digits = power.precision() - power.scale();
+    return power.scaleByPowerOfTen(Math.clamp(digits, -AMPLE.getPrecision(), AMPLE.getPrecision()) - digits);
   }
 
   /** Rounded to so many places, which are at least the number's own. */

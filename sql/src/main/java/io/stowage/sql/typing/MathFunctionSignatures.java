@@ -28,6 +28,9 @@ final class MathFunctionSignatures {
   /** A base as near to 1 as 1.0001 makes a logarithm of six whole digits. */
   private static final int MOST_PLACES_OF_BASE = 4;
 
+  /** Statistics takes up to this power of amounts, for which 22 whole digits are too few. */
+  private static final int HIGHEST_MOMENT = 4;
+
   private MathFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
@@ -82,7 +85,7 @@ final class MathFunctionSignatures {
   /** With more places, a number can be so near to 1 that its logarithm would vanish. */
   private static boolean hasExactLog(FunctionArguments a) {
     return a.areExact()
-        && a.number(a.size() - 1).type().scale() <= DecimalTypeRules.USUAL_PLACES
+        && a.number(a.size() - 1).type().scale() <= MOST_PLACES_OF_LOG
         && (a.size() == 1 || a.number(0).type().scale() <= MOST_PLACES_OF_BASE);
   }
 
@@ -129,10 +132,28 @@ final class MathFunctionSignatures {
     }
     return wholePower(a.number(0), a.number(1))
         .map(BoundExpression::of)
+        .or(() -> highPower(a))
         .orElseGet(
             () ->
                 a.approximateResult(
                     FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.decimal(0), a.decimal(1))));
+  }
+
+  /** Such as {@code (1 + rate) ^ 360}, which PostgreSQL rounds to 16 places. That of a whole number, or of a large constant, would overflow. */
+  private static Optional<BoundExpression> highPower(FunctionArguments a) {
+    DataType type = DataType.decimal(DataType.MAX_PRECISION, DecimalTypeRules.USUAL_PLACES);
+    int places = a.decimal(0).type().scale();
+    double base = LiteralTyping.exact(a.number(0)).orElse(BigDecimal.ONE).abs().doubleValue();
+    return LiteralTyping.exact(a.number(1))
+        .filter(n -> n.stripTrailingZeros().scale() <= 0)
+        .filter(n -> HIGHEST_MOMENT < n.doubleValue() && n.doubleValue() <= DecimalPowers.LARGEST_EXACT_EXPONENT)
+        .filter(_ -> 0 < places && places <= type.scale())
+        .filter(n -> Math.pow(base, n.doubleValue()) < Math.pow(10, DecimalTypeRules.whole(type)))
+        .map(
+            _ ->
+                new BoundExpression.Typed(
+                    FunctionCall.of(ScalarFunction.POWER, type, a.decimal(0), a.decimal(1)),
+                    TypeDetail.Simple.QUOTIENT));
   }
 
   /** Such as {@code 2.0 ^ 64}, if a DECIMAL holds it. */

@@ -102,6 +102,19 @@ class SessionStatementsTest {
   }
 
   @Test
+  void aUsersTableHidesOneOfPgCatalogOnlyIfThePathPutsItFirst() {
+    run("CREATE SCHEMA s; CREATE TABLE s.pg_namespace AS SELECT 'mine' AS nspname");
+    String query = "SELECT nspname FROM pg_namespace WHERE nspname IN ('mine', 'public')";
+    for (String path : List.of("s", "pg_catalog, s")) {
+      run("SET search_path = " + path);
+      assertThat(outcome(query)).isEqualTo("public");
+      assertThat(outcome("DELETE FROM pg_namespace")).isEqualTo("42939");
+    }
+    run("SET search_path = s, pg_catalog");
+    assertThat(outcome(query)).isEqualTo("mine");
+  }
+
+  @Test
   void aNumericParameterIsNotRounded() {
     run("PREPARE positive(numeric) AS SELECT $1 > 0");
     assertThat(outcome("EXECUTE positive('1e-30')")).isEqualTo("t");

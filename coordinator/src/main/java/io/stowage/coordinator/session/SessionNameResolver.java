@@ -7,10 +7,13 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -76,15 +79,26 @@ final class SessionNameResolver {
         statement.names().findAny().isPresent()
             || (statement instanceof SqlStatement.Planned
                 && statement.text().toLowerCase(Locale.ROOT).contains("current_schema"));
-    return !needsPath
-        ? NameResolution.PUBLIC
-        : catalog
-            .get()
-            .resolve(
-                user,
-                scope(transaction),
-                searchPath,
-                names,
-                statement.fills().filter(names::contains));
+    if (!needsPath) {
+      return NameResolution.PUBLIC;
+    }
+    NameResolution found = catalog.get().resolve(user, scope(transaction), searchPath, names, statement.fills().filter(names::contains));
+    Map<String, String> schemas = new HashMap<>(found.schemas());
+    schemas
+        .entrySet()
+        .removeIf(
+            name ->
+                PgCatalogDatabase.hasRelation(name.getKey())
+                    && !precedesPgCatalog(name.getValue(), searchPath));
+    return new NameResolution(schemas, found.currentSchema());
+  }
+
+  /** Unless the path names them, the temporary schema comes first, and then pg_catalog. */
+  private static boolean precedesPgCatalog(String schema, List<String> searchPath) {
+    if (schema.equals(ObjectNames.TEMPORARY_SCHEMA) && !searchPath.contains(schema)) {
+      return true;
+    }
+    String entry = searchPath.contains(schema) ? schema : ObjectNames.OWN_SCHEMA;
+    return searchPath.indexOf(entry) < searchPath.indexOf("pg_catalog");
   }
 }

@@ -159,3 +159,5 @@ SELECT round(total * total, 2) AS a, round(total * total, 6) AS b FROM fortunes 
 SELECT (1 + discount) ^ 30.0 AS a, power(1 + discount, 120) AS b, (-discount) ^ 7 AS c, discount ^ 100000 AS d, round(price * (1 + discount) ^ 12, 2) AS e, round(price / (1 + discount) ^ 12, 2) AS f FROM turnover ORDER BY id;
 SELECT round(price * (discount / 12) * (1 + discount / 12) ^ 360 / ((1 + discount / 12) ^ 360 - 1), 1) FROM turnover ORDER BY id;
 SELECT 9007199254740993 + ln(1.00000000000000000) = 9007199254740993, round(ln(x::numeric), 16), round(log(x::numeric), 16), round(ln(1.00000000000000000002), 20) FROM turnover ORDER BY id;
+SELECT n * 1180591620717411303424 = 1457440355775644254076928 AS a FROM turnover WHERE id = 2;
+SELECT round(0.1::numeric(12,2) / n, 15), round(0.1::numeric(12,3) / (x * 16777217)::numeric, 15) FROM turnover WHERE id = 2;

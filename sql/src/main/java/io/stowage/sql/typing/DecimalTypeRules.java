@@ -82,6 +82,8 @@ final class DecimalTypeRules {
         isTotal
             || (divisor.detail() == TypeDetail.Simple.TOTAL && TypeDetail.isNarrowOrTotal(dividend))
             || divisor.detail() == TypeDetail.Simple.WIDE_TOTAL
+            // Its spare places do not make it likely to be tiny.
+            || (divisor.detail() instanceof TypeDetail.OpenScale && isWithin(dividend, 19))
             || (dividend.detail() instanceof TypeDetail.OpenScale
                 && a.scale() >= FEWEST_PLACES
                 && b.precision() == MAX);

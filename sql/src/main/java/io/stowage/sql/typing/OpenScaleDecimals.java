@@ -186,7 +186,7 @@ public final class OpenScaleDecimals {
     if (room < places
         && detail.fewestPlaces() < places
         && !detail.isRounded()
-        && open.stream().noneMatch(OpenScaleDecimals::hasUnknownPlaces)) {
+        && (open.size() == 1 || open.stream().noneMatch(OpenScaleDecimals::hasUnknownPlaces))) {
       int each = Math.max(room - DIGITS_FOR_SUMS - detail.fewestPlaces(), 0) / open.size();
       return new BoundExpression.Typed(
           ArithmeticOperatorResolver.numbers(

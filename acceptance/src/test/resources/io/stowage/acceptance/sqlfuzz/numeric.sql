@@ -143,7 +143,7 @@ INSERT INTO stakes VALUES (1, 0.01), (2, 1000000000000000), (3, 5);
 SELECT id FROM (SELECT id, amount / sum(amount) OVER () AS share FROM stakes) q WHERE share > 0.01;
 SELECT round(amount / sum(amount) OVER () * 100, 2), round(amount / sum(amount) OVER (), 12), (amount / sum(amount) OVER ())::numeric(15,12), trunc(coalesce(-amount / sum(amount) OVER (), 0), 4) FROM stakes ORDER BY id;
 SELECT CASE WHEN s * s >= 0.25 THEN 'most' ELSE 'some' END, 0.5 < abs(s * s), round(s * s * 10000, 1) FROM (SELECT id, price / sum(price) OVER () AS s FROM turnover) q ORDER BY id;
-SELECT id FROM stakes GROUP BY id HAVING sum(amount) / 1000000000000000000.5 < 0.0001 ORDER BY id;
+SELECT id FROM stakes GROUP BY id HAVING sum(amount) / (SELECT sum(amount) FROM stakes) < 0.0001 ORDER BY id;
 CREATE TABLE coarse_means AS SELECT avg(a % 7 + 0::numeric(30,0)) AS mean, sqrt(max(b)) AS root FROM wide;
 UPDATE coarse_means SET mean = 10 / 7.0;
 UPDATE coarse_means SET mean = mean * 1.19;

@@ -65,7 +65,8 @@ final class TinyResults {
       return number;
     }
     return switch (call.function()) {
-      case DIVIDE -> new FunctionCall(ScalarFunction.ROUNDED_DIVIDE, call.arguments(), call.type());
+      // A constant divisor frees the places that it needs, and subpartitions are found by its form.
+      case DIVIDE -> call.argument(1) instanceof Literal ? call : new FunctionCall(ScalarFunction.ROUNDED_DIVIDE, call.arguments(), call.type());
       case MULTIPLY -> product(places, factorsBelow(places, call));
       case NEGATE, ABS, CAST, COALESCE, CASE -> mapped(call, it -> below(places, it));
       default -> call;

@@ -39,16 +39,17 @@ final class ColumnTypeComment {
     String comment = column.doc() == null ? "" : column.doc();
     boolean isString = column.type().typeId() == Type.TypeID.STRING;
     OptionalInt length = isString ? number(CHAR, comment) : OptionalInt.empty();
-    var rules = new FieldConstraints(
-        false,
-        length,
-        Value.NULL,
-        length.isPresent() || (isString && comment.equals(ANY_CHAR)),
-        column.type() instanceof Types.DecimalType decimal
-            ? number(NUMERIC, comment).stream()
-                .filter(places -> places <= decimal.scale())
-                .findAny()
-            : OptionalInt.empty());
+    var rules =
+        new FieldConstraints(
+            false,
+            length,
+            Value.NULL,
+            length.isPresent() || (isString && comment.equals(ANY_CHAR)),
+            column.type() instanceof Types.DecimalType decimal
+                ? number(NUMERIC, comment).stream()
+                    .filter(places -> places <= decimal.scale())
+                    .findAny()
+                : OptionalInt.empty());
     return rules.fewestPlaces().isEmpty() || comment.endsWith("places")
         ? rules
         : rules.withRounded(comment.endsWith("rounded"));

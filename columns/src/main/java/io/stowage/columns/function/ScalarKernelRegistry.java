@@ -60,7 +60,9 @@ public final class ScalarKernelRegistry {
               call, RoundingRule.TOWARD_ZERO, x -> x < 0 ? Math.ceil(x) : Math.floor(x));
       case POWER ->
           takesDecimals(call)
-              ? call.type().isFloatingPoint() ? NumericKernels.ofDecimals(call, DecimalPowers::power) : NumericKernels.exactlyOfDecimals(call, DecimalPowers::wholePower)
+              ? call.type().isFloatingPoint()
+                  ? NumericKernels.ofDecimals(call, DecimalPowers::power)
+                  : NumericKernels.exactlyOfDecimals(call, DecimalPowers::wholePower)
               : NumericKernels.reals(CheckedDoubleMath::power);
       case SQRT ->
           takesDecimals(call)
@@ -162,7 +164,8 @@ public final class ScalarKernelRegistry {
       case JSON_NORMALIZE ->
           returningText((in, i) -> Utf8Slice.of(JsonText.normalized(in.string(0, i))));
       case JSON_KEY -> returningText((in, i) -> Utf8Slice.of(JsonText.key(in.string(0, i))));
-      case JSON_SORT_KEY -> returningText((in, i) -> Utf8Slice.of(JsonText.sortKey(in.string(0, i))));
+      case JSON_SORT_KEY ->
+          returningText((in, i) -> Utf8Slice.of(JsonText.sortKey(in.string(0, i))));
       case JSON_FIELD -> findingText((in, i) -> JsonText.field(in.string(0, i), in.string(1, i)));
       case JSON_ELEMENT ->
           findingText((in, i) -> JsonText.element(in.string(0, i), in.longs(1)[i]));

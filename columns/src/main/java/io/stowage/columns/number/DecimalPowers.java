@@ -38,7 +38,8 @@ public final class DecimalPowers {
     BigDecimal power = base.pow(exponent.intValueExact(), AMPLE);
     // Far beyond any DECIMAL, writing out the zeros would take long.
     int digits = power.precision() - power.scale();
-    return power.scaleByPowerOfTen(Math.clamp(digits, -AMPLE.getPrecision(), AMPLE.getPrecision()) - digits);
+    return power.scaleByPowerOfTen(
+        Math.clamp(digits, -AMPLE.getPrecision(), AMPLE.getPrecision()) - digits);
   }
 
   /** Rounded to so many places, which are at least the number's own. */

@@ -220,7 +220,10 @@ public final class JsonText {
         while (parser.nextToken() != JsonToken.END_OBJECT) {
           String key = parser.currentName();
           parser.nextToken();
-          String field = notation.field().apply(notation.string().apply(storable(key)), rewritten(parser, notation));
+          String field =
+              notation
+                  .field()
+                  .apply(notation.string().apply(storable(key)), rewritten(parser, notation));
           fields.put(key, field);
           length += field.length();
           requireRoom(length);
@@ -238,7 +241,8 @@ public final class JsonText {
         yield notation.array().apply(elements);
       }
       case VALUE_STRING -> notation.string().apply(storable(parser.getText()));
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> notation.number().apply(inRange(parser.getDecimalValue()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
+          notation.number().apply(inRange(parser.getDecimalValue()));
       default -> notation.word().apply(parser.currentToken());
     };
   }

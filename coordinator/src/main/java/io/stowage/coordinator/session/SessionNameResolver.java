@@ -82,7 +82,15 @@ final class SessionNameResolver {
     if (!needsPath) {
       return NameResolution.PUBLIC;
     }
-    NameResolution found = catalog.get().resolve(user, scope(transaction), searchPath, names, statement.fills().filter(names::contains));
+    NameResolution found =
+        catalog
+            .get()
+            .resolve(
+                user,
+                scope(transaction),
+                searchPath,
+                names,
+                statement.fills().filter(names::contains));
     Map<String, String> schemas = new HashMap<>(found.schemas());
     schemas
         .entrySet()

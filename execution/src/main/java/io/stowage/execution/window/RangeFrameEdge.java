@@ -42,7 +42,13 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
   private long edge;
 
   RangeFrameEdge(
-      SortKey key, Value distance, long days, SqlTimeZone zone, boolean isEnd, WindowRowBuffer pages, List<Column> columns) {
+      SortKey key,
+      Value distance,
+      long days,
+      SqlTimeZone zone,
+      boolean isEnd,
+      WindowRowBuffer pages,
+      List<Column> columns) {
     this.position = ColumnPositions.position(key.column(), columns);
     this.direction = key.direction();
     this.isEnd = isEnd;
@@ -55,7 +61,8 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
         };
     double real = distance instanceof Value.Real(double value) ? value : 0;
     // With days of uneven length, '1 day -23:30' can lead either way.
-    this.precedes = days == 0 ? units.signum() < 0 || real < 0 : days < 0 && units.longValue() <= days * DAY;
+    this.precedes =
+        days == 0 ? units.signum() < 0 || real < 0 : days < 0 && units.longValue() <= days * DAY;
     this.days = direction.descending() ? -days : days;
     this.zone = zone;
     this.step = direction.descending() ? units.negate() : units;

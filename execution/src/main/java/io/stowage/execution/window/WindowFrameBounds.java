@@ -44,7 +44,8 @@ final class WindowFrameBounds {
             return rowsAway(((Value.Whole) value).value(), isEnd);
           }
           long days = frame.days().map(it -> isEnd ? it.inEnd() : it.inStart()).orElse(0L);
-          SqlTimeZone zone = frame.days().map(it -> SqlTimeZone.named(it.zone())).orElse(SqlTimeZone.UTC);
+          SqlTimeZone zone =
+              frame.days().map(it -> SqlTimeZone.named(it.zone())).orElse(SqlTimeZone.UTC);
           return isZero(value) && days == 0
               ? edgeOf(CurrentWindowPage::peers, isEnd)
               : new RangeFrameEdge(order.getFirst(), value, days, zone, isEnd, pages, columns);

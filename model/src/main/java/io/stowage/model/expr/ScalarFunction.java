@@ -70,8 +70,8 @@ public enum ScalarFunction {
   LOG,
   /**
    * From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. POWER also takes DECIMALs, and then rounds
-   * only its result, which for a whole exponent may be a DECIMAL. SQRT also takes a DECIMAL and the places that it shows, a constant, and then
-   * returns a DECIMAL, as LN does for one.
+   * only its result, which for a whole exponent may be a DECIMAL. SQRT also takes a DECIMAL and the
+   * places that it shows, a constant, and then returns a DECIMAL, as LN does for one.
    */
   POWER,
   SQRT,

@@ -50,7 +50,11 @@ final class AggregateCallPrinter {
     }
     String start = frame.start().map(exprs::of).orElse("");
     String end = frame.end().map(exprs::of).orElse("");
-    String days = frame.days().map(it -> ", days %d..%d in %s".formatted(it.inStart(), it.inEnd(), it.zone())).orElse("");
+    String days =
+        frame
+            .days()
+            .map(it -> ", days %d..%d in %s".formatted(it.inStart(), it.inEnd(), it.zone()))
+            .orElse("");
     return " " + ExpressionPrinter.lowerCase(frame.unit()) + "(" + start + ".." + end + days + ")";
   }
 

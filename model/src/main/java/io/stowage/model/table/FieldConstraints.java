@@ -53,15 +53,24 @@ public record FieldConstraints(
       Value fallback,
       boolean padded,
       OptionalInt fewestPlaces) {
-    this(required, length, fallback, padded, fewestPlaces, Optional.empty(), isUsuallyRounded(fewestPlaces));
+    this(
+        required,
+        length,
+        fallback,
+        padded,
+        fewestPlaces,
+        Optional.empty(),
+        isUsuallyRounded(fewestPlaces));
   }
 
   public FieldConstraints withRequired(boolean other) {
-    return new FieldConstraints(other, length, fallback, padded, fewestPlaces, zonedDefault, rounded);
+    return new FieldConstraints(
+        other, length, fallback, padded, fewestPlaces, zonedDefault, rounded);
   }
 
   public FieldConstraints withFallback(Value other) {
-    return new FieldConstraints(required, length, other, padded, fewestPlaces, Optional.empty(), rounded);
+    return new FieldConstraints(
+        required, length, other, padded, fewestPlaces, Optional.empty(), rounded);
   }
 
   public FieldConstraints withZonedDefault(Optional<ZonedDefault> other) {
@@ -69,7 +78,8 @@ public record FieldConstraints(
   }
 
   public FieldConstraints withRounded(boolean other) {
-    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, zonedDefault, other);
+    return new FieldConstraints(
+        required, length, fallback, padded, fewestPlaces, zonedDefault, other);
   }
 
   /**

@@ -23,7 +23,9 @@ final class DateTimeTextFormat {
   private static final int DATE_END = USUAL.indexOf(' ');
   private static final int SECONDS_END = USUAL.indexOf('.');
 
-  /** Only a TIMESTAMPTZ takes notice of the zone. SAT looks like one, but is the day of the week. */
+  /**
+   * Only a TIMESTAMPTZ takes notice of the zone. SAT looks like one, but is the day of the week.
+   */
   private static final Pattern MOMENT =
       Pattern.compile(
           """
@@ -61,8 +63,15 @@ final class DateTimeTextFormat {
   /** A zone or an offset has no effect, but must be one. */
   private static Moment withoutZone(String type, String text) {
     Moment moment = parse(type, text);
-    moment.parts().filter(parts -> parts.group("sign") != null).ifPresent(parts -> offsetOf(parts, text));
-    moment.parts().map(parts -> parts.group("zone")).filter(zone -> zone.contains("/")).ifPresent(SqlTimeZone::named);
+    moment
+        .parts()
+        .filter(parts -> parts.group("sign") != null)
+        .ifPresent(parts -> offsetOf(parts, text));
+    moment
+        .parts()
+        .map(parts -> parts.group("zone"))
+        .filter(zone -> zone.contains("/"))
+        .ifPresent(SqlTimeZone::named);
     return moment;
   }
 

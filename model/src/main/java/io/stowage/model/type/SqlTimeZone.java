@@ -122,12 +122,13 @@ public record SqlTimeZone(String name, ZoneRules rules) {
 
   /** Whether PostgreSQL knows this abbreviation, which is enough where a zone has no effect. */
   static boolean isAbbreviation(String word) {
-    return abbreviated(word).isPresent() || RARE_ABBREVIATIONS.contains(word.toLowerCase(Locale.ROOT));
+    return abbreviated(word).isPresent()
+        || RARE_ABBREVIATIONS.contains(word.toLowerCase(Locale.ROOT));
   }
 
   /**
-   * The JDK takes EST5EDT for New York. But it has only the summer times of the whole country, which
-   * before 1967 were those of the two wars.
+   * The JDK takes EST5EDT for New York. But it has only the summer times of the whole country,
+   * which before 1967 were those of the two wars.
    */
   private static ZoneRules rulesOf(String region) {
     ZoneRules rules = ZoneId.of(region).getRules();

@@ -132,7 +132,11 @@ final class ExpressionDecoder {
         PlanEnumMappings.FRAME_UNIT.decode(message.getUnitValue()),
         given(message.hasStart(), message.getStart()).map(ExpressionDecoder::literal),
         given(message.hasEnd(), message.getEnd()).map(ExpressionDecoder::literal),
-        given(message.hasDays(), message.getDays()).map(days -> new WindowFrame.CalendarDays(days.getZone(), days.getInStart(), days.getInEnd())));
+        given(message.hasDays(), message.getDays())
+            .map(
+                days ->
+                    new WindowFrame.CalendarDays(
+                        days.getZone(), days.getInStart(), days.getInEnd())));
   }
 
   List<ColumnOrLiteral> keys(PlanProto.Routed message) {

@@ -142,7 +142,15 @@ final class ExpressionEncoder {
             .setUnitValue(PlanEnumMappings.FRAME_UNIT.encode(frame.unit()));
     frame.start().map(ExpressionEncoder::literal).ifPresent(message::setStart);
     frame.end().map(ExpressionEncoder::literal).ifPresent(message::setEnd);
-    frame.days().ifPresent(days -> message.getDaysBuilder().setZone(days.zone()).setInStart(days.inStart()).setInEnd(days.inEnd()));
+    frame
+        .days()
+        .ifPresent(
+            days ->
+                message
+                    .getDaysBuilder()
+                    .setZone(days.zone())
+                    .setInStart(days.inStart())
+                    .setInEnd(days.inEnd()));
     return message.build();
   }
 

@@ -44,7 +44,8 @@ public final class TableMessageCodec {
                     .setType(ValueMessageCodec.encode(written.type())));
     field.rules().length().ifPresent(message::setLength);
     field.rules().fewestPlaces().ifPresent(message::setFewestPlaces);
-    if (field.rules().rounded() != FieldConstraints.isUsuallyRounded(field.rules().fewestPlaces())) {
+    if (field.rules().rounded()
+        != FieldConstraints.isUsuallyRounded(field.rules().fewestPlaces())) {
       message.setRounded(field.rules().rounded());
     }
     field
@@ -74,7 +75,9 @@ public final class TableMessageCodec {
                         ValueMessageCodec.decode(message.getZonedDefault().getValue()),
                         ValueMessageCodec.decode(message.getZonedDefault().getType())))
                 : Optional.empty(),
-            message.hasRounded() ? message.getRounded() : FieldConstraints.isUsuallyRounded(fewestPlaces));
+            message.hasRounded()
+                ? message.getRounded()
+                : FieldConstraints.isUsuallyRounded(fewestPlaces));
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(

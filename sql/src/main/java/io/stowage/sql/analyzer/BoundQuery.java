@@ -42,7 +42,12 @@ record BoundQuery(
         new RelationPlan(
             LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE)),
             positions.stream()
-                .map(i -> BoundExpression.of(columns.get(i)).with(TypeDetail.of(table.fields().get(i), table.statistics().ofField(i))))
+                .map(
+                    i ->
+                        BoundExpression.of(columns.get(i))
+                            .with(
+                                TypeDetail.of(
+                                    table.fields().get(i), table.statistics().ofField(i))))
                 .toList()),
         table.fields().stream().map(Field::name).toList());
   }

@@ -272,8 +272,7 @@ final class SelectBinder {
 
   private Column keyColumn(BoundExpression key) {
     return plan.column(
-        IntervalArithmetic.sortable(
-            key.map(value -> column(value, OutputColumnNames.UNNAMED))));
+        IntervalArithmetic.sortable(key.map(value -> column(value, OutputColumnNames.UNNAMED))));
   }
 
   private Column column(Expr value, String name) {

@@ -65,7 +65,10 @@ public final class UntypedReadings {
     return left;
   }
 
-  /** The statement's own strings that were read as a TIMESTAMPTZ or an array of those, in the order of its text. */
+  /**
+   * The statement's own strings that were read as a TIMESTAMPTZ or an array of those, in the order
+   * of its text.
+   */
   public List<SqlToken> instants() {
     return List.copyOf(instants);
   }

@@ -234,10 +234,16 @@ final class WindowFunctionAnalyzer {
     Optional<Literal> last = distance(end, clause.unit(), trial, binder);
     ToLongFunction<FrameBound> days =
         bound ->
-            bound.offset().filter(_ -> isRange).map(offset -> bound.sign() * trial.unevenDays(binder.bind(offset))).orElse(0L);
+            bound
+                .offset()
+                .filter(_ -> isRange)
+                .map(offset -> bound.sign() * trial.unevenDays(binder.bind(offset)))
+                .orElse(0L);
     var calendar =
         new WindowFrame.CalendarDays(
-            SqlTimeZone.current().unambiguousName(), days.applyAsLong(start), days.applyAsLong(end));
+            SqlTimeZone.current().unambiguousName(),
+            days.applyAsLong(start),
+            days.applyAsLong(end));
     return new WindowFrame(
         clause.unit(),
         first,

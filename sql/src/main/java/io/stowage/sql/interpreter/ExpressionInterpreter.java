@@ -92,7 +92,11 @@ record ExpressionInterpreter(
                   PgType.of(cast.type().orElseThrow(() -> token.unsupported("an INTERVAL here"))));
       case ExpressionSyntax.PgCast(_, ExpressionSyntax.ArrayOfList list, PgType type)
           when type.isArray() && !list.elements().isEmpty() ->
-          arrays().of(compile(list.elements()).stream().map(element -> types().cast(element, type.element())).toList());
+          arrays()
+              .of(
+                  compile(list.elements()).stream()
+                      .map(element -> types().cast(element, type.element()))
+                      .toList());
       case ExpressionSyntax.PgCast cast -> types().cast(compile(cast.operand()), cast.type());
       case ExpressionSyntax.Case choice -> choice(choice);
       case ExpressionSyntax.Between between -> between(between);
@@ -132,7 +136,11 @@ record ExpressionInterpreter(
     return switch (token.kind()) {
       case NUMBER -> InterpretedExpression.of(LiteralTyping.number(token.value()));
       case STRING ->
-          new InterpretedExpression(PgBaseType.UNKNOWN.type(), Suppliers.ofInstance(PgValues.of(token.value())), true, context.session().readings().listenerFor(token).orElse(_ -> {}));
+          new InterpretedExpression(
+              PgBaseType.UNKNOWN.type(),
+              Suppliers.ofInstance(PgValues.of(token.value())),
+              true,
+              context.session().readings().listenerFor(token).orElse(_ -> {}));
       case PARAMETER -> context.parameter(token);
       case WORD ->
           token.is("null")

@@ -39,13 +39,15 @@ final class KernelCall {
               case BPCHAR -> TypeDetail.Padded.ANY_LENGTH;
               case VARCHAR -> TypeDetail.Simple.VARCHAR;
               case CHAR -> TypeDetail.Simple.SINGLE_BYTE;
-              default -> type.equals(PgType.JSONB) ? TypeDetail.Simple.JSONB : TypeDetail.Simple.NONE;
+              default ->
+                  type.equals(PgType.JSONB) ? TypeDetail.Simple.JSONB : TypeDetail.Simple.NONE;
             });
   }
 
   /** {@code binder} builds an expression from stand-ins for the arguments. */
   static InterpretedExpression of(
-      List<InterpretedExpression> arguments, Function<List<BoundExpression>, BoundExpression> binder) {
+      List<InterpretedExpression> arguments,
+      Function<List<BoundExpression>, BoundExpression> binder) {
     List<InterpretedExpression> varying = new ArrayList<>();
     List<Column> inputs = new ArrayList<>();
     List<BoundExpression> bound = new ArrayList<>();
@@ -65,7 +67,8 @@ final class KernelCall {
     }
     BoundExpression result = binder.apply(bound);
     Expr call = PaddedText.shown(result).value();
-    PgType resultType = result.detail() == TypeDetail.Simple.JSONB ? PgType.JSONB : PgType.of(call.type());
+    PgType resultType =
+        result.detail() == TypeDetail.Simple.JSONB ? PgType.JSONB : PgType.of(call.type());
     if (call instanceof Literal literal) {
       return InterpretedExpression.constant(resultType, literal.value());
     }

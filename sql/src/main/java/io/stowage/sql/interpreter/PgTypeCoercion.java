@@ -51,10 +51,7 @@ record PgTypeCoercion(VirtualDatabase database) {
                 && (from.isOid() || !to.isOid())
                 && (!from.is(PgBaseType.BPCHAR) || to.is(PgBaseType.BPCHAR))
             ? value
-            : KernelCall.of(
-                List.of(value),
-                bound ->
-                    CatalogTypeCasts.cast(bound.getFirst(), to));
+            : KernelCall.of(List.of(value), bound -> CatalogTypeCasts.cast(bound.getFirst(), to));
     return new InterpretedExpression(
         to.is(PgBaseType.NUMERIC) ? cast.type() : to, cast.evaluator(), cast.isConstant(), _ -> {});
   }
@@ -171,5 +168,4 @@ record PgTypeCoercion(VirtualDatabase database) {
   private static boolean isText(PgType type) {
     return type.dataType().equals(DataType.TEXT);
   }
-
 }

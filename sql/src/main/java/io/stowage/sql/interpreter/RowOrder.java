@@ -39,8 +39,10 @@ final class RowOrder {
             : known.compare(a, b);
   }
 
-  /** What counts of a value when it is compared: all but the trailing spaces of a CHAR, and the
-   * key of a jsonb. */
+  /**
+   * What counts of a value when it is compared: all but the trailing spaces of a CHAR, and the key
+   * of a jsonb.
+   */
   static Value key(Value value, PgType type) {
     if (type.equals(PgType.JSONB) && value instanceof Value.Text(String json)) {
       return new Value.Text(JsonText.sortKey(json));

@@ -190,8 +190,7 @@ final class ArithmeticOperatorResolver {
     for (int side = 0; side < 2; side++) {
       if (a.get(side) instanceof BoundExpression.Interval interval) {
         // Months take no fraction, but a NUMERIC without a scale may well hold whole numbers.
-        boolean mustBeWhole =
-            interval.hasMonths() && a.get(1 - side).detail().mayBeWhole();
+        boolean mustBeWhole = interval.hasMonths() && a.get(1 - side).detail().mayBeWhole();
         return IntervalArithmetic.scaled(
             interval,
             ScalarFunction.MULTIPLY,

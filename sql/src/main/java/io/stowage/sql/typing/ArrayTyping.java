@@ -62,7 +62,9 @@ public final class ArrayTyping {
   /** Casts each element to that of an array type. */
   public static BoundExpression cast(BoundExpression array, PgType type) {
     return new BoundExpression.ArrayElements(
-        elements(array).stream().map(element -> CatalogTypeCasts.cast(element, type.element())).toList());
+        elements(array).stream()
+            .map(element -> CatalogTypeCasts.cast(element, type.element()))
+            .toList());
   }
 
   private static List<BoundExpression> parse(BoundExpression.Untyped array) {

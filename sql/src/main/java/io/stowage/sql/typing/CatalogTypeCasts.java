@@ -34,15 +34,15 @@ public final class CatalogTypeCasts {
 
   /** A negative INTEGER or text stands for the oid with the same bits. */
   private static BoundExpression oid(BoundExpression term) {
-    BoundExpression number =
-        TypeCoercion.cast(term, PgBaseType.INT8.type().castTarget());
+    BoundExpression number = TypeCoercion.cast(term, PgBaseType.INT8.type().castTarget());
     long least = term.is(Kind.BIGINT) ? 0 : Integer.MIN_VALUE;
     return new BoundExpression.Typed(
         unless(
             isOutside(number, least, OIDS - 1),
             "OID out of range",
             ArithmeticOperatorResolver.numbers(
-                ScalarFunction.BIT_AND, number.value(), Literal.bigint(OIDS - 1))), TypeDetail.Simple.OID);
+                ScalarFunction.BIT_AND, number.value(), Literal.bigint(OIDS - 1))),
+        TypeDetail.Simple.OID);
   }
 
   /** The first character of a text, or the one that an INTEGER is the code of. */

@@ -60,8 +60,7 @@ public final class ComparisonOperatorResolver {
     }
     FunctionArguments arguments =
         new FunctionArguments(
-            operator,
-            List.of(comparedWith(left, right), comparedWith(right, left)));
+            operator, List.of(comparedWith(left, right), comparedWith(right, left)));
     List<Expr> pair = arguments.pair();
     Expr b = exactlyAs(pair.getLast(), pair.getFirst().type());
     Expr a = exactlyAs(pair.getFirst(), b.type());

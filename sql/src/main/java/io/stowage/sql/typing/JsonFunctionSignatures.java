@@ -137,7 +137,10 @@ public final class JsonFunctionSignatures {
       // PostgreSQL keeps the spaces before a scalar, and no others around the value.
       return call(
           ScalarFunction.REGEXP_REPLACE,
-          call(ScalarFunction.RTRIM, call(ScalarFunction.JSON_CHECK, unchecked(json)), Literal.text(" \t\n\r")),
+          call(
+              ScalarFunction.RTRIM,
+              call(ScalarFunction.JSON_CHECK, unchecked(json)),
+              Literal.text(" \t\n\r")),
           Literal.text("^\\s+([[{])"),
           Literal.text("\\1"),
           Literal.text(""));

@@ -139,14 +139,20 @@ final class MathFunctionSignatures {
                     FunctionCall.of(ScalarFunction.POWER, DOUBLE, a.decimal(0), a.decimal(1))));
   }
 
-  /** Such as {@code (1 + rate) ^ 360}, which PostgreSQL rounds to 16 places. That of a whole number, or of a large constant, would overflow. */
+  /**
+   * Such as {@code (1 + rate) ^ 360}, which PostgreSQL rounds to 16 places. That of a whole number,
+   * or of a large constant, would overflow.
+   */
   private static Optional<BoundExpression> highPower(FunctionArguments a) {
     DataType type = DataType.decimal(DataType.MAX_PRECISION, DecimalTypeRules.USUAL_PLACES);
     int places = a.decimal(0).type().scale();
     double base = LiteralTyping.exact(a.number(0)).orElse(BigDecimal.ONE).abs().doubleValue();
     return LiteralTyping.exact(a.number(1))
         .filter(n -> n.stripTrailingZeros().scale() <= 0)
-        .filter(n -> HIGHEST_MOMENT < n.doubleValue() && n.doubleValue() <= DecimalPowers.LARGEST_EXACT_EXPONENT)
+        .filter(
+            n ->
+                HIGHEST_MOMENT < n.doubleValue()
+                    && n.doubleValue() <= DecimalPowers.LARGEST_EXACT_EXPONENT)
         .filter(_ -> 0 < places && places <= type.scale())
         .filter(n -> Math.pow(base, n.doubleValue()) < Math.pow(10, DecimalTypeRules.whole(type)))
         .map(

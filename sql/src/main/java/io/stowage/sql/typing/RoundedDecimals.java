@@ -29,7 +29,8 @@ public final class RoundedDecimals {
         && !factors.equals(call.arguments())
         && 0 <= places
         && places < DataType.FEWEST_ROUNDED_PLACES) {
-      return new FunctionCall(call.function(), factors, DataType.decimal(DataType.MAX_PRECISION, (int) places));
+      return new FunctionCall(
+          call.function(), factors, DataType.decimal(DataType.MAX_PRECISION, (int) places));
     }
     if (places >= call.type().scale()) {
       return number;

@@ -150,8 +150,9 @@ public sealed interface TypeDetail {
     boolean isRounded = details.stream().anyMatch(TypeDetail::isRounded);
     if (details.stream().anyMatch(OpenScale.class::isInstance)) {
       return new OpenScale(
-          numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined), isRounded,
- numbers.stream().mapToInt(TypeDetail::wholeDigits).reduce(0, combined));
+          numbers.stream().mapToInt(TypeDetail::fewestPlaces).reduce(0, combined),
+          isRounded,
+          numbers.stream().mapToInt(TypeDetail::wholeDigits).reduce(0, combined));
     }
     if (isRounded) {
       return Simple.QUOTIENT;

@@ -32,7 +32,8 @@ public final class ExpressionSimplifier {
     }
     List<Expr> arguments = new ArrayList<>(call.arguments());
     arguments.replaceAll(ExpressionSimplifier::value);
-    return simplify(TinyResults.toleratedIn(new FunctionCall(call.function(), arguments, call.type())));
+    return simplify(
+        TinyResults.toleratedIn(new FunctionCall(call.function(), arguments, call.type())));
   }
 
   /** A condition that is true for the same rows. It need not tell FALSE from NULL. */

@@ -66,7 +66,10 @@ final class TinyResults {
     }
     return switch (call.function()) {
       // A constant divisor frees the places that it needs, and subpartitions are found by its form.
-      case DIVIDE -> call.argument(1) instanceof Literal ? call : new FunctionCall(ScalarFunction.ROUNDED_DIVIDE, call.arguments(), call.type());
+      case DIVIDE ->
+          call.argument(1) instanceof Literal
+              ? call
+              : new FunctionCall(ScalarFunction.ROUNDED_DIVIDE, call.arguments(), call.type());
       case MULTIPLY -> product(places, factorsBelow(places, call));
       case NEGATE, ABS, CAST, COALESCE, CASE -> mapped(call, it -> below(places, it));
       default -> call;
@@ -90,7 +93,8 @@ final class TinyResults {
     int scale = call.type().scale();
     int reach =
         scale >= DecimalArithmetic.FINE_PLACES ? scale - DecimalArithmetic.LEADING_DIGITS : scale;
-    return places < reach && scale < call.argument(0).type().scale() + call.argument(1).type().scale()
+    return places < reach
+            && scale < call.argument(0).type().scale() + call.argument(1).type().scale()
         ? new FunctionCall(ScalarFunction.ROUNDED_MULTIPLY, call.arguments(), call.type())
         : call;
   }

@@ -71,11 +71,15 @@ record IcebergTableCreator(
   }
 
   private static PartitionSpec specOf(LogicalWrite write, Schema schema) {
-    return write.partitioning().orElse(null) instanceof TablePartitioning.Partitioned buckets
-        ? PartitionSpec.builderFor(schema)
-            .bucket(nameOf(write, buckets.keys().getFirst()), buckets.partitions())
-            .build()
-        : PartitionSpec.unpartitioned();
+    if (!(write.partitioning().orElse(null) instanceof TablePartitioning.Partitioned buckets)) {
+      return PartitionSpec.unpartitioned();
+    }
+    String key = nameOf(write, buckets.keys().getFirst());
+    String unusedName = key + "_bucket";
+    while (schema.findField(unusedName) != null) {
+      unusedName += "_";
+    }
+    return PartitionSpec.builderFor(schema).bucket(key, buckets.partitions(), unusedName).build();
   }
 
   private static SortOrder orderOf(LogicalWrite write, Schema schema) {

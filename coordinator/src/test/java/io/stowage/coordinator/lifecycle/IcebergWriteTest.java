@@ -80,6 +80,13 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void aColumnMayHaveTheUsualNameOfTheBuckets() {
+    client.run(
+        "CREATE TABLE lake.db.t PARTITIONED BY BUCKET (k) PARTITIONS 2 AS SELECT 1 AS k, 2 AS k_bucket");
+    assertThat(client.run("SELECT * FROM lake.db.t")).isEqualTo("1|2");
+  }
+
+  @Test
   void concurrentAppendsAllArrive() throws IOException {
     client.run(CREATE);
     Stream.generate(() -> cluster.connect().start(APPEND))

@@ -1,0 +1,11 @@
+# An Iceberg table could not be bucketed by `k` if it had a column `k_bucket`
+
+**Scripts.** None; [the hunt](external-hunt.md) found it.
+
+**How it showed.** CREATE TABLE failed with 58030, as if the catalog could not be reached.
+
+**Cause.** That is the library's default name for the partition field, which must not be a column's.
+
+**Fix.** Underscores are added until the name is free.
+
+**Test.** `IcebergWriteTest.aColumnMayHaveTheUsualNameOfTheBuckets`

@@ -25,12 +25,15 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMappingParser;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Some top-level columns of an Iceberg table, whose positions are those of our table's fields. */
 final class IcebergColumns {
   private static final Pattern BUCKET = Pattern.compile("bucket\\[(\\d+)]");
+  private static final Pattern TRUNCATE = Pattern.compile("truncate\\[(\\d+)]");
 
   private final List<Types.NestedField> columns;
   private final Map<Integer, Integer> positionsById = new HashMap<>();
@@ -105,6 +108,20 @@ final class IcebergColumns {
     return bucket.matches()
         ? OptionalInt.of(Integer.parseInt(bucket.group(1)))
         : OptionalInt.empty();
+  }
+
+  /**
+   * Whether the library's arithmetic wraps around for a value or its neighbour, so that it gets a
+   * partition at the other end of the range. The least integer, truncated to tens, is positive.
+   */
+  static boolean overflows(PartitionField field, Type source, Value value) {
+    String transform = field.transform().toString();
+    Matcher truncate = TRUNCATE.matcher(transform);
+    long least = source.typeId() == Type.TypeID.INTEGER ? Integer.MIN_VALUE : Long.MIN_VALUE;
+    return value instanceof Value.Whole(long whole)
+        && (truncate.matches()
+            ? whole <= least + Integer.parseInt(truncate.group(1))
+            : transform.equals("hour") && TimeUnit.MICROSECONDS.toHours(whole) >= Integer.MAX_VALUE);
   }
 
   /** The steps of a sort order that are not partition fields, and so not constant in each file. */

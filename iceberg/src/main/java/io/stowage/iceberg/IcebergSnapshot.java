@@ -23,9 +23,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Expression;
@@ -44,7 +44,7 @@ public final class IcebergSnapshot {
   private final LongSupplier nanos;
   private final IcebergColumns columns;
   private final DataFileConverter converter;
-  private final Set<Integer> bucketKeys;
+  private final List<PartitionField> partitionFields;
   private final Map<String, List<PlannedDataFile>> filesByFilter = new HashMap<>();
   private final SortedMap<String, PlannedDataFile> selected = new TreeMap<>();
 
@@ -61,12 +61,8 @@ public final class IcebergSnapshot {
                 .filter(column -> !excluded.contains(column.name()))
                 .toList());
     this.converter = new DataFileConverter(name, table, columns);
-    this.bucketKeys =
-        table.specs().values().stream()
-            .flatMap(spec -> spec.fields().stream())
-            .filter(field -> IcebergColumns.bucketsOf(field).isPresent())
-            .map(field -> field.sourceId())
-            .collect(Collectors.toSet());
+    this.partitionFields =
+        table.specs().values().stream().flatMap(spec -> spec.fields().stream()).toList();
   }
 
   /** Asks the catalog for a table, and pins one of its snapshots. */
@@ -137,7 +133,7 @@ public final class IcebergSnapshot {
   }
 
   private Expression filterOf(Scan scan) {
-    return new PruningFilterTranslator(scan, columns.all(), bucketKeys).translate();
+    return new PruningFilterTranslator(scan, columns.all(), partitionFields).translate();
   }
 
   /** Manifests are read in parallel, so the files are sorted to make tasks repeatable. */

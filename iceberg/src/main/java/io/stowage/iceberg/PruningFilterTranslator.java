@@ -1,6 +1,7 @@
 package io.stowage.iceberg;
 
 import static io.stowage.iceberg.ManifestPlanningTable.nameOf;
+import static io.stowage.iceberg.IcebergColumns.overflows;
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 
@@ -13,7 +14,8 @@ import io.stowage.model.type.Value;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
@@ -29,9 +31,9 @@ import org.apache.iceberg.types.Types;
  * id >= 7 AND id <= 7}, which it compares with each file's bounds only.
  *
  * @param fields the Iceberg field of each of the table's columns
- * @param bucketKeys the ids of the fields that any of the table's partition specs buckets
+ * @param partitionFields those of all the table's partition specs
  */
-record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<Integer> bucketKeys) {
+record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, List<PartitionField> partitionFields) {
   /** Iceberg evaluates expressions by recursion, so longer lists are reduced to their range. */
   private static final int MOST_TERMS = 200;
 
@@ -71,7 +73,7 @@ record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<In
 
   private Expression nullTest(Operation test, Expr operand) {
     return fieldOf(operand)
-        .filter(field -> !bucketKeys.contains(field.fieldId()))
+        .filter(field -> partitionsBy(field).allMatch(it -> IcebergColumns.bucketsOf(it).isEmpty()))
         .<Expression>map(field -> Expressions.predicate(test, nameOf(field.fieldId())))
         .orElse(alwaysTrue());
   }
@@ -111,8 +113,13 @@ record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, Set<In
     Type compared = type.isInteger() ? Types.LongType.get() : field.get().type();
     Object bound = IcebergTypes.toIceberg(compared, value);
     return bound == null
+            || partitionsBy(field.get()).anyMatch(it -> overflows(it, field.get().type(), value))
         ? alwaysTrue()
         : Expressions.predicate(operation, nameOf(field.get().fieldId()), bound);
+  }
+
+  private Stream<PartitionField> partitionsBy(Types.NestedField field) {
+    return partitionFields.stream().filter(it -> it.sourceId() == field.fieldId());
   }
 
   /** A file's bounds leave NaN out, which is greater than all other DOUBLEs here. */

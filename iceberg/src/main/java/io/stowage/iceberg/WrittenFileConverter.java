@@ -1,5 +1,6 @@
 package io.stowage.iceberg;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.Value;
@@ -42,7 +43,13 @@ final class WrittenFileConverter {
     for (int i = 0; i < fields.size(); i++) {
       PartitionField field = fields.get(i);
       Type source = spec.schema().findType(field.sourceId());
-      Object sample = IcebergTypes.toIceberg(source, file.partitionSamples().get(i));
+      Value value = file.partitionSamples().get(i);
+      // A truncated number that is out of range has already failed the query.
+      if (source.typeId() == Type.TypeID.TIMESTAMP && IcebergColumns.overflows(field, source, value)) {
+        throw target.name().error(
+            SqlState.DATETIME_FIELD_OVERFLOW, "is partitioned by hours, which end in the year 246953");
+      }
+      Object sample = IcebergTypes.toIceberg(source, value);
       partition.set(
           spec.fields().indexOf(field),
           sample == null ? null : apply(field.transform(), source, sample));

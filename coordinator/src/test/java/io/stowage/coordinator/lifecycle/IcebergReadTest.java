@@ -14,6 +14,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,27 @@ class IcebergReadTest extends IcebergClusterTestBase {
     assertThat(client.run(query)).isEqualTo("3");
     lake.table("db.t").updateSchema().renameColumn("euros", "price").commit();
     assertThat(client.run(query)).isEqualTo("3");
+  }
+
+  @Test
+  void aBoundAtTheEndOfItsRangeSkipsNoPartition() {
+    client.run(
+        "CREATE TABLE lake.db.t AS SELECT 0 AS i, 0::bigint AS l, now()::timestamp AS at WHERE false");
+    lake.table("db.t")
+        .updateSpec()
+        .addField(Expressions.truncate("i", 10))
+        .addField(Expressions.truncate("l", 10))
+        .addField(Expressions.hour("at"))
+        .commit();
+    client.run("INSERT INTO lake.db.t VALUES (1, 1, '2020-01-01')");
+    for (String condition :
+        List.of(
+            "i >= -2147483648", "i > -2147483645", "l > -9223372036854775807", "at < '294000-01-01'")) {
+      assertThat(client.run("SELECT i FROM lake.db.t WHERE " + condition))
+          .as(condition)
+          .isEqualTo("1");
+    }
+    assertThat(client.error("INSERT INTO lake.db.t (at) VALUES ('290000-01-01')")).startsWith("22008");
   }
 
   @Test

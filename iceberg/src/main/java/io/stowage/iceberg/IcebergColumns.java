@@ -79,6 +79,7 @@ final class IcebergColumns {
         OptionalInt.of(column.fieldId()),
         false,
         false,
+        OptionalInt.empty(),
         new ExternalColumn.IcebergDetails(
             namesOf(column),
             type.isPresent() ? IcebergTypes.toSql(column.type(), whereMissing) : Value.NULL,

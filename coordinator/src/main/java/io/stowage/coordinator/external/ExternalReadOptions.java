@@ -30,7 +30,7 @@ import java.util.Set;
 record ExternalReadOptions(
     ExternalFileFormat format,
     List<String> columns,
-    Map<String, DataType> types,
+    Map<String, ParsedTypeName> types,
     Set<String> unrounded,
     Set<String> excluded,
     boolean hivePartitioning) {
@@ -54,7 +54,7 @@ record ExternalReadOptions(
     return new ExternalReadOptions(
         isCsv ? csv(call) : ExternalFileFormat.PARQUET,
         columns,
-        Maps.transformValues(types, ParsedTypeName::type),
+        types,
         unrounded,
         excludedBy(call),
         truth(call, "hive_partitioning"));

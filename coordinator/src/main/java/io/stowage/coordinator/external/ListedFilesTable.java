@@ -20,6 +20,8 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.storage.external.HivePartitionColumns;
+import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.statement.ColumnDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -150,16 +152,30 @@ final class ListedFilesTable implements ExternalTable {
   }
 
   private void addColumn(String name, String stored) {
-    Optional<DataType> declared = Optional.ofNullable(options.types().get(name));
+    Optional<ParsedTypeName> declared = Optional.ofNullable(options.types().get(name));
     Optional<DataType> inFiles = inferred(stored).flatMap(InferredColumn::type);
     Optional<DataType> inFolders =
         folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
-    DataType type = declared.or(() -> inFiles).or(() -> inFolders).orElse(DataType.TEXT);
+    DataType type = declared.map(ParsedTypeName::type).or(() -> inFiles).or(() -> inFolders).orElse(DataType.TEXT);
     boolean guessed = declared.isEmpty() && inFiles.isPresent() && !schema.sawAllRows();
-    fields.add(new Field(name, type));
+    // A VARCHAR(n) is read as TEXT, which changes no value.
+    Field field =
+        declared
+            .filter(it -> it.padded() || it.bare())
+            .map(it -> new ColumnDefinition(name, it, false, Optional.empty()).field())
+            .orElseGet(() -> new Field(name, type));
+    fields.add(field);
     columns.add(
         new ExternalColumn(
-            stored, type, OptionalInt.empty(), guessed, options.unrounded().contains(name)));
+            stored,
+            type,
+            OptionalInt.empty(),
+            guessed,
+            options.unrounded().contains(name),
+            field.rules().padded()
+                ? OptionalInt.of(field.rules().length().orElse(Integer.MAX_VALUE))
+                : OptionalInt.empty(),
+            ExternalColumn.IcebergDetails.NONE));
   }
 
   private Optional<InferredColumn> inferred(String stored) {
@@ -186,14 +202,7 @@ final class ListedFilesTable implements ExternalTable {
       Optional<String> text = texts.get(column.name());
       try {
         if (text != null) {
-          constants.put(
-              c,
-              text.map(
-                      it ->
-                          column.unrounded()
-                              ? ValueTextFormat.parseExactly(column.type(), it)
-                              : ValueTextFormat.parse(column.type(), it))
-                  .orElse(Value.NULL));
+          constants.put(c, text.map(it -> parse(column, it)).orElse(Value.NULL));
         }
       } catch (StowageException e) {
         throw new StowageException(
@@ -201,6 +210,15 @@ final class ListedFilesTable implements ExternalTable {
       }
     }
     return constants;
+  }
+
+  private static Value parse(ExternalColumn column, String text) {
+    if (column.charLength().isPresent()) {
+      return new Value.Text(column.asChar(text));
+    }
+    return column.unrounded()
+        ? ValueTextFormat.parseExactly(column.type(), text)
+        : ValueTextFormat.parse(column.type(), text);
   }
 
   private TableStatistics estimate(long rows) {

@@ -41,6 +41,18 @@ class ReadCsvTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aDeclaredCharOrNumericIsWhatItIsInATable() throws IOException {
+    write("c/p=x  /a.csv", "c,n\na  ,1.5\na,100\n");
+    String file = "read_csv('@/c', types => 'c CHAR(3), p CHAR(3), n NUMERIC')";
+    assertThat(run("SELECT n::text, octet_length(c) FROM " + file + " WHERE c = 'a' AND p = 'x'"))
+        .isEqualTo("1.5|3\n100|3");
+    write("long.csv", "c\nabcd\n");
+    assertThat(error("SELECT * FROM read_csv('@/long.csv', types => 'c CHAR(3)')"))
+        .startsWith("22001")
+        .contains("long.csv");
+  }
+
+  @Test
   void takesADialectAndNamesForFilesWithoutAHeader() throws IOException {
     write("a.tsv", "1\t'x\ty'\tNA\n2\tz\t5\n");
     String file =

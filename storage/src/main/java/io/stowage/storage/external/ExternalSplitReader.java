@@ -4,6 +4,7 @@ import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -134,13 +135,22 @@ public final class ExternalSplitReader implements AutoCloseable {
   private Vector converted(int c, DataType storedType, Batch stored) {
     ExternalColumn column = columns.get(c);
     try {
-      Vector values =
+      Vector typed =
           storedType.equals(column.type()) ? stored.column(0) : cast(c, storedType, stored);
+      Vector values = column.charLength().isPresent() ? asChars(column, (TextVector) typed) : typed;
       constants.get(c).ifPresent(constant -> requireOnly(constant, values, column.type()));
       return values;
     } catch (StowageException e) {
       throw ParquetFileColumns.inColumn(object.object().url(), column.name(), e);
     }
+  }
+
+  private static Vector asChars(ExternalColumn column, TextVector texts) {
+    VectorBuilder chars = VectorBuilder.of(DataType.TEXT, texts.size());
+    for (int row = 0; row < texts.size(); row++) {
+      chars.append(texts.isNull(row) ? Value.NULL : new Value.Text(column.asChar(texts.string(row))));
+    }
+    return chars.build();
   }
 
   private Vector cast(int c, DataType from, Batch stored) {

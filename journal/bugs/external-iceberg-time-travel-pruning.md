@@ -6,7 +6,7 @@
 
 **Cause.** Iceberg's library binds the names of a filter to the newest schema when the chosen snapshot is also the current one.
 
-**Fix.** `PruningFilterTranslator` prunes only by a name that means the same field in both schemas.
+**Fix.** `PruningFilterTranslator` pruned only by a name that means the same field in both schemas, and [now goes by field ids](external-iceberg-old-snapshot-refused.md).
 
 **Test.** `IcebergReadTest.filesOfAnOlderSchemaAreNotSkippedByANamesake`
 

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.NullOrder;
@@ -25,7 +26,6 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMappingParser;
-import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +122,8 @@ final class IcebergColumns {
     return value instanceof Value.Whole(long whole)
         && (truncate.matches()
             ? whole <= least + Integer.parseInt(truncate.group(1))
-            : transform.equals("hour") && TimeUnit.MICROSECONDS.toHours(whole) >= Integer.MAX_VALUE);
+            : transform.equals("hour")
+                && TimeUnit.MICROSECONDS.toHours(whole) >= Integer.MAX_VALUE);
   }
 
   /** The steps of a sort order that are not partition fields, and so not constant in each file. */

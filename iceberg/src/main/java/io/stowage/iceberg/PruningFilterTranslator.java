@@ -1,7 +1,7 @@
 package io.stowage.iceberg;
 
-import static io.stowage.iceberg.ManifestPlanningTable.nameOf;
 import static io.stowage.iceberg.IcebergColumns.overflows;
+import static io.stowage.iceberg.ManifestPlanningTable.nameOf;
 import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
 import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 
@@ -33,7 +33,8 @@ import org.apache.iceberg.types.Types;
  * @param fields the Iceberg field of each of the table's columns
  * @param partitionFields those of all the table's partition specs
  */
-record PruningFilterTranslator(Scan scan, List<Types.NestedField> fields, List<PartitionField> partitionFields) {
+record PruningFilterTranslator(
+    Scan scan, List<Types.NestedField> fields, List<PartitionField> partitionFields) {
   /** Iceberg evaluates expressions by recursion, so longer lists are reduced to their range. */
   private static final int MOST_TERMS = 200;
 

@@ -45,9 +45,13 @@ final class WrittenFileConverter {
       Type source = spec.schema().findType(field.sourceId());
       Value value = file.partitionSamples().get(i);
       // A truncated number that is out of range has already failed the query.
-      if (source.typeId() == Type.TypeID.TIMESTAMP && IcebergColumns.overflows(field, source, value)) {
-        throw target.name().error(
-            SqlState.DATETIME_FIELD_OVERFLOW, "is partitioned by hours, which end in the year 246953");
+      if (source.typeId() == Type.TypeID.TIMESTAMP
+          && IcebergColumns.overflows(field, source, value)) {
+        throw target
+            .name()
+            .error(
+                SqlState.DATETIME_FIELD_OVERFLOW,
+                "is partitioned by hours, which end in the year 246953");
       }
       Object sample = IcebergTypes.toIceberg(source, value);
       partition.set(

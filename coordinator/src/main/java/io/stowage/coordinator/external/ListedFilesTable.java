@@ -19,9 +19,9 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import io.stowage.storage.external.HivePartitionColumns;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.statement.ColumnDefinition;
+import io.stowage.storage.external.HivePartitionColumns;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -156,7 +156,12 @@ final class ListedFilesTable implements ExternalTable {
     Optional<DataType> inFiles = inferred(stored).flatMap(InferredColumn::type);
     Optional<DataType> inFolders =
         folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
-    DataType type = declared.map(ParsedTypeName::type).or(() -> inFiles).or(() -> inFolders).orElse(DataType.TEXT);
+    DataType type =
+        declared
+            .map(ParsedTypeName::type)
+            .or(() -> inFiles)
+            .or(() -> inFolders)
+            .orElse(DataType.TEXT);
     boolean guessed = declared.isEmpty() && inFiles.isPresent() && !schema.sawAllRows();
     // A VARCHAR(n) is read as TEXT, which changes no value.
     Field field =

@@ -12,9 +12,9 @@ import java.util.List;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,12 +67,16 @@ class IcebergReadTest extends IcebergClusterTestBase {
     client.run("INSERT INTO lake.db.t VALUES (1, 1, '2020-01-01')");
     for (String condition :
         List.of(
-            "i >= -2147483648", "i > -2147483645", "l > -9223372036854775807", "at < '294000-01-01'")) {
+            "i >= -2147483648",
+            "i > -2147483645",
+            "l > -9223372036854775807",
+            "at < '294000-01-01'")) {
       assertThat(client.run("SELECT i FROM lake.db.t WHERE " + condition))
           .as(condition)
           .isEqualTo("1");
     }
-    assertThat(client.error("INSERT INTO lake.db.t (at) VALUES ('290000-01-01')")).startsWith("22008");
+    assertThat(client.error("INSERT INTO lake.db.t (at) VALUES ('290000-01-01')"))
+        .startsWith("22008");
   }
 
   @Test

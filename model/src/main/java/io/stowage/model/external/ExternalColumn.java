@@ -68,7 +68,8 @@ public record ExternalColumn(
     int most = charLength.orElseThrow();
     if (text.codePointCount(0, end) > most) {
       throw new StowageException(
-          SqlState.STRING_DATA_RIGHT_TRUNCATION, "a value is too long for CHAR(%d)".formatted(most));
+          SqlState.STRING_DATA_RIGHT_TRUNCATION,
+          "a value is too long for CHAR(%d)".formatted(most));
     }
     return text.substring(0, end);
   }

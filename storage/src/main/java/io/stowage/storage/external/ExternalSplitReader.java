@@ -148,7 +148,8 @@ public final class ExternalSplitReader implements AutoCloseable {
   private static Vector asChars(ExternalColumn column, TextVector texts) {
     VectorBuilder chars = VectorBuilder.of(DataType.TEXT, texts.size());
     for (int row = 0; row < texts.size(); row++) {
-      chars.append(texts.isNull(row) ? Value.NULL : new Value.Text(column.asChar(texts.string(row))));
+      chars.append(
+          texts.isNull(row) ? Value.NULL : new Value.Text(column.asChar(texts.string(row))));
     }
     return chars.build();
   }

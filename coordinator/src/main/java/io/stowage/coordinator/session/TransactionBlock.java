@@ -128,6 +128,10 @@ final class TransactionBlock {
   }
 
   void begin(String modes) {
+    if (state != State.OPEN && settings.hasKey() && !keysCoverContext()) {
+      // A repeat may reach a coordinator of the release before, for which this key names a COMMIT.
+      writes.neverCountAsOneWrite();
+    }
     settings.beginTransaction();
     settings.set(SqlStatement.SetSetting.TRANSACTION, modes, true);
     state = State.OPEN;

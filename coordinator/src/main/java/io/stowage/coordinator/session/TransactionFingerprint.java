@@ -31,9 +31,14 @@ final class TransactionFingerprint {
   private final Set<KeyContext> contexts = new HashSet<>();
   private Optional<SubmissionFingerprint> onlyWrite = Optional.empty();
   private boolean isEmpty = true;
+  private boolean mayCountAsOneWrite = true;
 
   boolean isEmpty() {
     return isEmpty;
+  }
+
+  void neverCountAsOneWrite() {
+    mayCountAsOneWrite = false;
   }
 
   /** A write counts even if it fails, since a repeat does not find out whether it would. */
@@ -44,7 +49,7 @@ final class TransactionFingerprint {
     write.context().ifPresent(contexts::add);
     // A write to a temporary table is tied to its session only if it is sent by itself.
     boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
-    onlyWrite = Optional.of(own).filter(_ -> isEmpty && !isTemporary);
+    onlyWrite = Optional.of(own).filter(_ -> isEmpty && mayCountAsOneWrite && !isTemporary);
     isEmpty = false;
   }
 

@@ -128,6 +128,10 @@ final class TransactionWrites {
     return !fingerprint.isEmpty();
   }
 
+  void neverCountAsOneWrite() {
+    fingerprint.neverCountAsOneWrite();
+  }
+
   /** Until its first write, a transaction can be given another key. */
   void adopt(String other) {
     if (isNamed(other)) {

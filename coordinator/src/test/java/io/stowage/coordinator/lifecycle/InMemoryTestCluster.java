@@ -41,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -133,7 +134,13 @@ public final class InMemoryTestCluster implements AutoCloseable {
    * two jobs create the users ann and bob, of whom bob is a superuser.
    */
   public InMemoryTestCluster(Path folder, int workers) {
+    this(folder, workers, _ -> {});
+  }
+
+  /** {@code prepare} is given the catalog before any node has registered. */
+  InMemoryTestCluster(Path folder, int workers, Consumer<Catalog> prepare) {
     this.folder = folder;
+    prepare.accept(catalog);
     engine = new InProcessEngine(folder, workers, CORES, MEMORY);
     for (WorkerId id : engine.workers()) {
       RegisteredWorker joining =

@@ -58,6 +58,11 @@ public final class IdempotencyKeyStore {
     return log.size();
   }
 
+  /** What the keys take in memory, but for the latest few. */
+  public long bytes() {
+    return log.bytes();
+  }
+
   public int countOf(long userSince) {
     return byUser.count(Long.hashCode(userSince));
   }

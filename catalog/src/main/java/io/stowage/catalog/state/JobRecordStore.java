@@ -85,6 +85,10 @@ final class JobRecordStore {
     return keys.size() + unfinishedByKey.size();
   }
 
+  long keyBytes() {
+    return keys.bytes();
+  }
+
   int keysOf(long userSince) {
     return keys.countOf(userSince) + unfinishedKeysByUser.count(userSince);
   }

@@ -3,6 +3,7 @@ package io.stowage.catalog.state;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -35,8 +36,11 @@ record UserQuotaChecker(
   private static final int FEW_KEYS = 2_000;
   private static final int MAX_KEYS = 1_500_000;
 
+  /** More than a key takes unless it keeps names or types, which can make it twenty times that. */
+  private static final int PLAIN_KEY_BYTES = 80;
+
   /** Returns the reason to refuse a keyed job that has just been added, if there is one. */
-  Optional<JobFailure> refusalOfKey(CatalogUser user) {
+  Optional<JobFailure> refusalOfKey(CatalogUser user, SubmissionFingerprint kept) {
     int own = jobStore.keysOf(user.since());
     long limit = user.limit(UserLimit.MAX_JOB_KEYS);
     if (own > limit) {
@@ -44,7 +48,10 @@ record UserQuotaChecker(
           "user \"%s\" has used %,d job keys in 24 hours; wait, or send the job without a key; %s"
               .formatted(user.name(), limit, UserLimit.MAX_JOB_KEYS.advice(user.name())));
     }
-    if (jobStore.keys() > (own <= FEW_KEYS ? MAX_KEYS : CROWDED_KEYS)) {
+    // Plain keys are only counted, so that one user's large ones cannot lock them out.
+    boolean isPlain = kept.names().isEmpty() && kept.parameterTypes().isEmpty();
+    long taken = Math.max(jobStore.keys(), isPlain ? 0 : jobStore.keyBytes() / PLAIN_KEY_BYTES);
+    if (taken > (own <= FEW_KEYS ? MAX_KEYS : CROWDED_KEYS)) {
       return refusal(
           "the catalog is full, with %,d job keys; wait, or send the job without a key"
               .formatted(jobStore.keys() - 1));

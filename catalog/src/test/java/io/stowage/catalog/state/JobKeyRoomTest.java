@@ -10,13 +10,13 @@ import io.stowage.catalog.job.NameMeaning;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
+import java.time.InstantSource;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import java.time.InstantSource;
-import java.util.Base64;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 class JobKeyRoomTest {
   /** Far more than a coordinator sends, so that few keys stand for many. */
@@ -34,7 +34,9 @@ class JobKeyRoomTest {
     }
     assertThat((long) taken * NAME_BYTES).isBetween(70_000_000L, 100_000_000L);
 
-    var plain = new JobCatalogCommand.Submit(driver.submission("DDL", Optional.of("plain")), Optional.empty());
+    var plain =
+        new JobCatalogCommand.Submit(
+            driver.submission("DDL", Optional.of("plain")), Optional.empty());
     assertThat(((SubmitReply.Recorded) driver.catalog.call(plain)).job().ended()).isFalse();
   }
 
@@ -48,7 +50,8 @@ class JobKeyRoomTest {
             key,
             driver.coordinator,
             Optional.of(key),
-            new SubmissionFingerprint("DDL", Optional.empty(), Optional.of(""), List.of(meaning), Map.of()),
+            new SubmissionFingerprint(
+                "DDL", Optional.empty(), Optional.of(""), List.of(meaning), Map.of()),
             "admin",
             0,
             "DDL",

@@ -33,6 +33,9 @@ final class TransactionFingerprint {
   private boolean isEmpty = true;
   private boolean mayCountAsOneWrite = true;
 
+  /** Whether a write came before the upgrade was finalized, so that its context is unknown. */
+  private boolean lacksContext;
+
   boolean isEmpty() {
     return isEmpty;
   }
@@ -47,6 +50,7 @@ final class TransactionFingerprint {
     statements.putUnencodedChars(own.statement() + own.data().orElse(""));
     context.putUnencodedChars(own.context().orElse("") + ";");
     write.context().ifPresent(contexts::add);
+    lacksContext |= write.context().isEmpty();
     // A write to a temporary table is tied to its session only if it is sent by itself.
     boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
     onlyWrite = Optional.of(own).filter(_ -> isEmpty && mayCountAsOneWrite && !isTemporary);
@@ -96,7 +100,7 @@ final class TransactionFingerprint {
         List.of(new ParameterValue.Untyped(Optional.of(statements.hash().toString())));
     Optional<KeyContext> whole =
         Optional.of(JobSubmissionCodec.digestOf(context.hash().toString()))
-            .filter(_ -> withContext)
+            .filter(_ -> withContext && !lacksContext)
             .map(all -> KeyContext.of(all, contexts));
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->

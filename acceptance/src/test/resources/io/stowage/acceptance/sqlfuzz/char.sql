@@ -36,6 +36,9 @@ SELECT k FROM (SELECT c AS k FROM mixed) l JOIN (SELECT b AS k FROM mixed) r USI
 SELECT k, count(*) FROM (SELECT c AS k FROM mixed) l JOIN (SELECT w AS k FROM mixed) r USING (k) GROUP BY k ORDER BY 1;
 PREPARE of_char(char(4)) AS SELECT $1 AS a, length($1) AS b, $1 || '|' AS c, v = $1 AS d, c::text = $1 AS e FROM mixed ORDER BY id;
 EXECUTE of_char('ab ');
+CREATE TABLE extremes AS SELECT c, max(c) OVER () AS m, CASE WHEN id = 1 THEN c END AS k FROM mixed;
+INSERT INTO extremes VALUES ('x', 'much longer', 'y');
+SELECT *, m = 'cd' AS same, c::bytea AS bytes FROM extremes ORDER BY c;
 SELECT coalesce(c, 'none '), coalesce(c, 'none') LIKE 'ab', coalesce(c, w), coalesce(c, v), coalesce(v, c), coalesce(c, t), b FROM mixed ORDER BY id;
 SELECT CASE WHEN id = 1 THEN c ELSE v END AS a, CASE WHEN id = 2 THEN v ELSE c END AS b, CASE WHEN id = 1 THEN w WHEN id = 2 THEN 'q ' ELSE c END AS d FROM mixed ORDER BY id;
 SELECT c = v, c = t, b = c, b = v, b = t, b = 'ab', c = t::varchar, c = coalesce(v, 'x'), v = 'ab' FROM mixed ORDER BY id;

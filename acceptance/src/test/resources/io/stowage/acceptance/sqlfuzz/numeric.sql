@@ -161,3 +161,6 @@ SELECT round(price * (discount / 12) * (1 + discount / 12) ^ 360 / ((1 + discoun
 SELECT 9007199254740993 + ln(1.00000000000000000) = 9007199254740993, round(ln(x::numeric), 16), round(log(x::numeric), 16), round(ln(1.00000000000000000002), 20) FROM turnover ORDER BY id;
 SELECT n * 1180591620717411303424 = 1457440355775644254076928 AS a FROM turnover WHERE id = 2;
 SELECT round(0.1::numeric(12,2) / n, 15), round(0.1::numeric(12,3) / (x * 16777217)::numeric, 15) FROM turnover WHERE id = 2;
+SELECT round(coalesce(stddev_pop(i), 0))::int AS a, greatest(variance(i), 0)::int AS b, (ceil(variance(i)) / 2)::int AS c FROM generate_series(1, 2) i;
+SELECT x::int AS x FROM (SELECT variance(i) AS x FROM generate_series(1, 2) i UNION ALL SELECT 2.5) q ORDER BY 1;
+SELECT trunc((i / 7e9::float8)::numeric, 2) AS a, trunc((i / 7::float8)::numeric, 2) AS b FROM generate_series(1, 2) i ORDER BY i;

@@ -112,7 +112,8 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
   private Field tableField(
       String name, BoundExpression value, Supplier<MagnitudeEstimator> magnitudes) {
     DataType type = value.value().type();
-    if (storesTypeDetails && value.detail() instanceof TypeDetail.Padded(OptionalInt length)) {
+    if (storesTypeDetails && value.detail() instanceof TypeDetail.Padded padded) {
+      OptionalInt length = padded.isDeclared() ? padded.length() : OptionalInt.empty();
       return new Field(
           name, type, new FieldConstraints(false, length, Value.NULL, true, OptionalInt.empty()));
     }

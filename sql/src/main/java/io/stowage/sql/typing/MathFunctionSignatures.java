@@ -68,14 +68,14 @@ final class MathFunctionSignatures {
         a ->
             a.decimalResult(
                 FunctionCall.of(ScalarFunction.ABS, a.number(0).type(), a.number(0)), Math::max));
-    table.expr("sign", 1, 1, a -> whole(ScalarFunction.SIGN, a));
-    table.expr("ceil", 1, 1, a -> whole(ScalarFunction.CEIL, a));
-    table.expr("floor", 1, 1, a -> whole(ScalarFunction.FLOOR, a));
+    table.term("sign", 1, 1, a -> a.approximateResult(whole(ScalarFunction.SIGN, a)));
+    table.term("ceil", 1, 1, a -> a.approximateResult(whole(ScalarFunction.CEIL, a)));
+    table.term("floor", 1, 1, a -> a.approximateResult(whole(ScalarFunction.FLOOR, a)));
     table.alias("ceiling", "ceil");
     table.expr("div", 2, 2, MathFunctionSignatures::quotient);
     table.expr("width_bucket", 4, 4, MathFunctionSignatures::bucket);
-    table.expr("round", 1, 2, a -> round(ScalarFunction.ROUND, a));
-    table.expr("trunc", 1, 2, a -> round(ScalarFunction.TRUNC, a));
+    table.term("round", 1, 2, a -> a.approximateResult(round(ScalarFunction.ROUND, a)));
+    table.term("trunc", 1, 2, a -> a.approximateResult(round(ScalarFunction.TRUNC, a)));
   }
 
   private static BoundExpression approximate(ScalarFunction function, FunctionArguments a) {
@@ -215,8 +215,10 @@ final class MathFunctionSignatures {
   private static Expr round(ScalarFunction function, FunctionArguments a) {
     Expr places = a.size() == 1 ? LiteralTyping.integer(0) : a.integer(1);
     Expr number =
-        function == ScalarFunction.ROUND && places instanceof Literal(Value.Whole(long count), _)
-            ? RoundedDecimals.beforeRounding(a.number(0), count)
+        places instanceof Literal(Value.Whole(long count), _)
+            ? function == ScalarFunction.ROUND
+                ? RoundedDecimals.beforeRounding(a.number(0), count)
+                : RoundedDecimals.beforeTruncating(a.number(0), count)
             : a.number(0);
     if (number.type().scale() < a.number(0).type().scale()) {
       return number;

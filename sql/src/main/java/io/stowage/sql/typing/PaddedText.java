@@ -27,7 +27,8 @@ public final class PaddedText {
    * it is.
    */
   public static BoundExpression shown(BoundExpression term) {
-    return term instanceof BoundExpression.Typed(Expr text, TypeDetail.Padded(OptionalInt length))
+    return term
+            instanceof BoundExpression.Typed(Expr text, TypeDetail.Padded(OptionalInt length, _))
         ? BoundExpression.of(
             length.isEmpty()
                 ? text

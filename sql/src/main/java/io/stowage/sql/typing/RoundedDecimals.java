@@ -72,6 +72,18 @@ public final class RoundedDecimals {
   }
 
   /**
+   * As {@link #beforeRounding}, for TRUNC. The cast of a DOUBLE loses digits only below 1e-6, and
+   * such a number is 0 at five places either way.
+   */
+  static Expr beforeTruncating(Expr number, long places) {
+    return places <= 5
+            && number instanceof FunctionCall call
+            && call.function() == ScalarFunction.EXACT_CAST
+        ? unchecked(number)
+        : number;
+  }
+
+  /**
    * An aggregate of numbers. Whether it will be rounded is not known yet, so one of casts from
    * DOUBLE is planned both ways: {@code coalesce(exactly(sum(checked)), sum(unchecked))}. Rounding
    * leaves only the second.

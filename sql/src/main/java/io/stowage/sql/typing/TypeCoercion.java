@@ -47,7 +47,7 @@ public final class TypeCoercion {
     if (name.padded() && name.length().isEmpty()) {
       return new BoundExpression.Typed(PaddedText.held(term, name.length()), TypeDetail.of(name));
     }
-    Expr cast = to(term, type);
+    Expr cast = to(type.equals(DataType.BYTEA) ? PaddedText.shown(term) : term, type);
     if (FieldConstraints.limits(name.length())) {
       cast =
           FunctionCall.of(
@@ -91,7 +91,7 @@ public final class TypeCoercion {
     return terms.stream()
         .map(
             term ->
-                detail instanceof TypeDetail.Padded(OptionalInt length)
+                detail instanceof TypeDetail.Padded(OptionalInt length, _)
                     ? PaddedText.held(term, length)
                     : term instanceof BoundExpression.Untyped && detail == TypeDetail.Simple.JSONB
                         ? ScalarFunctionResolver.call("::jsonb", term).value()

@@ -65,9 +65,19 @@ public sealed interface TypeDetail {
     }
   }
 
-  /** A CHAR(n); see {@link PaddedText}. */
-  record Padded(OptionalInt length) implements TypeDetail {
-    public static final Padded ANY_LENGTH = new Padded(OptionalInt.empty());
+  /**
+   * A CHAR(n); see {@link PaddedText}.
+   *
+   * @param isDeclared whether the length also binds later writes to a column that is made of it.
+   *     That of {@code max(code)} does not.
+   */
+  record Padded(OptionalInt length, boolean isDeclared) implements TypeDetail {
+    public static final Padded ANY_LENGTH = new Padded(OptionalInt.empty(), false);
+
+    @Override
+    public TypeDetail computed() {
+      return new Padded(length, false);
+    }
   }
 
   /** That of a function's result, for which nobody has declared a scale. */
@@ -112,7 +122,7 @@ public sealed interface TypeDetail {
       return name.bare() ? OpenScale.PLAIN : Simple.DECLARED_SCALE;
     }
     if (name.padded()) {
-      return new Padded(name.length());
+      return new Padded(name.length(), name.length().isPresent());
     }
     return name.length().isPresent() ? Simple.VARCHAR : Simple.NONE;
   }
@@ -141,7 +151,14 @@ public sealed interface TypeDetail {
           .map(first -> first.detail() instanceof Padded ? Padded.ANY_LENGTH : first.detail())
           .orElse(Simple.NONE);
     }
-    return type.kind() == DataType.Kind.DECIMAL ? ofDecimal(present, Math::max) : Simple.NONE;
+    if (type.kind() == DataType.Kind.DECIMAL) {
+      return ofDecimal(present, Math::max);
+    }
+    return details.contains(Simple.APPROXIMATE_NUMERIC)
+            && !details.contains(Simple.WIDE_LITERAL)
+            && new FunctionArguments("", present).areNumeric()
+        ? Simple.APPROXIMATE_NUMERIC
+        : Simple.NONE;
   }
 
   /** That of a DECIMAL which is made of these numbers. An open scale has their digits combined. */

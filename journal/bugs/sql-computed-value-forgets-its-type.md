@@ -1,0 +1,14 @@
+# A deviation under COALESCE rounded halves down, and max of a CHAR(n) limited later writes
+
+**Scripts.** None; [a hunt](sql-hunt.md) found them.
+
+**How it showed, cause and fix.**
+
+- `round(coalesce(stddev_pop(x), 0))` was 0 for a deviation of 0.5. A DOUBLE that is a NUMERIC in PostgreSQL rounds half away from zero, but COALESCE, CASE, UNION, `ceil` and the like forgot that it is one. They now pass it on.
+- A column that CREATE TABLE AS made of `max(code)` or `lag(code)` was a CHAR(n), so a longer value failed with 22001 and a shorter one was padded. The release before took both as they were. As in PostgreSQL, it now has no length.
+- A CHAR(n) lost its padding in a cast to BYTEA.
+- `trunc(x::numeric, 2)` failed with 22003 for a DOUBLE below 1e-6, which the release before answered. The digits that the cast cannot keep do not matter there, so it no longer checks them.
+
+**Test.** `numeric.sql` and `char.sql`, beside PostgreSQL.
+
+**Cost.** A join on such a CHAR without a length trims its keys, and so cannot use a layout on that column.

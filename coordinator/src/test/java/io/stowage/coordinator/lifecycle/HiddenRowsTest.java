@@ -94,6 +94,23 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
     assertThat(figuresOfJoinWhere("bonus = 4243")).isEqualTo(figuresOfJoinWhere("bonus = 4245"));
   }
 
+  @Test
+  void norDoTheTypesOfATableThatIsMadeFromTheView() {
+    List<String> types = new ArrayList<>();
+    for (String hidden : List.of("5", "777123000000")) {
+      client.run(
+          """
+          CREATE OR REPLACE TABLE pay AS SELECT * FROM (VALUES (2, 1::BIGINT), (3, %s)) v(id, salary);
+          CREATE OR REPLACE VIEW even AS SELECT * FROM pay WHERE id = 2; GRANT SELECT ON even TO eve"""
+              .formatted(hidden));
+      eve.run(
+          "CREATE OR REPLACE TABLE probe AS SELECT salary * 1234567890123456789.5 AS x FROM even");
+      // She finds the column's scale by the places that it takes.
+      types.add(eve.error("INSERT INTO probe VALUES (0.1234567891)"));
+    }
+    assertThat(types).containsOnly(types.getFirst());
+  }
+
   private String figuresOfJoinWhere(String condition) {
     assertThat(eve.run("SELECT id FROM even JOIN probe ON dept = k WHERE " + condition)).isEmpty();
     return eve.lastJob("scanned_rows, shuffled_bytes, exchanges, replans");

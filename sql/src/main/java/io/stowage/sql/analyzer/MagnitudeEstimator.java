@@ -1,5 +1,7 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.type.DataType;
+import java.util.function.Predicate;
 import com.google.common.primitives.Doubles;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
@@ -45,12 +47,14 @@ import java.util.stream.IntStream;
 public final class MagnitudeEstimator {
   private final LogicalQuery query;
   private final Map<String, Table> tables;
+  private final Predicate<String> isClosed;
   private final Map<Column, Double> magnitudes = new HashMap<>();
   private final Map<Integer, Double> rowsOfShared = new HashMap<>();
 
-  MagnitudeEstimator(LogicalQuery query, Map<String, Table> tables) {
+  MagnitudeEstimator(LogicalQuery query, Map<String, Table> tables, Predicate<String> isClosed) {
     this.query = query;
     this.tables = tables;
+    this.isClosed = isClosed;
     query.shared().forEach((id, plan) -> rowsOfShared.put(id, visit(plan)));
     visit(query.root());
   }
@@ -127,9 +131,22 @@ public final class MagnitudeEstimator {
     TableStatistics statistics = Objects.requireNonNull(tables.get(scan.table())).statistics();
     for (int i = 0; i < scan.columns().size(); i++) {
       FieldStatistics field = statistics.ofField(scan.fields().get(i));
-      note(scan.columns().get(i), Math.max(of(field.min()), of(field.max())));
+      Column column = scan.columns().get(i);
+      // The user learns the estimate from its column's type, and a view may hide the extreme rows.
+      note(
+          column,
+          isClosed.test(scan.table())
+              ? limitOf(column.type())
+              : Math.max(of(field.min()), of(field.max())));
     }
     return (double) statistics.rows();
+  }
+
+  private static double limitOf(DataType type) {
+    if (type.isInteger()) {
+      return Math.scalb(1.0, type.width() * Byte.SIZE - 1);
+    }
+    return type.kind() == DataType.Kind.DECIMAL ? Math.pow(10, type.precision() - type.scale()) : 1;
   }
 
   private void aggregate(AggregateCall call, double rows) {

@@ -78,7 +78,10 @@ public final class AnalyzedQuery {
 
   /** Estimates how large the numbers in its fields get. */
   public MagnitudeEstimator magnitudes() {
-    return new MagnitudeEstimator(context.shared.query(plan.build()), context.tablesRead, context.environment.tables()::isClosed);
+    return new MagnitudeEstimator(
+        context.shared.query(plan.build()),
+        context.tablesRead,
+        context.environment.tables()::isClosed);
   }
 
   /** The top-level ORDER BY. */

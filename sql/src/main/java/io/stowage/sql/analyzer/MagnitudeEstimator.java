@@ -1,7 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.model.type.DataType;
-import java.util.function.Predicate;
 import com.google.common.primitives.Doubles;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
@@ -29,6 +27,7 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.DoubleSummaryStatistics;
@@ -36,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**

@@ -145,6 +145,12 @@ It was the first upgrade with the workload `sessions`, which aims at bugs of 9b8
 The other two reached new coordinators before `upgrade --finalize`: a transaction under a used key, with other rows in its COPY, was taken for a repeat and not refused with 22023.
 That is [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md), whose fix stores a new field and so waits for cluster version 5. None was sent after the upgrade was finalized.
 
+## The garbled messages in seed 513
+The new fault `garbled blocks` overwrites two bytes in large packets between workers. No answer was wrong, but two queries failed with XX000 while it was on.
+Their stacks show a reply with too few portions, and a request for a block that did not exist. So it had hit the message around the blocks, which has no checksum.
+Between real machines TLS protects those bytes. On loopback without TLS only faulty memory could change them, and the documents did not provide for that at 9b87dbd5 either.
+So we count it as a fault beyond the promises, and not as a bug. The fault and the verdict are unchanged, and seed 514 has the same fault with `--tls`.
+
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key
   names the whole transaction. Now COMMIT publishes. The check's keeper, who did not write that change, found it right and stricter: rows that are seen before COMMIT
@@ -166,7 +172,7 @@ That is [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md)
   that batch and goes on; any other error still fails the check. No judgement was changed, and the seed was not run again.
   That excused any EIO. From seed 503 on the importer records its error, and the verdict fails the run unless a power cut (for EIO) or a full disk (for ENOSPC) struck that very disk at that time.
 - **Added from seed 503 on.** In every run: a write that was rolled back is not `done` (P27), a refused job is in `system.jobs` (P41), and no temporary table outlives its session (P76).
-  Only when named: the workloads of `service.py` (P11, P18, P27, P40, P43, P44, P83, P90), `--no-automatic-layouts` (P36), and the faults `long hang`, `deep amnesia` and `time travel`.
+  Only when named: the workloads of `service.py` (P11, P18, P27, P40, P43, P44, P83, P90), `--no-automatic-layouts` (P36), `--tls`, and the faults `garbled blocks` (P6), `long hang`, `deep amnesia` and `time travel`.
   Each new judgement has a forged record that it catches. A run also says whether its hung disks and wrong catalog disks were felt.
 - **In seed 505 the new verdict itself failed,** since it looked a statement up by the wrong number. It was corrected, and given from the same record.
 - **In seed 503 `amnesia` was reported as not felt,** because the check did not know the words in which members refuse to start on empty disks. Their logs have those words.

@@ -71,6 +71,10 @@
 | 1bc94d07 | 505 | 4 | 5,182 | Held, once a slip in the new verdict was corrected; see below |
 | 78d992e7 | 506 | 36 | 7,534 | Held |
 | 9bbf87c1 | 507 | 24 | 5,774 | A false alarm of the old form `driver`, as in 2902: the COMMIT of one write was cancelled, and that form takes its INSERT for published. Nothing else was reported. |
+| 0d781c27 | 511 | 13 | 8,914 | Held |
+| 2fbc1575 | 512 | 6 | 9,838 | Held |
+| c64045b4 | 513 | 12 | 6,388 | **Broken**: P26, twice, [by a fault beyond the promises](#the-garbled-messages-in-seed-513) |
+| e39d7151 | 514 | 13 | 5,296 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -128,6 +132,10 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 505 | 100 | stops, placement, hostile, exports, ledger, heavy | none, with `--no-automatic-layouts` |
 | 506 | 130 | orders, columns, days, swap, values | the default, after `--upgrade-from` 9b87dbd5 |
 | 507 | 150 | | the default, with the check as it was first written |
+| 511 | 130 | ledger, sessions, iceberg, slow | deep amnesia (2), time travel, aimed |
+| 512 | 150 | ledger, days, placement, heavy, file.parquet | long hang |
+| 513 | 100 | heavy, pages, days, orders, ledger | garbled blocks |
+| 514 | 80 | heavy, pages, days, orders, ledger | garbled blocks, with `--tls` |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -186,9 +186,14 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    *
    * @param failedRoutes those on which copies have lately failed, so that other targets are
    *     offered. It must be empty before cluster version 5.
+   * @param unreadable files that no holder could read lately, and that are listed last. Likewise.
    */
-  record FindRepairs(int limit, List<CopyRoute> failedRoutes)
+  record FindRepairs(int limit, List<CopyRoute> failedRoutes, List<FileId> unreadable)
       implements CatalogQuery<ReplicaRepairList> {
+    public FindRepairs(int limit, List<CopyRoute> failedRoutes) {
+      this(limit, failedRoutes, List.of());
+    }
+
     public FindRepairs(int limit) {
       this(limit, List.of());
     }

@@ -11,7 +11,6 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
@@ -437,8 +436,7 @@ public final class CatalogState {
           inTurn(compactionSearch, () -> fragmentedTables(pageSize(limit)));
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           inTurn(growthSearch, () -> overgrownTables(only));
-      case CatalogQuery.FindRepairs(int limit, List<CopyRoute> failedRoutes) ->
-          inTurn(repairSearch, () -> repairs(Math.clamp(limit, 0, MAX_REPAIRS), failedRoutes));
+      case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));
       case CatalogQuery.ListLiveAttempts() ->
@@ -582,14 +580,16 @@ public final class CatalogState {
     };
   }
 
-  private synchronized Supplier<ReplicaRepairList> repairs(
-      int limit, List<CopyRoute> failedRoutes) {
+  private synchronized Supplier<ReplicaRepairList> repairs(CatalogQuery.FindRepairs query) {
+    int limit = Math.clamp(query.limit(), 0, MAX_REPAIRS);
     if (repairFinder == null || repairFinder.topologyVersion() != nodes.version()) {
       repairFinder = new ReplicaRepairFinder(nodes.topology());
     }
     ReplicaRepairFinder current = repairFinder;
     Map<String, TableVersionSet> versionSets = allVersionSets();
-    var obstacles = new RepairObstacles(replicas.barred(), Set.copyOf(failedRoutes));
+    var obstacles =
+        new RepairObstacles(
+            replicas.barred(), Set.copyOf(query.failedRoutes()), Set.copyOf(query.unreadable()));
     long asOf = sequence.last();
     return () ->
         new ReplicaRepairList(

@@ -11,9 +11,11 @@ import java.util.function.BiPredicate;
  * What keeps workers that serve from getting a copy of a file just now.
  *
  * @param barred whether a worker must first discard its present copy of a file
+ * @param unreadable the files that none of their holders could read
  */
-public record RepairObstacles(BiPredicate<WorkerId, FileId> barred, Set<CopyRoute> failedRoutes) {
-  static final RepairObstacles NONE = new RepairObstacles((_, _) -> false, Set.of());
+public record RepairObstacles(
+    BiPredicate<WorkerId, FileId> barred, Set<CopyRoute> failedRoutes, Set<FileId> unreadable) {
+  static final RepairObstacles NONE = new RepairObstacles((_, _) -> false, Set.of(), Set.of());
 
   /** After one failure the source may be at fault, and another is tried. */
   private static final int SOURCES_TO_TRY = 2;

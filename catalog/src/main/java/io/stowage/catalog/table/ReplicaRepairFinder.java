@@ -33,7 +33,9 @@ public final class ReplicaRepairFinder {
   private static final Urgency HEALTHY = new Urgency(Integer.MAX_VALUE, Long.MAX_VALUE);
   private static final int MOST_GOALS = 100_000;
 
-  /** The rank of a repair that only workers which have lately refused it can take. */
+  /**
+   * The rank of a repair that all its targets have lately refused, or that no holder could read.
+   */
   private static final int STUCK = Copyset.COPIES + 1;
 
   /**
@@ -258,7 +260,9 @@ public final class ReplicaRepairFinder {
         repairs.add(
             new RankedRepair(
                 new Urgency(
-                    stuck ? STUCK : Math.min(goal.copies(), Copyset.COPIES),
+                    stuck || obstacles.unreadable().contains(id)
+                        ? STUCK
+                        : Math.min(goal.copies(), Copyset.COPIES),
                     files.getFirst().group().attempt),
                 new ReplicaRepairList.FileRepair(
                     kept.table(),

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.repair;
 
+import com.google.common.collect.Sets;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.request.ReplicaReport;
@@ -33,6 +34,7 @@ final class RepairTransfer {
   private final PendingFutures calls = new PendingFutures();
   private final List<FileId> made = new CopyOnWriteArrayList<>();
   private final List<ReplicaReport> damaged = new CopyOnWriteArrayList<>();
+  private final List<FileId> unreadable = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> ended;
   private final Duration startedAt;
   private Duration patienceFrom;
@@ -83,6 +85,7 @@ final class RepairTransfer {
         .thenCompose(
             damage -> {
               damage.reports(route.from(), topology, asOf).forEach(damaged::add);
+              unreadable.addAll(Sets.difference(damage.found(), damage.toReport().keySet()));
               List<DataFile> rest =
                   wanted.stream().filter(file -> !damage.found().contains(file.id())).toList();
               return damage.found().isEmpty() || rest.isEmpty()
@@ -144,6 +147,11 @@ final class RepairTransfer {
   /** The copies that the target has gained. */
   Stream<ReplicaReport> made() {
     return ReplicaChangeReport.of(route.to(), made, topology, asOf);
+  }
+
+  /** The files that the source could not read, and no other holder either. */
+  List<FileId> unreadable() {
+    return unreadable;
   }
 
   /** The copies that the source has found damaged. */

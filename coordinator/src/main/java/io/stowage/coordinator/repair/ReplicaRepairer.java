@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -53,6 +54,9 @@ public final class ReplicaRepairer {
    */
   private static final int ROUNDS_LEFT_TO_WRITERS = 3;
 
+  /** They are sent to the catalog in every round. */
+  private static final int MOST_UNREADABLE_FILES = 100_000;
+
   private final Catalog catalog;
   private final WorkerApiProvider workers;
   private final ReplicaVerifier verifier;
@@ -64,6 +68,10 @@ public final class ReplicaRepairer {
   private final FailedRouteTracker failedRoutes = new FailedRouteTracker();
   private final List<RepairTransfer> transfers = new ArrayList<>();
   private final Deque<LiveAttempts> recentlyLive = new ArrayDeque<>();
+
+  /** The files that no holder could read. They are tried again, but after all others. */
+  private final Set<FileId> unreadable = new LinkedHashSet<>();
+
   private volatile List<RepairTransfer> published = List.of();
   private int round;
 
@@ -98,25 +106,32 @@ public final class ReplicaRepairer {
     Set<CopyRoute> avoided = failedRoutes.avoidedAt(clock.get());
     ReplicaRepairList listed =
         catalog.call(
-            new CatalogQuery.FindRepairs(
-                CatalogQuery.MAX_PAGE,
-                topology.clusterVersion() >= SoftwareRelease.SAFE_REPAIR_VERSION
-                    ? List.copyOf(avoided)
-                    : List.of()));
+            topology.clusterVersion() >= SoftwareRelease.SAFE_REPAIR_VERSION
+                ? new CatalogQuery.FindRepairs(
+                    CatalogQuery.MAX_PAGE, List.copyOf(avoided), List.copyOf(unreadable))
+                : new CatalogQuery.FindRepairs(CatalogQuery.MAX_PAGE));
+    if (listed.repairs().isEmpty()) {
+      unreadable.clear();
+    }
     if (isComplete(topology)) {
       deadline.recall(
           listed, clock.get(), ago -> newestAttemptAt(now.minus(ago)).orElse(listed.asOf()));
     }
     deadline.observe(listed, clock.get());
     List<ReplicaRepairList.FileRepair> due = listed.repairs().stream().filter(this::isDue).toList();
-    Map<TransferPriority, List<ReplicaRepairList.FileRepair>> byPriority =
-        due.stream().collect(Collectors.groupingBy(this::priorityOf));
+    Map<Boolean, List<ReplicaRepairList.FileRepair>> byUnreadable =
+        due.stream().collect(Collectors.partitioningBy(it -> unreadable.contains(it.file().id())));
     int earlier = transfers.size();
     long heaviestLoad = 0;
-    for (TransferPriority priority : TransferPriority.values()) {
-      RepairPlan plan = plan(byPriority.getOrDefault(priority, List.of()), priority, avoided);
-      carryOut(plan, priority, topology, listed.asOf());
-      heaviestLoad = Math.max(heaviestLoad, plan.heaviestLoad());
+    for (boolean last : List.of(false, true)) {
+      Map<TransferPriority, List<ReplicaRepairList.FileRepair>> byPriority =
+          byUnreadable.getOrDefault(last, List.of()).stream()
+              .collect(Collectors.groupingBy(this::priorityOf));
+      for (TransferPriority priority : TransferPriority.values()) {
+        RepairPlan plan = plan(byPriority.getOrDefault(priority, List.of()), priority, avoided);
+        carryOut(plan, priority, topology, listed.asOf());
+        heaviestLoad = Math.max(heaviestLoad, plan.heaviestLoad());
+      }
     }
     round++;
     published = List.copyOf(transfers);
@@ -256,6 +271,10 @@ public final class ReplicaRepairer {
     List<RepairTransfer> ended = transfers.stream().filter(each -> each.ended().isDone()).toList();
     transfers.removeAll(ended);
     for (RepairTransfer transfer : ended) {
+      transfer.unreadable().stream()
+          .limit(MOST_UNREADABLE_FILES - unreadable.size())
+          .forEach(unreadable::add);
+      transfer.made().forEach(made -> made.files().forEach(unreadable::remove));
       if (transfer.routeFailed()) {
         failedRoutes.failed(transfer.route(), clock.get());
       } else if (transfer.made().findAny().isPresent()) {

@@ -63,6 +63,7 @@ class RepairAroundFaultsTest {
 
   private final Catalog catalog = new InMemoryCatalog(InstantSource.system());
   private final Set<WorkerId> damaged = new HashSet<>();
+  private final Set<FileId> damagedEverywhere = new HashSet<>();
   private final Set<WorkerId> silent = new HashSet<>();
   private final Set<WorkerId> full = new HashSet<>();
   private final Set<WorkerId> stalled = new HashSet<>();
@@ -201,6 +202,25 @@ class RepairAroundFaultsTest {
     assertThat(holders()).containsExactly(w(0), w(1), w(2));
   }
 
+  /** They would use up the bandwidth of each round, or fill its list. */
+  @ParameterizedTest
+  @CsvSource({"1, 100000000", "2500, 100"})
+  void filesThatNoHolderCanReadHoldUpNoOthers(int count, long size) {
+    commit(
+        new JobReadWriteSet(List.of(), Optional.of("t")),
+        new TableChange.Create(EMPTY),
+        count + 1,
+        size,
+        w(0),
+        w(1));
+    files().subList(0, count).forEach(file -> damagedEverywhere.add(file.id()));
+    rounds(10);
+    assertThat(files().getLast().holders()).hasSize(3);
+    damagedEverywhere.clear();
+    rounds(5);
+    assertThat(files()).allMatch(file -> file.holders().size() == 3);
+  }
+
   @Test
   void aThirdCopyGoesElsewhereWhileItsTargetCannotWrite() {
     write(w(0), w(1));
@@ -235,7 +255,11 @@ class RepairAroundFaultsTest {
   }
 
   private DataFile file() {
-    return catalog.call(new CatalogQuery.ReadManifest("t")).orElseThrow().files().getFirst();
+    return files().getFirst();
+  }
+
+  private List<DataFile> files() {
+    return catalog.call(new CatalogQuery.ReadManifest("t")).orElseThrow().files();
   }
 
   private void write(WorkerId... holders) {
@@ -245,6 +269,11 @@ class RepairAroundFaultsTest {
 
   /** Commits the change with one file. */
   private void commit(JobReadWriteSet plan, TableChange empty, WorkerId... holders) {
+    commit(plan, empty, 1, 100, holders);
+  }
+
+  private void commit(
+      JobReadWriteSet plan, TableChange empty, int files, long size, WorkerId... holders) {
     var submission =
         new JobSubmission(
             "job " + ++tokens,
@@ -263,10 +292,20 @@ class RepairAroundFaultsTest {
         (SubmitReply.Recorded)
             catalog.call(new JobCatalogCommand.Submit(submission, Optional.of(plan)));
     long attempt = ((BeginReply.Begun) recorded.beginReply().orElseThrow()).attempt();
-    var file =
-        new DataFile(
-            new FileId(attempt, 0, 0), RoutingInterval.ALL, 0, 1, 100, 0, List.of(holders));
-    TableChange change = empty.withFiles(List.of(file));
+    TableChange change =
+        empty.withFiles(
+            IntStream.range(0, files)
+                .mapToObj(
+                    task ->
+                        new DataFile(
+                            new FileId(attempt, task, 0),
+                            RoutingInterval.ALL,
+                            0,
+                            1,
+                            size,
+                            0,
+                            List.of(holders)))
+                .toList());
     catalog.call(
         new JobCatalogCommand.Commit(
             recorded.job().id(), attempt, change, Map.of(), JobMetrics.NONE));
@@ -285,24 +324,26 @@ class RepairAroundFaultsTest {
               if (method.getName().equals("verify")) {
                 whileVerifying.run();
               }
-              FileId first = ((DataFile) ((List<?>) arguments[0]).getFirst()).id();
+              List<FileId> ids =
+                  ((List<?>) arguments[0]).stream().map(each -> ((DataFile) each).id()).toList();
+              FileId first = ids.getFirst();
+              List<FileId> bad =
+                  ids.stream()
+                      .filter(id -> damaged.contains(self) || damagedEverywhere.contains(id))
+                      .toList();
               if (stalled.remove(self)) {
                 if (stalled.isEmpty()) {
                   stallEnded.complete(true);
                 }
                 return stallEnded.thenApply(_ -> List.of(first));
               }
-              if (method.getName().equals("copy") && damaged.contains(self)) {
+              if (method.getName().equals("copy") && !bad.isEmpty()) {
                 return CompletableFuture.completedFuture(
-                    Optional.of(new TaskFault.BadReplica(first, "unreadable")));
+                    Optional.of(new TaskFault.BadReplica(bad.getFirst(), "unreadable")));
               }
               return CompletableFuture.completedFuture(
                   method.getName().equals("verify")
-                      ? ((List<?>) arguments[0])
-                          .stream()
-                              .filter(_ -> damaged.contains(self))
-                              .map(each -> ((DataFile) each).id())
-                              .toList()
+                      ? bad
                       : Optional.of(new TaskFault.Declined(SqlState.DISK_FULL, "full"))
                           .filter(_ -> full.contains((WorkerId) arguments[1])));
             });

@@ -9,7 +9,7 @@
 **Attacked on clusters of processes, and nothing found.**
 - *Changes under faults.* Four sessions sent about 1,900 statements, and compared 3,788 answers with PostgreSQL's: INSERT, UPDATE, DELETE, MERGE, dropped and replaced subpartitions, splits, COMPACT, added and dropped columns,
   twelve layouts, second layouts, tables replaced by copies of themselves, and transactions. Meanwhile workers were killed nine times and paused three times, and the system tried splits of its own. No answer was wrong,
-  no statement failed for a fault, and no file was left after the tables were dropped.
+  no statement failed for a fault, and no file was left after the tables were dropped. A second run, after all the fixes, compared 2,380 answers while a fifth of one worker's files was truncated nine times, with the same result.
 - *Relays.* Joins, windows, ordered writes, UPDATE, DELETE and MERGE of tables with 800 to 1,024 partitions agreed with PostgreSQL. Tables of 10,000 and 20,000 partitions were joined and changed, and joined by twelve jobs at once.
 - *The lead that relays have no bound on bytes* is cleared. A relay's input and output spill like any task's. 2 GB in 2,000 partitions were repartitioned, sorted, joined and updated on three workers of 600 MB, whose limit is far below
   the requests of those exchanges. It costs a second copy of the rows on disk, and time.

@@ -601,7 +601,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - Two transactions that update different rows of one table conflict, and so do one that deletes and a concurrent INSERT. A long transaction can lose every race.
 - An idle transaction keeps its tables' old files for as long as its session lives. REPEATABLE READ and SERIALIZABLE are refused.
 - ROLLBACK TO cannot undo a write. `system.jobs` does not say which transaction a job belonged to.
-- Another session's temporary views do not prevent a DROP. `advise` does not resolve views or search paths.
+- `advise` does not resolve views or search paths.
 - The cost of a transaction was not measured. dbt itself was not run.
 
 ### External files

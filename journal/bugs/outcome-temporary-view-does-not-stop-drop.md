@@ -6,6 +6,9 @@
 
 **Cause.** A DROP looks for dependent views only among those that its own session sees.
 
-**Fix.** None yet.
+**Fix.** A DROP of a table, a view or a used column without CASCADE gets 2BP01 if another session's temporary view reads it, also under the new name that a transaction has given it.
+With CASCADE it succeeds, and that view can no longer be read.
 
-**Test.** The script, which is expected to fail.
+**Test.** `ViewRacesTest.aTemporaryViewStandsInTheWayOfAnotherSessionsDrop`. The tests there that drop and create a table under such a view now say CASCADE, and check the same.
+
+**Cost.** From cluster version 5, an idle session can hold a DROP up, as in PostgreSQL.

@@ -171,6 +171,13 @@ record CatalogTransaction(
         .toList();
   }
 
+  /** The published object that a name stands for, unless the transaction has created it. */
+  Optional<Ancestor> ancestorOf(String name) {
+    return names().contains(name)
+        ? draftOf(name).ancestor()
+        : Optional.of(Ancestor.unchanged(name));
+  }
+
   private Optional<Ancestor> reshapedAncestorOf(String name) {
     return draftOf(name).ancestor().map(ancestor -> ancestor.reshaped(objects.sequence()));
   }

@@ -7,6 +7,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,18 @@ final class ColumnChangePropagation {
                 .formatted(lost.get(), table, view.name()));
       }
       lost.ifPresent(_ -> brokenViews.add(view.name()));
+    }
+    Optional<String> needed =
+        names
+            .usesByOthersTemporaryViews(table)
+            .flatMap(input -> input.columns().stream())
+            .filter(View.InputColumn::used)
+            .flatMap(column -> column.presentName().stream())
+            .filter(column -> newName(column).isEmpty())
+            .min(Comparator.naturalOrder());
+    if (needed.isPresent() && !change.cascade()) {
+      throw NamespaceEditor.usedByAnotherSession(
+          "column \"%s\" of table \"%s\"".formatted(needed.get(), table));
     }
   }
 

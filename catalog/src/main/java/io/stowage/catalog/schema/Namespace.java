@@ -187,6 +187,36 @@ public final class Namespace {
         .toList();
   }
 
+  /**
+   * How the temporary views of other sessions read an object, in this session's names. A view that
+   * an open transaction has made does not count, since its COMMIT would fail.
+   */
+  Stream<View.Input> usesByOthersTemporaryViews(String name) {
+    if (ObjectNames.isTemporary(name) || !objects.findsAllConflicts()) {
+      return Stream.empty();
+    }
+    return transaction
+        .map(own -> own.ancestorOf(name))
+        .orElseGet(() -> Optional.of(Ancestor.unchanged(name)))
+        .stream()
+        .flatMap(
+            ancestor ->
+                objects
+                    .definitions()
+                    .readersOf(ancestor.name())
+                    .filter(this::isOthersTemporary)
+                    .flatMap(key -> objects.view(key).orElseThrow().inputs().stream())
+                    .filter(input -> input.relation().equals(ancestor.name()))
+                    .filter(input -> !input.equals(input.dropped()))
+                    .map(input -> ancestor.follow(input, name)));
+  }
+
+  private boolean isOthersTemporary(String key) {
+    return StorageKeys.isPrivate(key)
+        && StorageKeys.workspaceOf(key) != scope.temporary()
+        && workspaces.find(StorageKeys.workspaceOf(key)).orElseThrow().drafts.isEmpty();
+  }
+
   /** The names of the tables and views in a schema, which is named as an object. */
   List<String> membersOf(String schema) {
     return Stream.of(

@@ -190,6 +190,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     Deque<String> unvisited = new ArrayDeque<>(all);
     while (!unvisited.isEmpty()) {
       String name = unvisited.remove();
+      if (!cascade && names.usesByOthersTemporaryViews(name).findAny().isPresent()) {
+        throw usedByAnotherSession(describe(name));
+      }
       for (String dependent : dependentsOf(name)) {
         if (all.add(dependent)) {
           if (!cascade) {
@@ -203,6 +206,13 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       }
     }
     return all;
+  }
+
+  static StowageException usedByAnotherSession(String object) {
+    return new StowageException(
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot drop %s, because a temporary view of another session depends on it; add CASCADE to drop it all the same"
+            .formatted(object));
   }
 
   /** The tables and views in a schema, or the views that read a table or a view. */

@@ -17,6 +17,7 @@ class ViewRacesTest extends InMemoryClusterTestBase {
       "ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT 5 AS gross";
 
   private static final String RECREATE = "DROP TABLE t; CREATE TABLE t AS SELECT 5 AS gross";
+  private static final String FORCE = "DROP TABLE t CASCADE; CREATE TABLE t AS SELECT 5 AS gross";
 
   private SessionTestClient other;
 
@@ -44,7 +45,7 @@ class ViewRacesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {RECREATE, "BEGIN; " + RECREATE + "; COMMIT"})
+  @ValueSource(strings = {FORCE, "BEGIN; " + FORCE + "; COMMIT"})
   void privateViewsDoNotReadAnotherTableThatTakesTheNameOfTheirs(String change) {
     SessionTestClient temporary = cluster.connect();
     temporary.run("CREATE TEMPORARY " + VIEW);
@@ -52,6 +53,21 @@ class ViewRacesTest extends InMemoryClusterTestBase {
     other.run(change);
     assertThat(temporary.error("TABLE v")).startsWith("42");
     assertThat(client.error("COMMIT")).startsWith("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t",
+        "ALTER TABLE t DROP gross",
+        "BEGIN; ALTER TABLE t RENAME TO u; DROP TABLE u",
+        "BEGIN; ALTER TABLE t RENAME gross TO x; ALTER TABLE t DROP x"
+      })
+  void aTemporaryViewStandsInTheWayOfAnotherSessionsDrop(String drop) {
+    client.run("CREATE TEMPORARY " + VIEW);
+    assertThat(other.error(drop)).startsWith("2BP01");
+    assertThat(client.run("TABLE v")).isEqualTo("100");
+    other.run("ROLLBACK; ALTER TABLE t DROP net; " + FORCE + "; DROP TABLE t");
   }
 
   @Test
@@ -83,7 +99,7 @@ class ViewRacesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {RECREATE, "BEGIN; " + RECREATE + "; COMMIT"})
+  @ValueSource(strings = {FORCE, "BEGIN; " + FORCE + "; COMMIT"})
   void privateViewsThatUseNoColumnDoNotCountTheRowsOfAnotherTable(String change) {
     String view = "VIEW v AS SELECT count(*) FROM t";
     SessionTestClient temporary = cluster.connect();

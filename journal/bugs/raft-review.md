@@ -23,6 +23,6 @@ hashes of names, and a search found no narrowing cast.
 - `catalog-member-trusts-disk` plants the same bug as before, and real members show lost writes. After the first fix above, one run failed with
   another message, probably because the member with the writes stopped. `OLD_DISK` now also checks the writes before that member returns.
 
-**Only read.** The recovery of segments and snapshots, the gate, and the stepping down of a leader. These limits remain, and none was reproduced:
+**Only read.** The recovery of segments and snapshots, the gate, and the stepping down of a leader, which [a later hunt](catalog-hunt.md) attacked. These limits remain, and none was reproduced:
 - A file that somebody puts on a worker under a skipped attempt's number stops the catalog, since it is exactly what a rollback leaves behind.
 - If every coordinator's folder is old or empty too, a rollback is noticed only if the forgotten writes left files.

@@ -16,7 +16,7 @@
 - *Memory.* 79 plans with long texts on workers of 250 MB: top-N, DISTINCT ON, windows, ordered aggregates, set operations, writes, MERGE, and ten plans over a join that spills. No heap filled.
 
 **Only read.** The recovery of segments and snapshots, the gate and stepping down; pages of manifests, commits and inventories across a change of leader, whose state is in the log or in the request;
-and whether members that loaded a snapshot compute the same sizes as the others.
+and whether members that loaded a snapshot compute the same sizes as the others. [A later hunt](catalog-hunt.md) attacked all but the inventories.
 
 **Found by reading, and reproduced and fixed later.**
 - [A leader could not send a damaged segment](raft-leader-cannot-send-damaged-segment.md).

@@ -38,7 +38,7 @@ PREPARE of_char(char(4)) AS SELECT $1 AS a, length($1) AS b, $1 || '|' AS c, v =
 EXECUTE of_char('ab ');
 CREATE TABLE extremes AS SELECT c, max(c) OVER () AS m, CASE WHEN id = 1 THEN c END AS k FROM mixed;
 INSERT INTO extremes VALUES ('x', 'much longer', 'y');
-SELECT *, m = 'cd' AS same, c::bytea AS bytes FROM extremes ORDER BY c;
+SELECT *, m = 'cd' AS same, c::bytea AS bytes, '12'::char(4)::json AS document FROM extremes ORDER BY c;
 SELECT coalesce(c, 'none '), coalesce(c, 'none') LIKE 'ab', coalesce(c, w), coalesce(c, v), coalesce(v, c), coalesce(c, t), b FROM mixed ORDER BY id;
 SELECT CASE WHEN id = 1 THEN c ELSE v END AS a, CASE WHEN id = 2 THEN v ELSE c END AS b, CASE WHEN id = 1 THEN w WHEN id = 2 THEN 'q ' ELSE c END AS d FROM mixed ORDER BY id;
 SELECT c = v, c = t, b = c, b = v, b = t, b = 'ab', c = t::varchar, c = coalesce(v, 'x'), v = 'ab' FROM mixed ORDER BY id;

@@ -164,3 +164,5 @@ SELECT round(0.1::numeric(12,2) / n, 15), round(0.1::numeric(12,3) / (x * 167772
 SELECT round(coalesce(stddev_pop(i), 0))::int AS a, greatest(variance(i), 0)::int AS b, (ceil(variance(i)) / 2)::int AS c FROM generate_series(1, 2) i;
 SELECT x::int AS x FROM (SELECT variance(i) AS x FROM generate_series(1, 2) i UNION ALL SELECT 2.5) q ORDER BY 1;
 SELECT trunc((i / 7e9::float8)::numeric, 2) AS a, trunc((i / 7::float8)::numeric, 2) AS b FROM generate_series(1, 2) i ORDER BY i;
+CREATE TABLE stored_spread AS SELECT stddev_pop(i) AS s FROM generate_series(1, 2) i;
+SELECT s::int AS a, round(s)::int AS b, round(s, 2) AS c FROM stored_spread;

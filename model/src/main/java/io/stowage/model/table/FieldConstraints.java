@@ -19,7 +19,7 @@ import java.util.OptionalInt;
  * @param zonedDefault present if it takes a time zone to convert the DEFAULT. Each write then does
  *     that in its own zone, and {@code fallback} is the result in the zone that declared it.
  * @param rounded whether such a DECIMAL was made of a quotient or a root, so that what is computed
- *     from it may be rounded too
+ *     from it may be rounded too. A DOUBLE with it is a NUMERIC in PostgreSQL, such as a variance.
  */
 public record FieldConstraints(
     boolean required,

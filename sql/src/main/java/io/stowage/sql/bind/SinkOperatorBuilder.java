@@ -117,6 +117,9 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
       return new Field(
           name, type, new FieldConstraints(false, length, Value.NULL, true, OptionalInt.empty()));
     }
+    if (storesTypeDetails && value.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC) {
+      return new Field(name, type, FieldConstraints.NONE.withRounded(true));
+    }
     if (storesTypeDetails && value.detail() == TypeDetail.Simple.VARCHAR) {
       return new Field(
           name, type, new FieldConstraints(false, FieldConstraints.ANY_LENGTH, Value.NULL));

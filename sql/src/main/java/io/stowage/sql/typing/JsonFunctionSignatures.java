@@ -22,7 +22,7 @@ public final class JsonFunctionSignatures {
   private JsonFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
-    table.expr("::json", 1, 1, a -> call(ScalarFunction.JSON_CHECK, a.text(0)));
+    table.expr("::json", 1, 1, a -> call(ScalarFunction.JSON_CHECK, a.paddedText(0)));
     table.term(
         "::jsonb",
         1,

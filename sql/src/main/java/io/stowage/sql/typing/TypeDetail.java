@@ -102,6 +102,9 @@ public sealed interface TypeDetail {
 
   static TypeDetail of(Field field) {
     FieldConstraints rules = field.rules();
+    if (rules.rounded() && field.type().equals(DataType.DOUBLE)) {
+      return Simple.APPROXIMATE_NUMERIC;
+    }
     return rules.fewestPlaces().isPresent()
         ? new OpenScale(rules.fewestPlaces().getAsInt(), rules.rounded())
         : of(new ParsedTypeName(field.type(), false, rules.length(), rules.padded()));

@@ -8,7 +8,7 @@
 
 - `"char"` and `oid` were cast as TEXT and BIGINT. `CatalogTypeCasts` cuts the one to a byte and wraps the other to 32 bits, in jobs and in queries of the catalogs. A `"char"` beyond ASCII is refused.
 - PostgreSQL rounds half a microsecond to even in a clock time and drops it elsewhere, and takes fractions through DOUBLEs. `IntervalParser` now takes the same steps.
-- MSK had all the rules of Moscow, and is now its standard time. (Only the hour that it skipped on 2011-03-27 is still read with the earlier offset.) EST5EDT and its three siblings had those of a city, and now have only the country's.
+- MSK had all the rules of Moscow, and is now its standard time. EST5EDT and its three siblings had those of a city, and now have only the country's.
 - An empty path gave the json with the spaces around it. As in PostgreSQL, only those before a scalar stay.
 - A DATE or TIMESTAMP skipped whatever looked like a zone. It must now be an abbreviation that PostgreSQL knows, a region, or an offset in range.
 

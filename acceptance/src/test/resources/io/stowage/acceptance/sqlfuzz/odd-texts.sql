@@ -17,3 +17,4 @@ SELECT DATE '2024-01-01 Europe/Nowhere';
 SELECT TIMESTAMP '2024-01-01 10:00 +99';
 SELECT TIMESTAMP '2024-01-01 10:00 WAT' AS a, DATE '2024-01-06 Sat' AS b, TIMESTAMP '2024-01-01 10:00 Europe/Berlin' AS c, TIMESTAMP '2024-01-01 10:00 cest' AS d;
 SELECT coalesce(t::"char", 'xyz')::text AS a, big::oid = -1 AS b, coalesce(big::oid, -2)::text AS c, big::oid IN (7, '-1') AS d FROM codes ORDER BY k;
+SELECT TIMESTAMPTZ '2011-03-27 02:30 MSK' AS a, TIMESTAMPTZ '2011-03-27 02:30 Europe/Moscow' AS b;

@@ -7,6 +7,6 @@
 **Cause.** Only an interval's microseconds were passed on.
 
 **Fix.** CASE and sums treat each part on its own. What picks one of several intervals gets a DECIMAL with the days after the point. A group takes its
-key's days from any row. A RANGE of days is refused where days differ in length, and so is `sum(DISTINCT)` of days.
+key's days from any row. A RANGE of days where days differ in length, and `sum(DISTINCT)` of days, were refused [at first](sql-sometimes-right-forms-refused.md).
 
 **Test.** `intervals.sql` of `ScriptsAgreeWithPostgresTest`.

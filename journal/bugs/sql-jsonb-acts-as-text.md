@@ -6,6 +6,6 @@
 
 **Cause.** The binder forgot that an expression was jsonb.
 
-**Fix.** `TypeDetail` remembers it. Equality, GROUP BY and DISTINCT use `JSON_KEY`, under which 10 is 10.0. Order and `||` are refused.
+**Fix.** `TypeDetail` remembers it. Equality, GROUP BY and DISTINCT use `JSON_KEY`, under which 10 is 10.0. `||` is refused, and so was the order [at first](sql-sometimes-right-forms-refused.md).
 
 **Test.** `patterns.sql` of `ScriptsAgreeWithPostgresTest`; `errors.txt`.

@@ -11,13 +11,13 @@
 - So that ordinary shares do not meet that error, a sum of narrow numbers gives a quotient 16 places, and a large constant divisor gives as many as it frees.
   A product or quotient that the query rounds to fewer than ten places is computed with just those, and so neither fails nor is rounded twice.
 - What is computed from a quotient or a root may be rounded to the ten or more places of a NUMERIC without a scale. `UPDATE t SET mean = mean * 1.19` used to fail.
-- The root of a DECIMAL is a DECIMAL with PostgreSQL's digits for each value, and so is the logarithm of one with up to 16 places, as far as the 20th place. A huge odd power of -1 is -1. `round(stddev(x), 2)` is a DECIMAL, and a constant such as `2.0 ^ 64` is exact.
+- The root of a DECIMAL is a DECIMAL with PostgreSQL's digits for each value, and so is the logarithm of one with up to 20 places, as far as the 20th place. A constant whole power above the fourth, as in `(1 + rate) ^ 360`, has PostgreSQL's 16 places if its base has from 1 to 16. A huge odd power of -1 is -1. `round(stddev(x), 2)` is a DECIMAL, and a constant such as `2.0 ^ 64` is exact.
 - Exact arithmetic with a literal such as `1e40` fails with 22003, and its text is PostgreSQL's. Where CASE or UNION mixes one with an exact value that a DOUBLE does not hold, that value fails with 22023.
 
 **Test.** `shares`, `means`, `squares` and `turnover` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`; `SessionStatementsTest`; `RandomExpressionTest`, whose reference demands the new errors.
-One quotient in `meanings.txt` has 16 places now. The script's cases of `ln(1.00000)` and `coalesce(k, 1e40)` hold and have moved into those tests; it has a logarithm with more places instead.
+One quotient in `meanings.txt` has 16 places now. The script's cases of `ln(1.00000)` and `coalesce(k, 1e40)` hold and have moved into those tests; it has a logarithm with more places instead. So it is with `ln` of 17 places and `^ 30.0`, for which it now has 21 places and `^ 30.5`.
 
-**Cost.** Jobs that used to get a 0 now fail, such as the square of a share below 1e-8, [though not inside a sum](sql-tiny-term-fails-its-sum.md). A quotient of a sum has 22 whole digits, not 28. The root of a DECIMAL is slower, and such a logarithm much slower. What is added to a logarithm may have only 17 whole digits.
+**Cost.** Jobs that used to get a 0 now fail, such as the square of a share below 1e-8, [though not inside a sum](sql-tiny-term-fails-its-sum.md). A quotient of a sum has 22 whole digits, not 28. Such a power of a column fails from 1e22 on, and one below 1e-16 is 0, as in PostgreSQL 15. The root of a DECIMAL is slower, and such a logarithm much slower. What is added to a logarithm may have only 17 whole digits.
 In plans, SQRT of a DECIMAL has a second argument, and it, LN and LOG can return a DECIMAL.
 
 **Attempt.** Each remaining case was built and run on a cluster beside PostgreSQL 15, with 20,000 rows. Each change made its case in the script hold, and broke queries that are right today:
@@ -28,5 +28,8 @@ In plans, SQRT of a DECIMAL has a second argument, and it, LN and LOG can return
 | Every constant whole power as a DECIMAL(38,16), from an exact power. This gave PostgreSQL's digits for `(1 + rate) ^ 360`. | `sum(power(x - mean, 2))` of BIGINTs near 1e13 overflowed. |
 | The variance as `(n * sum(x * x) - sum(x) * sum(x)) / (n * (n - 1))` in DECIMALs | The script's variance of 4e31 overflowed. `stddev(rate / 10000)` had 12 right digits where the DOUBLE has 15, and `variance(price)` still lacked PostgreSQL's last two. |
 | Logarithms with all the 32 places that an argument of 16 can need | Their sum over 400,000 rows overflowed. With 20 places it does not, and that was kept. |
+| 24 places for a product of two plain NUMERICs, in a later attempt that was run on a few rows. This made the script's product exact. | The square of 20,000,000 overflowed. |
+
+The later attempt kept the powers above the fourth, which the second row's sums of squares do not need. It wrote no new code for variances: PostgreSQL chooses their places for each value, and those of BIGINTs reach 1e38.
 
 What is left needs a number type with more than 38 digits.

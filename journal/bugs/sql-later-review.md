@@ -12,7 +12,7 @@
 [products of roots and stored variances](sql-product-of-root-overflows.md), and 42803 for `round(x::numeric + 1, 2)` under `GROUP BY x::numeric`, which `numeric.sql` now checks.
 [More logarithms are exact, and the other last digits had their attempt](sql-last-digits-differ.md).
 
-**Open.** [Numbers that are still refused](sql-numeric-refusals-remain.md). Two tables of one name from two schemas still need an alias in one FROM, as before.
+**Open.** [Some numbers that are still refused](sql-numeric-refusals-remain.md). Two tables of one name from two schemas still need an alias in one FROM, as before.
 
 **Changed tests.** All are as strict. `ReferenceExpressionEvaluator` demands an error wherever it did for a quotient of ten places or more, and in more cases; no query gets a quotient with fewer unless it rounds it.
 The quotient in `meanings.txt`, the order of two types in `errors.txt`, and the type of USING in `plans.txt` and `subqueries.txt` are now PostgreSQL's.

@@ -1,6 +1,6 @@
 # Some numbers that the release before rounded now fail with 22003
 
-**Scripts.** `sql-numeric-refusals-remain`, which is open. [The later review](sql-later-review.md) found them.
+**Scripts.** `sql-numeric-refusals-remain`, which is open for the cases under **Attempt**. [The later review](sql-later-review.md) found them.
 
 **How it showed.** PostgreSQL accepts each of these, and the release before rounded them without saying so:
 
@@ -10,7 +10,23 @@
 
 **Cause.** A column has one scale and 38 digits, and [it is not rounded](sql-ctas-rounds-later-writes.md) to a scale that nobody wrote, [nor to 0](sql-last-digits-differ.md).
 
-**Fix.** [Sums](sql-tiny-term-fails-its-sum.md) and [roots](sql-product-of-root-overflows.md) were fixed. No code was tried for these. Rounding them would bring back wrong answers,
-which are worse than a clear error, and keeping their digits needs a wider type.
+**Fix.** [Sums](sql-tiny-term-fails-its-sum.md) and [roots](sql-product-of-root-overflows.md) were fixed first. Since then:
 
-**Test.** The script, which is expected to fail.
+- A tiny product or quotient no longer fails where its lost digits cannot matter (`TinyResults`): beside a constant that is far greater, as in `share > 0.01`, and in `round(share * 100, 2)` or `round(share, 12)`.
+- A product of stored sums, or of a plain NUMERIC and a constant, gives up spare places if the table's statistics say that it needs the whole digits. It is then exact, or fails for a factor that has more places.
+  The statistics of a table that the user reads only through a view are not used, since the result's type would tell of hidden rows.
+- A quotient by a NUMERIC without a scale has 16 places again. The divisor's spare places had left it as few as ten.
+- [A stored quotient with other than 16 places](sql-product-taken-for-quotient.md) can be multiplied and stored again.
+
+**Cost.** The scale in the description of such a product depends on the data. Such a quotient has 22 whole digits, not up to 28.
+
+**Attempt.** These were built together, and run beside PostgreSQL 15. Each made one statement work, and only moved the limit:
+
+| Change | What worked | What failed |
+|---|---|---|
+| 20 places for whatever is divided by a sum | A share of 1e-17 | The square of a share of 1.4e-6, and a weighted mean of 1.5e25, which `numeric.sql` checks |
+| 18 places for a plain NUMERIC | Storing `1::float8 / 700`, and one `n * 1.19` after a quotient | Storing a whole number of 21 digits; still `1::float8 / 70000`, and a second `n * 1.19` |
+
+The script's `total * total` has 29 whole digits and 32 places once a quotient has filled `total`. Rounding any of these would bring back wrong answers, and keeping their digits needs a wider type.
+
+**Test.** `stakes` and `fortunes` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`; `SessionStatementsTest.aProductThatGivesUpItsSparePlacesDoesNotRoundAFactor`. The script is expected to fail.

@@ -12,7 +12,7 @@
   BETWEEN and implicit casts still are, as in PostgreSQL. Two spellings of one function still count as one key.
 - **A REAL in a list** got the list's common type only with constants. Now any item that reads no column of its query counts, such as a subquery, an outer column or `count(*)`.
 - **A TIMESTAMPTZ literal in a prepared statement** was read in the zone of each execution. After a change of zone, the statement now runs with those literals written with their offsets, so a coordinator that takes
-  the job over reads the same. Literals inside an array, and queries of pg_catalog, are still read in the zone of the execution.
+  the job over reads the same. So it is with literals inside an array and in queries of pg_catalog, which were fixed later (`listed` and `cataloged` in `prepared.sql`).
 - **A DEFAULT whose cast needs a zone** was converted once. The column now also keeps it as it was written, and each write converts it. `information_schema` shows it as converted when it was declared.
 
 `to_timestamp` also rounds half a microsecond as PostgreSQL does.

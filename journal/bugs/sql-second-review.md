@@ -18,7 +18,7 @@ Most of these also ran on the release before, to find what is newly refused. Pru
 
 **Found, and fixed later.** [Five rare forms](sql-rare-readings-differ.md).
 
-**Open.** [Odd texts and casts](sql-odd-texts-differ.md), and two of the [forms that were newly refused](sql-sometimes-right-forms-refused.md).
+So were [odd texts and casts](sql-odd-texts-differ.md), and the [forms that were newly refused](sql-sometimes-right-forms-refused.md). [The leads](sql-leads.md) have what else it met.
 
 **Other values that were left**, without a script:
 

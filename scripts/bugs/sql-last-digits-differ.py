@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Wrong answer: a product is rounded after 10 to 24 places, and powers, variances and the logarithms of numbers with over 16 places have a DOUBLE's 15 to 17 digits.
+"""Wrong answer: a product is rounded after 10 to 24 places, and variances, most powers and the logarithms of numbers with over 20 places have a DOUBLE's 15 to 17 digits.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: a DECIMAL has 38 digits and one scale for a whole column, where PostgreSQL chooses one for each value.
@@ -13,8 +13,8 @@ def reproduce():
     with session() as s:
         s.run('CREATE TABLE t (k bigint, n numeric)', 'INSERT INTO t VALUES (9007199254740993, 0.123456789012), (0, 0), (1, 0)')
         s.gives_or_refuses('SELECT max(n * n) FROM t', Number('0.015241578753153483936144'))
-        s.gives_or_refuses('SELECT max(k + ln(1.00000000000000000)) FROM t', 9007199254740993)
-        s.gives_or_refuses('SELECT max(n + 1) ^ 30.0 FROM t', Number('32.8617880612610159'))
+        s.gives_or_refuses('SELECT max(k + ln(1.000000000000000000000)) FROM t', 9007199254740993)
+        s.gives_or_refuses('SELECT max(n + 1) ^ 30.5 FROM t', Number('34.831275383095109'))
         s.gives_or_refuses('SELECT variance(k) FROM t WHERE k > 0', Number('40564819207303340847894502572032'))
 
 

@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Broken promise: a tiny share, a NUMERIC without a scale that needs over 16 places, and a product of stored sums from 1e22 on fail with 22003, where the release before rounded them.
+"""Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, and a product of stored values whose digits are more than 38 fail with 22003, where the release before rounded them.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: a DECIMAL has 38 digits and one scale for a whole column, and is not rounded to a scale that nobody wrote.

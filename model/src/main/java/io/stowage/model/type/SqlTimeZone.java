@@ -223,7 +223,9 @@ public record SqlTimeZone(String name, ZoneRules rules) {
     ZoneOffsetTransition change = rules.getTransition(time);
     // An abbreviation has its new offset already in the hour that was skipped.
     ZoneOffset offset =
-        change == null || (change.isGap() && !CHANGES_OF_MSK.equals(rules.getTransitions())) ? rules.getOffset(time) : change.getOffsetAfter();
+        change == null || (change.isGap() && !CHANGES_OF_MSK.equals(rules.getTransitions()))
+            ? rules.getOffset(time)
+            : change.getOffsetAfter();
     return shifted(local, -offset.getTotalSeconds());
   }
 

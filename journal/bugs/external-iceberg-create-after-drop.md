@@ -13,7 +13,11 @@ A REST catalog need not allow a rename, which shows only once a provisional tabl
 Before the job ends, three commits move the table on to other files, and the first is deleted, so a late request fails. If registering fails for any reason, the table is created as before.
 
 **Why no fix is possible** in a REST catalog that does not let Stowage register a table, or change its properties, and allows only creating. A creation may carry no condition but that its name is free, and after the drop the catalog is
-as it was before. So it must answer the late request as it would have answered it in time. The script shows such a catalog. One that allows renaming but not registering could be served like a JDBC catalog, which has not been built.
+as it was before. So it must answer the late request as it would have answered it in time. The script shows such a catalog.
+
+Two ways round were weighed, and neither was built. A catalog that allows renaming but not registering could be served like a JDBC catalog. But nothing tells beforehand that it will rename: a trial with a table
+that does not exist gets 404, as a server without that route answers too. A wrong guess fails a CREATE that works today, and leaves a provisional table that may not be dropped either.
+Refusing CREATE in all these catalogs would end the bug, but would take away a documented statement that is right unless a takeover, a delayed request and a DROP coincide.
 
 **Test.** The JDBC script is the first one unchanged, and stays: only a real pause within the commit shows the bug. The new steps are covered by `IcebergWriteTest.aCoordinatorThatWakesDoesNotCreateADroppedTableAgain` and `aTableWhoseNameIsTakenAtTheLastMomentLeavesNothingBehind`. For Iceberg's own REST server there are `aLateRequestDoesNotCreateADroppedTableAgain`, `aTableIsCreatedAlikeWhetherOrNotItCanBeRegistered` and
 `aTableThatIsRenamedAsItAppearsKeepsItsMetadata`. No other server was tried. The REST script is expected to fail.

@@ -14,9 +14,10 @@ Credentials that may only write get no witness any more, which they could not re
 **Test.** `FilePublicationTest.aFileThatIsGoneIsNeitherConfirmedNorPublishedAgain` and `aFolderThatWasEmptiedDoesNotShowThatTheFileHasAppeared`, in a file system and a real S3 server.
 `CopyToLocationTest.aFileWhosePendingFileWasDeletedIsNotConfirmed` and the two after it. For lost answers, `external-lost-answer-fails-write`.
 
-**Changed tests.** Four checks required a confirmation in a state that a lost file leaves too, so no correct system can pass them and this script. They now require "may exist", and still that nothing is
+**Changed tests.** Five checks required a confirmation in a state that a lost file leaves too, so no correct system can pass them and this script. They now require "may exist", and still that nothing is
 written twice: `aFileThatWasTakenAwayHasBeenPublished` and `aFileThatCannotBeReadGetsADefiniteOutcome` of `FilePublicationTest`, which have new names,
-`CopyToLocationTest.aFileThatAConsumerTookBeforeTheTakeoverIsNotPublishedAgain`, and the lost answer under write-only credentials in `external-lost-answer-fails-write`. That script has more cases than before.
+`CopyToLocationTest.aFileThatAConsumerTookBeforeTheTakeoverIsNotPublishedAgain`, the lost answer under write-only credentials in `external-lost-answer-fails-write`, which has more cases than before,
+and in `scripts/publishing-faults` the jobs whose file the consumer has taken before the fault.
 
 **Cost.** Two cases that were rightly confirmed now end in doubt, if the coordinator dies or the answer is lost just as the file appears: a consumer takes it at once, or the credentials may not read it, which
 the documents require. Neither arises in a store that accepts a repeated completion, as the real S3 server of the tests does. In S3, a job may run again whose file has the same bytes as the one before it.

@@ -77,6 +77,7 @@
 | 2fbc1575 | 512 | 6 | 9,838 | Held |
 | c64045b4 | 513 | 12 | 6,388 | **Broken**: P26, twice, [by a fault beyond the promises](#the-garbled-messages-in-seed-513) |
 | e39d7151 | 514 | 13 | 5,296 | Held |
+| 09b30a3a | 515 | 15 | 8,646 | Held, once an old slip in the verdict was corrected; see below |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -140,6 +141,7 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 512 | 150 | ledger, days, placement, heavy, file.parquet | long hang |
 | 513 | 100 | heavy, pages, days, orders, ledger | garbled blocks |
 | 514 | 80 | heavy, pages, days, orders, ledger | garbled blocks, with `--tls` |
+| 515 | 120 | ledger, sessions, swap, churn, names, values | aimed (3), pause, kill, lost replies, drain, damage |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
@@ -188,3 +190,5 @@ So we count it as a fault beyond the promises, and not as a bug. The fault and t
   Each new judgement has a forged record that it catches. A run also says whether its hung disks and wrong catalog disks were felt.
 - **In seed 505 the new verdict itself failed,** since it looked a statement up by the wrong number. It was corrected, and given from the same record.
 - **In seed 503 `amnesia` was reported as not felt,** because the check did not know the words in which members refuse to start on empty disks. Their logs have those words.
+- **In seed 515 the verdict failed on a write without a key that a full queue had refused,** since it looked for that write's SQL error. Such a write has none to compare with PostgreSQL's,
+  and is still judged as not published. The verdict was given from the same record.

@@ -73,6 +73,7 @@
 | 9bbf87c1 | 507 | 24 | 5,774 | A false alarm of the old form `driver`, as in 2902: the COMMIT of one write was cancelled, and that form takes its INSERT for published. Nothing else was reported. |
 | 9e32c3c5 | 508 | 20 | 10,305 | Held |
 | b31a0708 | 509 | 17 | 7,325 | Held |
+| 090cd223 | 510 | 14 | 3,950 | Held |
 | 0d781c27 | 511 | 13 | 8,914 | Held |
 | 2fbc1575 | 512 | 6 | 9,838 | Held |
 | c64045b4 | 513 | 12 | 6,388 | **Broken**: P26, twice, [by a fault beyond the promises](#the-garbled-messages-in-seed-513) |
@@ -137,6 +138,7 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 507 | 150 | | the default, with the check as it was first written |
 | 508 | 130 | s3-folder, s3-file.parquet, folder, file.parquet, iceberg, deletes, exports | bad store (2), aimed (2), pause, kill, isolate, wrong clock, backup |
 | 509 | 110 | stops, hostile, pages, heavy, revoked, intruder, ledger | |
+| 510 | 110 | | |
 | 511 | 130 | ledger, sessions, iceberg, slow | deep amnesia (2), time travel, aimed |
 | 512 | 150 | ledger, days, placement, heavy, file.parquet | long hang |
 | 513 | 100 | heavy, pages, days, orders, ledger | garbled blocks |

@@ -76,7 +76,7 @@
 | 090cd223 | 510 | 14 | 3,950 | Held |
 | 0d781c27 | 511 | 13 | 8,914 | Held |
 | 2fbc1575 | 512 | 6 | 9,838 | Held |
-| c64045b4 | 513 | 12 | 6,388 | **Broken**: P26, twice, [by a fault beyond the promises](#the-garbled-messages-in-seed-513) |
+| c64045b4 | 513 | 12 | 6,388 | **Broken**: P26, twice, by [`job-garbled-reply-loses-rows`](bugs/job-garbled-reply-loses-rows.md); [see below](#the-garbled-messages-in-seed-513) |
 | e39d7151 | 514 | 13 | 5,296 | Held |
 | 09b30a3a | 515 | 15 | 8,646 | Held, once an old slip in the verdict was corrected; see below |
 
@@ -165,7 +165,10 @@ That is [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md)
 The new fault `garbled blocks` overwrites two bytes in large packets between workers. No answer was wrong, but two queries failed with XX000 while it was on.
 Their stacks show a reply with too few portions, and a request for a block that did not exist. So it had hit the message around the blocks, which has no checksum.
 Between real machines TLS protects those bytes. On loopback without TLS only faulty memory could change them, and the documents did not provide for that at 9b87dbd5 either.
-So we count it as a fault beyond the promises, and not as a bug. The fault and the verdict are unchanged, and seed 514 has the same fault with `--tls`.
+So it was at first counted as a fault beyond the promises, and not as a bug. The fault and the verdict are unchanged, and seed 514 has the same fault with `--tls`.
+
+**A second reader did not agree.** It is true that the documents name no such fault. But P6 says that a damaged block is never an empty partition, and these are the bytes that tell whether a partition is empty.
+That no answer was wrong was luck: the same two bytes in another place make a query leave out rows. It is the bug [`job-garbled-reply-loses-rows`](bugs/job-garbled-reply-loses-rows.md).
 
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key

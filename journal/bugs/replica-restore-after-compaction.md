@@ -16,4 +16,4 @@ may want it elsewhere.
 `ReplicaTrackerTest.theFilesOfABackupOutlastBackupsThatFailAndLeaveADrainedWorker`.
 
 **Cost.** Disk for everything that has been replaced since the latest backup, and the catalog's memory for those files. A backup takes two entries of
-the log. Cluster version 5 adds the two commands, and `backups` to a snapshot; before it, the command says that nothing is kept.
+the log. Cluster version 5 adds the two commands, and `backups` to a snapshot; before it, [all deletion is suspended](replica-backup-before-upgrade-keeps-no-files.md).

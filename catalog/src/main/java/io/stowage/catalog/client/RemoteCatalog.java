@@ -137,10 +137,10 @@ public final class RemoteCatalog implements Catalog {
 
   /**
    * Writes the catalog's current state to a file. The file appears only when it is complete and its
-   * checksum has been verified. Returns whether the tables' files are kept for it, in place of
-   * those of the backup before, which takes cluster version 5.
+   * checksum has been verified. 
    */
-  public boolean backUp(Path file) {
+  public BackupRetention backUp(Path file) {
+    BackupRetention retention = prepareBackup();
     AtomicLong backup = new AtomicLong();
     Path draft = file.resolveSibling(file.getFileName() + ".part");
     try {
@@ -158,22 +158,30 @@ public final class RemoteCatalog implements Catalog {
           "cannot write the backup to %s: %s".formatted(file, e.getMessage()),
           e);
     }
-    return releaseBackupsBefore(backup.get());
+    if (retention == BackupRetention.PINNED) {
+      call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(backup.get())));
+    }
+    return retention;
   }
 
-  private boolean releaseBackupsBefore(long backup) {
+  private BackupRetention prepareBackup() {
     try {
-      boolean pinned = topology().clusterVersion() >= SoftwareRelease.BACKUP_PINS_VERSION;
-      if (pinned) {
-        call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(backup)));
+      int version = topology().clusterVersion();
+      // A catalog that no node has joined has no files, and no version yet.
+      if (version == 0) {
+        return BackupRetention.NONE;
       }
-      return pinned;
+      if (version >= SoftwareRelease.BACKUP_PINS_VERSION) {
+        return BackupRetention.PINNED;
+      }
+      call(new ReplicaCatalogCommand.SuspendGarbageCollection(true));
+      return BackupRetention.NOTHING_DELETED;
     } catch (StowageException e) {
-      // A catalog that has stopped itself answers nothing, and has pinned nothing.
+      // A catalog that has stopped itself answers nothing, and pins nothing.
       if (e.state() != SqlState.CANNOT_CONNECT_NOW) {
         throw e;
       }
-      return false;
+      return BackupRetention.NONE;
     }
   }
 

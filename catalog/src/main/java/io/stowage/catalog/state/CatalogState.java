@@ -360,6 +360,10 @@ public final class CatalogState {
             && after >= SoftwareRelease.COMMIT_CONFLICTS_VERSION) {
           workspaces.startTrackingAncestors();
         }
+        if (before < SoftwareRelease.BACKUP_PINS_VERSION
+            && after >= SoftwareRelease.BACKUP_PINS_VERSION) {
+          replicas.startPinningBackups();
+        }
         yield after;
       }
     };

@@ -50,8 +50,9 @@ final class ReplicaTracker {
       boolean suspended,
       List<RevokedReplica> revoked,
       Map<WorkerId, Long> lastDiscard,
-      List<BackupPins.PinnedBackup> backups) {
-    static final Image EMPTY = new Image(false, List.of(), Map.of(), List.of());
+      List<BackupPins.PinnedBackup> backups,
+      long keptUpTo) {
+    static final Image EMPTY = new Image(false, List.of(), Map.of(), List.of(), 0);
   }
 
   private final CatalogSequence sequence;
@@ -62,6 +63,9 @@ final class ReplicaTracker {
   private final Map<WorkerId, Long> lastDiscard;
   private final BackupPins backups;
   private boolean suspended;
+
+  /** The last attempt whose dead files are kept for a backup that could pin nothing, or 0. */
+  private long keptUpTo;
 
   ReplicaTracker(
       Image image,
@@ -77,6 +81,7 @@ final class ReplicaTracker {
     lastDiscard = new TreeMap<>(image.lastDiscard());
     backups = new BackupPins(image.backups(), tables);
     suspended = image.suspended();
+    keptUpTo = image.keptUpTo();
   }
 
   Image image() {
@@ -84,7 +89,19 @@ final class ReplicaTracker {
         suspended,
         revoked.values().stream().flatMap(copies -> copies.values().stream()).toList(),
         new TreeMap<>(lastDiscard),
-        backups.image());
+        backups.image(),
+        keptUpTo);
+  }
+
+  /**
+   * Before cluster version 5, a backup keeps its files by suspending all collection. From now on
+   * only the files that exist already stay, until that backup is released as any other is.
+   */
+  void startPinningBackups() {
+    if (suspended) {
+      suspended = false;
+      keptUpTo = sequence.last();
+    }
   }
 
   int apply(ReplicaCatalogCommand command) {
@@ -105,9 +122,14 @@ final class ReplicaTracker {
       case ReplicaCatalogCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
           confirmDiscarded(replicaReport);
       case ReplicaCatalogCommand.PinBackup(long backup) -> backups.pin(backup);
-      case ReplicaCatalogCommand.ReleaseBackups(OptionalLong before) -> backups.release(before);
+      case ReplicaCatalogCommand.ReleaseBackups(OptionalLong before) -> {
+        int released = backups.release(before);
+        keptUpTo = 0;
+        yield released;
+      }
       case ReplicaCatalogCommand.SuspendGarbageCollection(boolean suspend) -> {
         suspended = suspend;
+        keptUpTo = 0;
         yield 0;
       }
     };
@@ -136,6 +158,7 @@ final class ReplicaTracker {
     for (FileId file : files) {
       Optional<List<WorkerId>> holders = tables.holders(file);
       if (holders.isEmpty()
+          && file.attempt() > keptUpTo
           && sequence.hasIssued(file.attempt())
           && !liveAttempts.containsKey(file.attempt())) {
         dead.add(file);

@@ -16,6 +16,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -434,6 +435,32 @@ class CatalogServerTest {
       assertThat(group.catalog.call(question).dead()).containsExactly(first, between);
       group.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
       assertThat(group.catalog.call(question).dead()).hasSize(3);
+    }
+  }
+
+  @Test
+  void theFilesOfABackupFromBeforeAnUpgradeStayUntilTheFirstBackupAfterIt() {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      CoordinatorId founder =
+          group.catalog.call(
+              new MembershipCatalogCommand.RegisterCoordinator(
+                  "old", NodeAddress.loopback(1), "m", "old", new SoftwareRelease("old", 3, 4)));
+      group.catalog.call(new MembershipCatalogCommand.DeclareCoordinatorDead(founder));
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      FileId saved = s.write("t", w(0), w(1));
+      group.catalog.backUp(root.resolve("backup"));
+      s.write("t", w(0), w(1));
+      assertThat(group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(saved))).dead())
+          .isEmpty();
+
+      group.catalog.call(
+          new MembershipCatalogCommand.RaiseClusterVersion(SoftwareRelease.BACKUP_PINS_VERSION));
+      FileId later = s.write("t", w(0), w(1));
+      s.write("t", w(0), w(1));
+      var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(saved, later));
+      assertThat(group.catalog.call(question).dead()).containsExactly(later);
+      group.catalog.backUp(root.resolve("backup"));
+      assertThat(group.catalog.call(question).dead()).containsExactly(saved, later);
     }
   }
 

@@ -6,7 +6,7 @@
 - [A transaction that was open while the upgrade was finalized seemed to drop its tables](raft-transaction-across-upgrade-seems-to-drop.md), and [its repeat was refused](outcome-key-open-across-upgrade.md).
 - [An older coordinator refused the repeat of a transaction](outcome-key-unknown-to-older-coordinator.md). That entry says what is left.
 
-**Found, and open.** `outcome-execute-key-across-upgrade`. No fix was tried.
+**Found, and fixed later.** [An EXECUTE's key did not outlast the upgrade](outcome-execute-key-across-upgrade.md), and [the backup from before an upgrade kept no files](replica-backup-before-upgrade-keeps-no-files.md).
 
 **Attacked, and nothing found.** The programs for this were thrown away.
 - *The log.* 294 episodes on processes of 1, 3 and 5 members, under writes. A preloaded library killed a member before or after a random rename, deletion, truncation, new folder or sync, failed that call with EIO, or stalled it
@@ -29,4 +29,4 @@
 - A Submit that a full catalog rejects leaves its job recorded. Its coordinator then ends it.
 - psycopg's "cannot exit pipeline mode while busy", after a batch whose COMMIT fails, is the same with PostgreSQL.
 
-**Not promised, and now in docs/upgrades.md.** The backup from before an upgrade keeps no files, and one table was lost from it within a minute. Going back to it takes a stop of all nodes, since running coordinators go on guarding each other's ports.
+**Not promised, and now in docs/upgrades.md.** Going back to the backup after an upgrade has been finalized takes a stop of all nodes, since running coordinators go on guarding each other's ports.

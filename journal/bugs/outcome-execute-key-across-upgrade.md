@@ -1,9 +1,13 @@
-# An EXECUTE from before the upgrade was finalized cannot be repeated afterwards
+# An EXECUTE that was repeated after the upgrade was told that it is another job
 
-**Scripts.** `outcome-execute-key-across-upgrade`, which is open.
+**Scripts.** `outcome-execute-key-across-upgrade`
 
-**How it showed.** The repeat of `EXECUTE p(7)` under its key got 22023, on a cluster that had been upgraded from 9b87dbd5. It wrote nothing.
+**How it showed.** `EXECUTE p(7)` was committed under a key at version 4, and its repeat at version 5 got 22023.
 
-**Cause.** From version 5 [the key stands for the arguments' words](outcome-execute-of-now-told-other-job.md), and before it for their values. It lasts for the 24 hours after finalizing.
+**Cause.** The key stands for the arguments' values at version 4, and [for their words](outcome-execute-of-now-told-other-job.md) from version 5.
 
-**Fix.** None has been tried. A fingerprint could keep both digests.
+**Fix.** A sending at version 5 has both digests, also for a whole transaction. The values are compared if either sending is from before.
+
+**Test.** `KeysAcrossUpgradeTest.anExecuteWithArgumentsCanBeRepeatedAfterTheUpgrade`.
+
+**Cost.** The key of such a job takes 18 bytes more. Format: `SubmissionFingerprint.data_by_values`, in version 5.

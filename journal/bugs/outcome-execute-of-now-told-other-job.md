@@ -10,4 +10,4 @@
 
 **Test.** `KeyedBatchTest.anExecuteIsKnownByItsArgumentsAsTheyAreWritten`.
 
-**Cost.** From cluster version 5, an EXECUTE with arguments no longer repeats a sending whose values were bound by the protocol, nor an EXECUTE from before that version.
+**Cost.** From cluster version 5, an EXECUTE with arguments no longer repeats a sending whose values were bound by the protocol.

@@ -13,5 +13,4 @@
 **Cost.** At version 4, that transaction and its write by itself are two jobs, as they were.
 
 **What is left.** Where the key is set after BEGIN, or before a message or a batch of several writes, the older release has it name the first write alone. It keeps no record under the key of
-the others, so no coordinator can tell whether they were committed. A repeat that crosses the releases gets 22023 and writes nothing. So does
-[an EXECUTE with arguments](outcome-execute-of-now-told-other-job.md) from before version 5.
+the others, so no coordinator can tell whether they were committed. A repeat that crosses the releases [gets 22023 and writes nothing](outcome-message-key-across-releases.md).

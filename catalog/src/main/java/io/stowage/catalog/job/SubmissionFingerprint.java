@@ -18,6 +18,8 @@ import java.util.function.Predicate;
  * @param statement of the whole SQL text
  * @param data of the parameters' values, the rows of a COPY, or a slow hash of a password. It is
  *     empty if there were none, or if the job failed before they had arrived.
+ * @param dataByValues what {@code data} is before cluster version 5, if that differs: the arguments
+ *     of an EXECUTE then count by their values, and not by their words
  * @param context of the settings that decide what the text means, and of the rows that a
  *     transaction copies. It is empty before cluster version 5, and if the job failed before it
  *     ran.
@@ -28,6 +30,7 @@ import java.util.function.Predicate;
 public record SubmissionFingerprint(
     String statement,
     Optional<String> data,
+    Optional<String> dataByValues,
     Optional<String> context,
     List<NameMeaning> names,
     Map<String, String> parameterTypes) {
@@ -47,7 +50,7 @@ public record SubmissionFingerprint(
 
   public static SubmissionFingerprint ofStatement(String digest) {
     return new SubmissionFingerprint(
-        digest, Optional.empty(), Optional.empty(), List.of(), Map.of());
+        digest, Optional.empty(), Optional.empty(), Optional.empty(), List.of(), Map.of());
   }
 
   /**
@@ -58,7 +61,7 @@ public record SubmissionFingerprint(
     List<String> differences = new ArrayList<>();
     if (!statement.equals(later.statement)) {
       differences.add("a different statement");
-    } else if (data.isPresent() && !data.equals(later.data)) {
+    } else if (data.isPresent() && !hasSameData(later)) {
       differences.add("different parameters or rows, or a different password or statement");
     }
     if (context.isPresent() && later.context.isPresent() && !context.equals(later.context)) {
@@ -68,6 +71,12 @@ public record SubmissionFingerprint(
       throw mismatch(
           key, job, "has " + String.join(", and ", differences) + "; choose another key");
     }
+  }
+
+  private boolean hasSameData(SubmissionFingerprint later) {
+    boolean bothHaveWords = context.isPresent() && later.context.isPresent();
+    return data.equals(later.data)
+        || (!bothHaveWords && dataByValues.or(this::data).equals(later.dataByValues.or(later::data)));
   }
 
   /**

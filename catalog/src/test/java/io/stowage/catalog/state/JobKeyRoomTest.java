@@ -51,7 +51,7 @@ class JobKeyRoomTest {
             driver.coordinator,
             Optional.of(key),
             new SubmissionFingerprint(
-                "DDL", Optional.empty(), Optional.of(""), List.of(meaning), Map.of()),
+                "DDL", Optional.empty(), Optional.empty(), Optional.of(""), List.of(meaning), Map.of()),
             "admin",
             0,
             "DDL",

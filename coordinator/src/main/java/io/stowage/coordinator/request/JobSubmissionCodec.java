@@ -95,15 +95,7 @@ public final class JobSubmissionCodec {
             () ->
                 fingerprint(
                     request.statement().text(),
-                    request
-                        .context()
-                        .flatMap(KeyContext::arguments)
-                        .map(text -> List.of("=" + text))
-                        .orElseGet(
-                            () ->
-                                request.parameters().stream()
-                                    .map(JobSubmissionCodec::encode)
-                                    .toList()),
+request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
                     input,
                     request.context()));
   }
@@ -206,20 +198,31 @@ public final class JobSubmissionCodec {
       List<String> parameters,
       Optional<HashCode> input,
       Optional<KeyContext> context) {
+    Optional<String> byValues = dataDigest(parameters, input);
+    Optional<String> data =
+        context
+            .flatMap(KeyContext::arguments)
+            .flatMap(words -> dataDigest(List.of("=" + words), input))
+            .or(() -> byValues);
+    return new SubmissionFingerprint(
+        digestOf(text),
+        data,
+        byValues.filter(_ -> !byValues.equals(data)),
+        context.map(KeyContext::digest),
+        context.map(KeyContext::namesToKeep).orElse(List.of()),
+        context.map(KeyContext::typesToKeep).orElse(Map.of()));
+  }
+
+  private static Optional<String> dataDigest(List<String> parameters, Optional<HashCode> input) {
     Hasher data = Hashing.sha256().newHasher();
     for (String parameter : parameters) {
       Optional<String> value = valueOf(parameter);
       data.putInt(value.map(String::length).orElse(-1)).putUnencodedChars(value.orElse(""));
     }
     input.ifPresent(digest -> data.putBytes(digest.asBytes()));
-    return new SubmissionFingerprint(
-        digestOf(text),
-        parameters.isEmpty() && input.isEmpty()
-            ? Optional.empty()
-            : Optional.of(shortened(data.hash())),
-        context.map(KeyContext::digest),
-        context.map(KeyContext::namesToKeep).orElse(List.of()),
-        context.map(KeyContext::typesToKeep).orElse(Map.of()));
+    return parameters.isEmpty() && input.isEmpty()
+        ? Optional.empty()
+        : Optional.of(shortened(data.hash()));
   }
 
   /**

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * What a job key stands for besides the text and data of a statement, or of a whole transaction.
  *
  * @param digest the {@code context} of a {@link SubmissionFingerprint}
- * @param arguments what stands for the values of the arguments of an EXECUTE
+ * @param arguments what stands for the values of the arguments of an EXECUTE, or for the writes of a transaction with such words in place of values
  * @param searched the schemas on its search paths
  * @param meanings of its unqualified names, where that is not public
  * @param made the objects that it creates or renames others to, and the schemas that it changes
@@ -34,11 +34,11 @@ public record KeyContext(
   private static final int MOST_CHARS = 1000;
 
   /** That of a transaction with these writes. */
-  public static KeyContext of(String digest, Set<KeyContext> writes) {
+  public static KeyContext of(String digest, String arguments, Set<KeyContext> writes) {
     var all =
         new KeyContext(
             digest,
-            Optional.empty(),
+            Optional.of(arguments),
             new HashSet<>(),
             new HashSet<>(),
             new HashSet<>(),

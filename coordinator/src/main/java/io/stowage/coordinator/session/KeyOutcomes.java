@@ -84,6 +84,23 @@ final class KeyOutcomes {
   }
 
   /**
+   * The mismatch of a transaction, if its first write by itself has succeeded under the key. The
+   * usual advice to choose another key could then double its rows.
+   */
+  Optional<StowageException> withWarningOfParts(String key, String firstWrite, StowageException mismatch) {
+    // The history may have only the start of a text.
+    return committed(key)
+        .filter(job -> firstWrite.startsWith(job.submission().text()))
+        .map(
+            _ ->
+                new StowageException(
+                    mismatch.state(),
+                    mismatch.getMessage()
+                        + ", but first look at what has been written: that job may be the first of these writes, and a release before cluster version 5 ran the others without a key",
+                    mismatch));
+  }
+
+  /**
    * For the error of one statement.
    *
    * @param text empty if the statement is not known

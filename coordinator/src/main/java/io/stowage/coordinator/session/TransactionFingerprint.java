@@ -27,6 +27,7 @@ import java.util.function.Function;
 /** Tells a transaction from another that is sent under the same key, by its writes. */
 final class TransactionFingerprint {
   private final Hasher statements = Hashing.sha256().newHasher();
+  private final Hasher statementsByValues = Hashing.sha256().newHasher();
   private final Hasher context = Hashing.sha256().newHasher();
   private final Set<KeyContext> contexts = new HashSet<>();
   private Optional<SubmissionFingerprint> onlyWrite = Optional.empty();
@@ -48,6 +49,7 @@ final class TransactionFingerprint {
   void add(StatementRequest write) {
     SubmissionFingerprint own = JobSubmissionCodec.fingerprint(write, Optional.empty());
     statements.putUnencodedChars(own.statement() + own.data().orElse(""));
+    statementsByValues.putUnencodedChars(own.statement() + own.dataByValues().or(own::data).orElse(""));
     context.putUnencodedChars(own.context().orElse("") + ";");
     write.context().ifPresent(contexts::add);
     lacksContext |= write.context().isEmpty();
@@ -97,11 +99,11 @@ final class TransactionFingerprint {
    */
   void commit(JobSettings settings, boolean withContext, Consumer<StatementRequest> job) {
     List<ParameterValue> digest =
-        List.of(new ParameterValue.Untyped(Optional.of(statements.hash().toString())));
+        List.of(new ParameterValue.Untyped(Optional.of(statementsByValues.hash().toString())));
     Optional<KeyContext> whole =
         Optional.of(JobSubmissionCodec.digestOf(context.hash().toString()))
             .filter(_ -> withContext && !lacksContext)
-            .map(all -> KeyContext.of(all, contexts));
+            .map(all -> KeyContext.of(all, statements.hash().toString(), contexts));
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->
             new StatementRequest(

@@ -85,6 +85,7 @@ final class TransactionWrites {
   /** The digests of the first statements, which a client may have prepared before it ran any. */
   private final Set<String> earlyStatements = new HashSet<>();
 
+  private String firstWrite = "";
   private Optional<String> onlyWrite = Optional.empty();
 
   /** The temporary objects that a rollback would affect, and whether each is new. */
@@ -218,7 +219,7 @@ final class TransactionWrites {
       publishWorkspace(settings, withContext);
     } catch (StowageException e) {
       throw key.filter(_ -> SubmissionFingerprint.isMismatch(e))
-          .flatMap(own -> outcomes.earlyFailure(own, earlyStatements))
+          .flatMap(own -> outcomes.earlyFailure(own, earlyStatements).or(() -> outcomes.withWarningOfParts(own, firstWrite, e).filter(_ -> onlyWrite.isEmpty())))
           .orElse(e);
     }
     erasures.forEach(this::repeatErasure);
@@ -368,6 +369,7 @@ final class TransactionWrites {
   private StatementReply write(StatementRequest request) {
     isKeyedFromStart |= key.isPresent() && !hasWrites();
     onlyWrite = Optional.of(request.statement().text()).filter(_ -> !hasWrites());
+    firstWrite = onlyWrite.orElse(firstWrite);
     fingerprint.add(request);
     if (!isKeyLookedUp) {
       var _ = becomesRepeat();

@@ -1,21 +1,26 @@
 package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.session.ParameterOrigin;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.bind.ParameterValue;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys that are first used at cluster version 4. */
 class KeysAcrossUpgradeTest {
@@ -66,6 +71,44 @@ class KeysAcrossUpgradeTest {
     client.run(start);
     client.run(rest);
     assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anExecuteWithArgumentsCanBeRepeatedAfterTheUpgrade(int writes) {
+    executeUnderKey(writes, "7");
+    finalizeUpgrade();
+
+    executeUnderKey(writes, "7");
+    assertThat(client.run("SELECT sum(k) FROM t")).isEqualTo(Integer.toString(7 * writes));
+    assertThatThrownBy(() -> executeUnderKey(writes, "8")).hasMessageContaining("different parameters");
+  }
+
+  /** The release before ran a keyed message as separate jobs, and gave the key to the first. */
+  @Test
+  void aKeyThatNamesOnlyTheFirstWriteComesWithAWarning() {
+    String second = "INSERT INTO t VALUES (2)";
+    List.of("SET job_key = 'k'", INSERT, second).forEach(client::run);
+
+    assertThatThrownBy(() -> client.message("SET job_key = 'k'; " + INSERT + "; " + second))
+        .hasMessageContaining("belongs to job")
+        .hasMessageContaining("look at what has been written");
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("2");
+  }
+
+  /** As the gateway runs an EXECUTE. Several are put in a transaction. */
+  private void executeUnderKey(int writes, String argument) {
+    client.run(writes == 1 ? "SET job_key = 'k'" : "SET job_key = 'k'; BEGIN");
+    for (int i = 0; i < writes; i++) {
+      var _ =
+          client.session().execute(
+                  client.session().parse("INSERT INTO t VALUES ($1)").getFirst(),
+                  List.of(new ParameterValue.Untyped(Optional.of(argument))),
+                  new ParameterOrigin(List.of(), Optional.of("words of " + argument)));
+    }
+    if (writes > 1) {
+      client.run("COMMIT");
+    }
   }
 
   private void finalizeUpgrade() {

@@ -1,0 +1,14 @@
+# A keyed message of several writes that is repeated across the two releases gets 22023
+
+**Scripts.** `outcome-message-key-across-releases`, which is open.
+
+**How it showed.** The repeat wrote nothing, but did not get the first outcome, and was advised to choose another key, which would double its rows.
+
+**Cause.** 9b87dbd5 runs such a message, or a batch, as separate jobs, and gives the key to the first alone. Now it is one transaction, whose COMMIT has the key.
+
+**Fix.** Only of the advice. If the key's job is the transaction's first write, the error says to look first at what has been written.
+
+**Test.** `KeysAcrossUpgradeTest.aKeyThatNamesOnlyTheFirstWriteComesWithAWarning`.
+
+**Why no fix is possible.** The old coordinator leaves the same record whether its other writes were committed, failed or were never sent, so neither success nor a second run would be right.
+In the other direction the old coordinator gives the answer. It would accept the repeat only if the key named the first write, and would then run the others again.

@@ -7,8 +7,10 @@
 **Cause.** Keys are limited by their number, since each had a fixed size of under 80 bytes. [Now a key keeps](outcome-key-ignores-resolved-names.md) up to 1,000 characters of names, and as many of types. One user's 500,000 keys
 could then take over 500 MB of every member for a day, which no other limit counts.
 
-**Fix.** A key that keeps names or types is refused once all keys take as much as the most plain ones would: 80 MB for a user with over 2,000 keys, and 120 MB for any.
+**Fix.** The names and types of each user's keys are counted. All together get room equal to a quarter of the catalog's capacity, and a user may take as much as then remains free.
+The first fix had one limit of 80 MB for everybody, whatever the heap. One user could fill that, and the night would then have been refused after its first 2,000 such keys.
 
 **Test.** `JobKeyRoomTest`.
 
-**Cost.** One user can fill that room, after which others get only 2,000 such keys each until the day has passed. Plain keys are not affected. The room does not shrink with a member's heap.
+**Cost.** With members of 400 MB, one user's keys may keep 13 MB of names and types, which is 1,500 bytes for each of 9,000 jobs, or half of that if another user has taken all that he can. Plain keys are not affected.
+Format: blocks of keys have a third tag of 4 bytes for each key, which the older release skips.

@@ -137,7 +137,7 @@ public final class RemoteCatalog implements Catalog {
 
   /**
    * Writes the catalog's current state to a file. The file appears only when it is complete and its
-   * checksum has been verified. 
+   * checksum has been verified.
    */
   public BackupRetention backUp(Path file) {
     BackupRetention retention = prepareBackup();

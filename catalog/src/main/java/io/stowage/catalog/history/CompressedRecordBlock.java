@@ -88,8 +88,10 @@ final class CompressedRecordBlock {
     return ranks[position];
   }
 
+  /** A column that was added after the block was written reads as 0. */
   int tag(int position, int column) {
-    return tags[position * (tags.length / ranks.length) + column];
+    int columns = tags.length / ranks.length;
+    return column < columns ? tags[position * columns + column] : 0;
   }
 
   /** Decodes the records at the wanted positions, in the order in which they were appended. */

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ final class CompressedRecordLog<T> {
   private final RecordLogSchema<T> schema;
   private final NavigableMap<Integer, CompressedRecordBlock> blocks = new TreeMap<>();
   private final List<T> tail;
+  private final ObjIntConsumer<CompressedRecordBlock> onChange;
   private int lastBlock;
   private int sealedRecords;
   private long bytes;
@@ -32,6 +34,13 @@ final class CompressedRecordLog<T> {
   private @Nullable List<CompressedRecordBlock> blockList;
 
   CompressedRecordLog(CompressedRecordLogImage<T> image) {
+    this(image, (_, _) -> {});
+  }
+
+  /** {@code onChange} is given each block that is added, with 1, or removed, with -1. */
+  CompressedRecordLog(
+      CompressedRecordLogImage<T> image, ObjIntConsumer<CompressedRecordBlock> onChange) {
+    this.onChange = onChange;
     schema = image.schema();
     image.blocks().forEach(this::add);
     tail = new ArrayList<>(image.tail());
@@ -133,6 +142,7 @@ final class CompressedRecordLog<T> {
   private void count(CompressedRecordBlock block, int sign) {
     sealedRecords += sign * block.size();
     bytes += sign * block.bytes();
+    onChange.accept(block, sign);
     blockList = null;
   }
 }

@@ -24,20 +24,25 @@ public final class IdempotencyKeyStore {
 
   private static final int DIGEST_BYTES = 16;
   private static final int USER_TAG = 1;
+  private static final int EXTRA_BYTES_TAG = 2;
 
   static final RecordLogSchema<IdempotencyKeyRecord> SCHEMA =
       new RecordLogSchema<>(
           new ProtoCodec<>(
               IdempotencyKeyRecord.class, ImageProto.IdempotencyKeyRecord.getDefaultInstance()),
           IdempotencyKeyRecord::expiresAt,
-          List.of(use -> tagOf(use.key()), use -> Long.hashCode(use.userSince())));
+          List.of(
+              use -> tagOf(use.key()),
+              use -> Long.hashCode(use.userSince()),
+              use -> use.fingerprint().extraBytes()));
 
   private final CompressedRecordLog<IdempotencyKeyRecord> log;
   private final Multiset<Integer> byUser = HashMultiset.create();
+  private final Multiset<Integer> extraBytesByUser = HashMultiset.create();
   private long sweptUpTo = Long.MIN_VALUE;
 
   public IdempotencyKeyStore(JobHistoryImage image) {
-    log = new CompressedRecordLog<>(image.keys);
+    log = new CompressedRecordLog<>(image.keys, this::countExtraBytes);
     image.keys.tags(USER_TAG).forEach(byUser::add);
   }
 
@@ -58,9 +63,13 @@ public final class IdempotencyKeyStore {
     return log.size();
   }
 
-  /** What the keys take in memory, but for the latest few. */
-  public long bytes() {
-    return log.bytes();
+  /** The size of the names and types that the keys keep, but for the latest few. */
+  public int extraBytes() {
+    return extraBytesByUser.size();
+  }
+
+  public int extraBytesOf(long userSince) {
+    return extraBytesByUser.count(Long.hashCode(userSince));
   }
 
   public int countOf(long userSince) {
@@ -99,6 +108,14 @@ public final class IdempotencyKeyStore {
 
   CompressedRecordLogImage<IdempotencyKeyRecord> image() {
     return log.image();
+  }
+
+  private void countExtraBytes(CompressedRecordBlock block, int sign) {
+    for (int position = 0; position < block.size(); position++) {
+      int user = block.tag(position, USER_TAG);
+      int bytes = sign * block.tag(position, EXTRA_BYTES_TAG);
+      extraBytesByUser.setCount(user, extraBytesByUser.count(user) + bytes);
+    }
   }
 
   private static int tagOf(ByteString key) {

@@ -3,6 +3,7 @@ package io.stowage.catalog.job;
 import com.google.common.collect.Iterables;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Digests of what was sent under an idempotency key. They distinguish a repeated submission from a
@@ -53,6 +55,15 @@ public record SubmissionFingerprint(
         digest, Optional.empty(), Optional.empty(), Optional.empty(), List.of(), Map.of());
   }
 
+  /** The size of its names and types. The other parts have a fixed size. */
+  public int extraBytes() {
+    return Stream.concat(
+            names.stream().map(NameMeaning::object),
+            parameterTypes.entrySet().stream().map(types -> types.getKey() + types.getValue()))
+        .mapToInt(text -> text.getBytes(StandardCharsets.UTF_8).length)
+        .sum();
+  }
+
   /**
    * Throws unless a later submission repeats this one, which is that of a job. A job that failed
    * before its data arrived did not depend on the data, so it matches any data.
@@ -76,7 +87,8 @@ public record SubmissionFingerprint(
   private boolean hasSameData(SubmissionFingerprint later) {
     boolean bothHaveWords = context.isPresent() && later.context.isPresent();
     return data.equals(later.data)
-        || (!bothHaveWords && dataByValues.or(this::data).equals(later.dataByValues.or(later::data)));
+        || (!bothHaveWords
+            && dataByValues.or(this::data).equals(later.dataByValues.or(later::data)));
   }
 
   /**

@@ -29,7 +29,10 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
    */
   record ConfirmDiscarded(ReplicaReport copies) implements ReplicaCatalogCommand {}
 
-  /** Suspends or resumes the collection of garbage. A restore suspends it, and so does a backup before cluster version 5. */
+  /**
+   * Suspends or resumes the collection of garbage. A restore suspends it, and so does a backup
+   * before cluster version 5.
+   */
   record SuspendGarbageCollection(boolean suspended) implements ReplicaCatalogCommand {}
 
   /**

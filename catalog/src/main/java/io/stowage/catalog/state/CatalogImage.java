@@ -161,7 +161,8 @@ public final class CatalogImage {
             true,
             List.of(),
             Map.of(),
-            head.replicas().backups().reversed().stream().limit(1).toList(), 0);
+            head.replicas().backups().reversed().stream().limit(1).toList(),
+            0);
     return new CatalogImage(
         new ImageHeader(
             head.originState().restored(),

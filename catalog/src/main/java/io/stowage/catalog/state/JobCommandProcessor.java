@@ -327,7 +327,12 @@ final class JobCommandProcessor {
   private JobRecord record(JobSubmission submission, CatalogUser user, CatalogTime now) {
     JobRecord job = jobStore.add(submission, now);
     Optional<JobFailure> refusal =
-        submission.key().flatMap(_ -> quotas.refusalOfKey(user, submission.fingerprint()));
+        submission
+            .key()
+            .flatMap(
+                _ ->
+                    quotas.refusalOfKey(
+                        user, submission.fingerprint(), workspaces.memory().capacity()));
     return refusal.isPresent() ? end(job, JobState.REFUSED, refusal, JobMetrics.NONE, now) : job;
   }
 

@@ -85,8 +85,9 @@ final class JobRecordStore {
     return keys.size() + unfinishedByKey.size();
   }
 
-  long keyBytes() {
-    return keys.bytes();
+  /** Whether the names and types of a user's keys take more than remains free of this room. */
+  boolean keysExceedShareOf(long room, long userSince) {
+    return keys.extraBytesOf(userSince) > room - keys.extraBytes();
   }
 
   int keysOf(long userSince) {

@@ -6,6 +6,7 @@ import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
@@ -36,11 +37,13 @@ record UserQuotaChecker(
   private static final int FEW_KEYS = 2_000;
   private static final int MAX_KEYS = 1_500_000;
 
-  /** More than a key takes unless it keeps names or types, which can make it twenty times that. */
-  private static final int PLAIN_KEY_BYTES = 80;
+  /** The names and types that keys keep get this much room, as a part of the catalog's capacity. */
+  private static final int CAPACITY_PER_EXTRA_BYTE = 4;
+
+  private static final long MOST_EXTRA_BYTES = 1 << 30;
 
   /** Returns the reason to refuse a keyed job that has just been added, if there is one. */
-  Optional<JobFailure> refusalOfKey(CatalogUser user, SubmissionFingerprint kept) {
+  Optional<JobFailure> refusalOfKey(CatalogUser user, SubmissionFingerprint kept, long capacity) {
     int own = jobStore.keysOf(user.since());
     long limit = user.limit(UserLimit.MAX_JOB_KEYS);
     if (own > limit) {
@@ -48,10 +51,16 @@ record UserQuotaChecker(
           "user \"%s\" has used %,d job keys in 24 hours; wait, or send the job without a key; %s"
               .formatted(user.name(), limit, UserLimit.MAX_JOB_KEYS.advice(user.name())));
     }
-    // Plain keys are only counted, so that one user's large ones cannot lock them out.
-    boolean isPlain = kept.names().isEmpty() && kept.parameterTypes().isEmpty();
-    long taken = Math.max(jobStore.keys(), isPlain ? 0 : jobStore.keyBytes() / PLAIN_KEY_BYTES);
-    if (taken > (own <= FEW_KEYS ? MAX_KEYS : CROWDED_KEYS)) {
+    // One user can take half of the room, the next a quarter, and so on.
+    if (kept.extraBytes() > 0
+        && capacity != CatalogMemoryLimit.NONE
+        && jobStore.keysExceedShareOf(
+            Math.min(capacity / CAPACITY_PER_EXTRA_BYTE, MOST_EXTRA_BYTES), user.since())) {
+      return refusal(
+          "the catalog has no more room for the names and parameter types that the job keys of user \"%s\" keep; wait, send the job without a key, or give its members more memory"
+              .formatted(user.name()));
+    }
+    if (jobStore.keys() > (own <= FEW_KEYS ? MAX_KEYS : CROWDED_KEYS)) {
       return refusal(
           "the catalog is full, with %,d job keys; wait, or send the job without a key"
               .formatted(jobStore.keys() - 1));

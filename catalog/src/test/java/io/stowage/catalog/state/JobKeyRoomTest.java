@@ -2,15 +2,22 @@ package io.stowage.catalog.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
-import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.NameMeaning;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRead;
+import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
-import java.time.InstantSource;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.AccessCommand;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -22,26 +29,70 @@ class JobKeyRoomTest {
   /** Far more than a coordinator sends, so that few keys stand for many. */
   private static final int NAME_BYTES = 40_000;
 
-  private final CatalogTestDriver driver =
-      new CatalogTestDriver(new InMemoryCatalog(InstantSource.system()), 0);
+  private CatalogState state = new CatalogState();
+  private long capacity = 800_000_000;
+  private long now = 1;
+  private int lastKey;
+
+  private final Catalog catalog =
+      new Catalog() {
+        @Override
+        public <R> R call(CatalogRequest<R> request) {
+          return switch (request) {
+            case CatalogCommand<R> command ->
+                state.apply(command, CatalogTime.exactly(now), capacity);
+            case CatalogRead<R> query -> state.read(query);
+          };
+        }
+      };
+
+  private final CatalogTestDriver driver = new CatalogTestDriver(catalog, 0);
   private final Random random = new Random(1);
 
   @Test
   void keysThatKeepNamesAreLimitedByTheirSize() {
-    int taken = 0;
-    while (taken < 4_000 && failUnderKey("k" + taken) != JobState.REFUSED) {
-      taken++;
-    }
-    assertThat((long) taken * NAME_BYTES).isBetween(70_000_000L, 100_000_000L);
+    assertThat(keysUntilRefused("admin", NAME_BYTES, 4_000) * NAME_BYTES)
+        .isBetween(70_000_000L, 100_000_000L);
 
     var plain =
         new JobCatalogCommand.Submit(
             driver.submission("DDL", Optional.of("plain")), Optional.empty());
-    assertThat(((SubmitReply.Recorded) driver.catalog.call(plain)).job().ended()).isFalse();
+    assertThat(((SubmitReply.Recorded) catalog.call(plain)).job().ended()).isFalse();
   }
 
-  private JobState failUnderKey(String key) {
-    byte[] name = new byte[NAME_BYTES];
+  @Test
+  void oneUserLeavesRoomForANightOfAnothersJobs() {
+    catalog.call(
+        new JobCatalogCommand.RunAccessCommand(
+            driver.submission("CREATE USER", Optional.empty()),
+            new AccessCommand.CreateUser("mal", Optional.empty(), false, List.of())));
+    assertThat(keysUntilRefused("mal", NAME_BYTES, 4_000)).isLessThan(4_000);
+
+    assertThat(keysUntilRefused("admin", 750, 9_000)).isEqualTo(9_000);
+  }
+
+  @Test
+  void theRoomFollowsTheHeapOutlastsARestartAndIsFreedWithTheKeys() {
+    capacity = CatalogMemoryLimit.capacityOf(300 << 20);
+    assertThat(keysUntilRefused("admin", NAME_BYTES, 4_000) * NAME_BYTES).isLessThan(capacity / 4);
+
+    state = new CatalogState(state.image());
+    assertThat(keysUntilRefused("admin", NAME_BYTES, 1)).isZero();
+    now += 2 * IdempotencyKeyStore.LIFE_MS;
+    assertThat(keysUntilRefused("admin", NAME_BYTES, 1)).isOne();
+  }
+
+  private long keysUntilRefused(String user, int nameBytes, int most) {
+    int taken = 0;
+    while (taken < most && failUnderKey(user, nameBytes) != JobState.REFUSED) {
+      taken++;
+    }
+    return taken;
+  }
+
+  private JobState failUnderKey(String user, int nameBytes) {
+    String key = "k" + ++lastKey;
+    byte[] name = new byte[nameBytes];
     random.nextBytes(name);
     var meaning =
         new NameMeaning(0, Base64.getEncoder().encodeToString(name), NameMeaning.Use.CREATE, "s");
@@ -51,9 +102,14 @@ class JobKeyRoomTest {
             driver.coordinator,
             Optional.of(key),
             new SubmissionFingerprint(
-                "DDL", Optional.empty(), Optional.empty(), Optional.of(""), List.of(meaning), Map.of()),
-            "admin",
-            0,
+                "DDL",
+                Optional.empty(),
+                Optional.empty(),
+                Optional.of(""),
+                List.of(meaning),
+                Map.of()),
+            user,
+            catalog.call(new CatalogQuery.ReadUser(user)).orElseThrow().since(),
             "DDL",
             List.of(),
             false,
@@ -61,6 +117,6 @@ class JobKeyRoomTest {
             Optional.empty(),
             Optional.empty());
     var failure = new JobCatalogCommand.RecordFailure(submission, CatalogTestDriver.FAILURE);
-    return ((SubmitReply.Recorded) driver.catalog.call(failure)).job().state();
+    return ((SubmitReply.Recorded) catalog.call(failure)).job().state();
   }
 }

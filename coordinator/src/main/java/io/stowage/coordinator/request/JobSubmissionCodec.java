@@ -95,7 +95,7 @@ public final class JobSubmissionCodec {
             () ->
                 fingerprint(
                     request.statement().text(),
-request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
+                    request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
                     input,
                     request.context()));
   }

@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
  * What a job key stands for besides the text and data of a statement, or of a whole transaction.
  *
  * @param digest the {@code context} of a {@link SubmissionFingerprint}
- * @param arguments what stands for the values of the arguments of an EXECUTE, or for the writes of a transaction with such words in place of values
+ * @param arguments what stands for the values of the arguments of an EXECUTE, or for the writes of
+ *     a transaction with such words in place of values
  * @param searched the schemas on its search paths
  * @param meanings of its unqualified names, where that is not public
  * @param made the objects that it creates or renames others to, and the schemas that it changes

@@ -87,7 +87,8 @@ final class KeyOutcomes {
    * The mismatch of a transaction, if its first write by itself has succeeded under the key. The
    * usual advice to choose another key could then double its rows.
    */
-  Optional<StowageException> withWarningOfParts(String key, String firstWrite, StowageException mismatch) {
+  Optional<StowageException> withWarningOfParts(
+      String key, String firstWrite, StowageException mismatch) {
     // The history may have only the start of a text.
     return committed(key)
         .filter(job -> firstWrite.startsWith(job.submission().text()))

@@ -49,7 +49,8 @@ final class TransactionFingerprint {
   void add(StatementRequest write) {
     SubmissionFingerprint own = JobSubmissionCodec.fingerprint(write, Optional.empty());
     statements.putUnencodedChars(own.statement() + own.data().orElse(""));
-    statementsByValues.putUnencodedChars(own.statement() + own.dataByValues().or(own::data).orElse(""));
+    statementsByValues.putUnencodedChars(
+        own.statement() + own.dataByValues().or(own::data).orElse(""));
     context.putUnencodedChars(own.context().orElse("") + ";");
     write.context().ifPresent(contexts::add);
     lacksContext |= write.context().isEmpty();

@@ -219,7 +219,15 @@ final class TransactionWrites {
       publishWorkspace(settings, withContext);
     } catch (StowageException e) {
       throw key.filter(_ -> SubmissionFingerprint.isMismatch(e))
-          .flatMap(own -> outcomes.earlyFailure(own, earlyStatements).or(() -> outcomes.withWarningOfParts(own, firstWrite, e).filter(_ -> onlyWrite.isEmpty())))
+          .flatMap(
+              own ->
+                  outcomes
+                      .earlyFailure(own, earlyStatements)
+                      .or(
+                          () ->
+                              outcomes
+                                  .withWarningOfParts(own, firstWrite, e)
+                                  .filter(_ -> onlyWrite.isEmpty())))
           .orElse(e);
     }
     erasures.forEach(this::repeatErasure);

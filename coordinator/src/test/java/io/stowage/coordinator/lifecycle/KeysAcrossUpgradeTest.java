@@ -81,7 +81,8 @@ class KeysAcrossUpgradeTest {
 
     executeUnderKey(writes, "7");
     assertThat(client.run("SELECT sum(k) FROM t")).isEqualTo(Integer.toString(7 * writes));
-    assertThatThrownBy(() -> executeUnderKey(writes, "8")).hasMessageContaining("different parameters");
+    assertThatThrownBy(() -> executeUnderKey(writes, "8"))
+        .hasMessageContaining("different parameters");
   }
 
   /** The release before ran a keyed message as separate jobs, and gave the key to the first. */
@@ -101,7 +102,9 @@ class KeysAcrossUpgradeTest {
     client.run(writes == 1 ? "SET job_key = 'k'" : "SET job_key = 'k'; BEGIN");
     for (int i = 0; i < writes; i++) {
       var _ =
-          client.session().execute(
+          client
+              .session()
+              .execute(
                   client.session().parse("INSERT INTO t VALUES ($1)").getFirst(),
                   List.of(new ParameterValue.Untyped(Optional.of(argument))),
                   new ParameterOrigin(List.of(), Optional.of("words of " + argument)));

@@ -68,7 +68,7 @@ record CatalogTransaction(
       workspace.put(
           new Draft(
               name,
-              objects.stateOf(committed),
+              objects.stateOf(committed).filter(_ -> !belongsToReplacedUser(committed)),
               versionOf(name).map(version -> new Draft.Origin(name, version, Optional.empty())),
               objects
                   .kindOf(committed)
@@ -76,6 +76,14 @@ record CatalogTransaction(
                   .map(_ -> Ancestor.unchanged(name))));
     }
     return privateKeyOf(name);
+  }
+
+  /**
+   * That user owned nothing when the transaction dropped it. So the object counts as another
+   * session's change, and its copy never passes to the successor.
+   */
+  private boolean belongsToReplacedUser(String key) {
+    return workspace.successors.containsKey(objects.accessControl().ownerOf(key));
   }
 
   /** See {@link TransactionUserChanges}. */

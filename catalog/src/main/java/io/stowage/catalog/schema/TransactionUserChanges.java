@@ -18,6 +18,7 @@ import java.util.List;
 public record TransactionUserChanges(Namespace names) {
   public void replaceAtCommit(CatalogUser successor) {
     CatalogTransaction transaction = names.transaction().orElseThrow(CatalogTransaction::lost);
+    names.objects().accessControl().requireOwnsNothing(successor.name(), transaction::isOwnKey);
     transaction.workspace().successors.put(successor.name(), successor);
     transaction.names().forEach(transaction::revokeFromReplacedUsers);
   }

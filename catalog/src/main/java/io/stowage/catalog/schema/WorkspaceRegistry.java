@@ -128,6 +128,7 @@ public final class WorkspaceRegistry {
     Workspace workspace = find(transaction).orElseThrow();
     workspace.overtaken = true;
     workspace.heldRights.clear();
+    workspace.successors.clear();
     for (String name : List.copyOf(workspace.drafts.keySet())) {
       if (!ObjectNames.isTemporary(name)) {
         objects.remove(StorageKeys.inWorkspace(transaction, name));

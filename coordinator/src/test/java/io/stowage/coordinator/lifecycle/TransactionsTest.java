@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
+import com.google.common.base.Splitter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -360,6 +361,38 @@ class TransactionsTest extends InMemoryClusterTestBase {
     cluster.first().connect("bob").run("CREATE SCHEMA AUTHORIZATION eve");
     assertThat(admin.error("COMMIT")).startsWith("2BP01");
     assertThat(other.run(COUNT)).isEqualTo("1000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON t TO eve; BEGIN | INSERT INTO hers VALUES (2); COMMIT",
+        "GRANT SELECT ON t TO eve; BEGIN | ALTER TABLE hers RENAME TO other; COMMIT",
+        "BEGIN | INSERT INTO hers VALUES (2); GRANT SELECT ON t TO eve; COMMIT"
+      })
+  void aNewUserDoesNotInheritWhatTheReplacedOneHasCreatedMeanwhile(String beforeAndAfter) {
+    List<String> steps = Splitter.on('|').splitToList(beforeAndAfter);
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("CREATE USER eve");
+    SessionTestClient old = cluster.first().connect("eve");
+    admin.message("DELETE FROM t; DROP USER eve; CREATE USER eve; " + steps.getFirst());
+    old.run("CREATE TABLE hers AS SELECT 1 AS k");
+    assertThat(admin.error(steps.getLast())).matches("(40001|2BP01) .*");
+    assertThat(old.run("TABLE hers")).isEqualTo("1");
+  }
+
+  @Test
+  void anOvertakenSendingDoesNotReplaceItsUserAgain() {
+    SessionTestClient first = cluster.first().connect("bob");
+    SessionTestClient second = cluster.first().connect("bob");
+    first.run("CREATE USER eve");
+    for (SessionTestClient sender : List.of(first, second)) {
+      sender.message("DELETE FROM t; DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO eve; BEGIN");
+      sender.run("SET job_key = 'k'; CREATE TEMP TABLE stage AS SELECT 1");
+    }
+    first.run("COMMIT");
+    second.run("COMMIT");
+    assertThat(grantsOfEve(first)).isEqualTo("t|SELECT");
   }
 
   @Test

@@ -8,6 +8,6 @@ An INSERT into a temporary table that was cancelled, timed out or lost its worke
 **Cause.** A statement was skipped whole unless it changed only temporary tables. Every definite error of a repeat's write was put down to what the first sending had changed.
 
 **Fix.** Such a DROP runs for its temporary names. An error of the classes 53, 57, 58 and XX reaches the client as 40003 with "has been committed", and does not fail the repeat.
-A write whose source the first sending has dropped or renamed is still only acknowledged, or else no driver could reach the COMMIT.
+A write whose source the first sending has dropped or renamed was [fixed later](outcome-repeat-leaves-wrong-temporary-table.md).
 
 **Test.** `KeyOutcomesTest`: `aRepeatDropsTheTemporaryTableThatIsNamedBesideAPublishedOne` and `aRepeatIsToldIfItsWriteToATemporaryTableIsCancelled`.

@@ -10,6 +10,7 @@ import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
@@ -426,8 +427,17 @@ final class TransactionWrites {
           || (isTemporary && isInterruption(e))) {
         throw e;
       }
-      return isTemporary ? SkippedWrite.replyTo(request) : skip(request);
+      return isTemporary ? skipTemporary(request, e) : skip(request);
     }
+  }
+
+  /** A temporary table that has missed a write is dropped, since it would give wrong answers. */
+  private StatementReply skipTemporary(StatementRequest request, StowageException error) {
+    List<String> table = request.statement().writes().stream().toList();
+    if (!table.isEmpty() && error.state() != SqlState.DUPLICATE_TABLE) {
+      var _ = dropFor(request, new SchemaCommand.DropObjects(ObjectKind.TABLE, table, true, true));
+    }
+    return SkippedWrite.replyTo(request);
   }
 
   /** Such an error is not the first sending's doing, and must not pass for a filled table. */
@@ -441,16 +451,20 @@ final class TransactionWrites {
         && change.command() instanceof SchemaCommand.DropObjects drop) {
       List<String> own = drop.names().stream().filter(ObjectNames::isTemporary).toList();
       if (!own.isEmpty() && own.size() < drop.names().size()) {
-        var part = new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade());
-        return writeOrSkip(
-            new StatementRequest(
-                request.jobSettings(),
-                new SqlStatement.ChangeSchema(change.text(), part),
-                List.of(),
-                Duration.ZERO));
+        return dropFor(
+            request, new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade()));
       }
     }
     return SkippedWrite.replyTo(request);
+  }
+
+  private StatementReply dropFor(StatementRequest request, SchemaCommand.DropObjects drop) {
+    return writeOrSkip(
+        new StatementRequest(
+            request.jobSettings(),
+            new SqlStatement.ChangeSchema(request.statement().text(), drop),
+            List.of(),
+            Duration.ZERO));
   }
 
   /** A staging table that has been created and dropped again leaves nothing to keep. */

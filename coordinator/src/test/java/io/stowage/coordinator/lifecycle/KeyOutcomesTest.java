@@ -627,6 +627,35 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.run(work)).isEqualTo("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO stage TABLE source",
+        "DELETE FROM stage WHERE EXISTS (TABLE source)",
+        "CREATE OR REPLACE TEMP TABLE stage AS TABLE source"
+      })
+  void aTemporaryTableThatARepeatCouldNotWriteGivesNoAnswer(String write) {
+    String create = "CREATE TEMP TABLE stage AS SELECT 0 AS k; CREATE TEMP VIEW v AS TABLE stage";
+    String work = KEY + "BEGIN; " + write + "; DROP TABLE source";
+    other.run(create);
+    other.run(work + "; COMMIT");
+    client.run(create);
+    client.run(work);
+    assertThat(client.error("TABLE stage")).startsWith("40003").contains("has been committed");
+    assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
+    assertThat(client.error("TABLE stage")).startsWith("42P01");
+    assertThat(client.error("TABLE v")).startsWith("42P01");
+  }
+
+  @Test
+  void anotherTransactionUnderAUsedKeyCostsNoTemporaryTable() {
+    other.run(KEY + "BEGIN; DROP TABLE source; COMMIT");
+    client.run("CREATE TEMP TABLE stage AS SELECT 0 AS k");
+    assertThat(client.error(KEY + "BEGIN; INSERT INTO stage TABLE source; COMMIT"))
+        .startsWith("22023");
+    assertThat(client.run("TABLE stage")).isEqualTo("0");
+  }
+
   @Test
   void aRepeatIsToldIfItsWriteToATemporaryTableIsCancelled() {
     String start = KEY + "BEGIN; INSERT INTO t VALUES (1); CREATE TEMP TABLE stage (k INTEGER); ";

@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
-import com.google.common.base.Splitter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -387,7 +387,8 @@ class TransactionsTest extends InMemoryClusterTestBase {
     SessionTestClient second = cluster.first().connect("bob");
     first.run("CREATE USER eve");
     for (SessionTestClient sender : List.of(first, second)) {
-      sender.message("DELETE FROM t; DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO eve; BEGIN");
+      sender.message(
+          "DELETE FROM t; DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO eve; BEGIN");
       sender.run("SET job_key = 'k'; CREATE TEMP TABLE stage AS SELECT 1");
     }
     first.run("COMMIT");

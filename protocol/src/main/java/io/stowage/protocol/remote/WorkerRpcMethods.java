@@ -1,5 +1,7 @@
 package io.stowage.protocol.remote;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.protocol.rpc.RpcMethod;
@@ -10,32 +12,38 @@ import io.stowage.protocol.wire.WorkerProto;
 /** The calls of {@link WorkerApi}, which says what they mean. */
 final class WorkerRpcMethods {
   static final RpcMethod<WorkerProto.RunTasksRequest, WorkerProto.Outcomes> RUN =
-      RpcMethod.of("run", WorkerProto.RunTasksRequest.parser(), WorkerProto.Outcomes.parser());
+      method("run", WorkerProto.RunTasksRequest.parser(), WorkerProto.Outcomes.parser());
   static final RpcMethod<WorkerProto.LoadRequest, StageProto.TaskOutcome> LOAD =
-      RpcMethod.of("load", WorkerProto.LoadRequest.parser(), StageProto.TaskOutcome.parser());
+      method("load", WorkerProto.LoadRequest.parser(), StageProto.TaskOutcome.parser());
   static final RpcMethod<WorkerProto.OpenShuffleRequest, WorkerProto.ShufflePartitions> OPEN =
-      RpcMethod.of(
+      method(
           "open", WorkerProto.OpenShuffleRequest.parser(), WorkerProto.ShufflePartitions.parser());
   static final RpcMethod<WorkerProto.ShuffleBlockRange, WorkerProto.Blocks> FETCH =
-      RpcMethod.of("fetch", WorkerProto.ShuffleBlockRange.parser(), WorkerProto.Blocks.parser());
+      method("fetch", WorkerProto.ShuffleBlockRange.parser(), WorkerProto.Blocks.parser());
   static final RpcMethod<WorkerProto.ReadPageRequest, WorkerProto.ResultPage> READ =
-      RpcMethod.of("read", WorkerProto.ReadPageRequest.parser(), WorkerProto.ResultPage.parser());
+      method("read", WorkerProto.ReadPageRequest.parser(), WorkerProto.ResultPage.parser());
   static final RpcMethod<WorkerProto.FileTransferChunk, Nothing> STORE =
-      RpcMethod.of("store", WorkerProto.FileTransferChunk.parser(), Nothing.parser());
+      method("store", WorkerProto.FileTransferChunk.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.CopyRequest, WorkerProto.CopyOutcome> COPY =
-      RpcMethod.of("copy", WorkerProto.CopyRequest.parser(), WorkerProto.CopyOutcome.parser());
+      method("copy", WorkerProto.CopyRequest.parser(), WorkerProto.CopyOutcome.parser());
   static final RpcMethod<WorkerProto.Files, WorkerProto.FileIds> VERIFY =
-      RpcMethod.of("verify", WorkerProto.Files.parser(), WorkerProto.FileIds.parser());
+      method("verify", WorkerProto.Files.parser(), WorkerProto.FileIds.parser());
   static final RpcMethod<WorkerProto.TaskIds, WorkerProto.Files> FINISH_COPIES =
-      RpcMethod.of("finish copies", WorkerProto.TaskIds.parser(), WorkerProto.Files.parser());
+      method("finish copies", WorkerProto.TaskIds.parser(), WorkerProto.Files.parser());
   static final RpcMethod<WorkerProto.TaskIds, Nothing> RELEASE =
-      RpcMethod.of("release", WorkerProto.TaskIds.parser(), Nothing.parser());
+      method("release", WorkerProto.TaskIds.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.Attempts, Nothing> RENEW =
-      RpcMethod.of("renew", WorkerProto.Attempts.parser(), Nothing.parser());
+      method("renew", WorkerProto.Attempts.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.Attempt, Nothing> END =
-      RpcMethod.of("end", WorkerProto.Attempt.parser(), Nothing.parser());
+      method("end", WorkerProto.Attempt.parser(), Nothing.parser());
 
   private WorkerRpcMethods() {}
+
+  private static <Q extends MessageLite, A extends MessageLite> RpcMethod<Q, A> method(
+      String name, Parser<Q> request, Parser<A> answer) {
+    return new RpcMethod<>(
+        name, ChecksummedMessageCodec.of(request), ChecksummedMessageCodec.of(answer));
+  }
 
   /**
    * The service is named after the worker, because addresses get reused and a replica must never be

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 
 /** Encodes an RPC request or response as bytes, and decodes it. */
@@ -17,7 +18,8 @@ public record RpcMessageCodec<T>(Function<T, byte[]> encoder, Function<byte[], T
 
   /** A protobuf message. Its fields of bytes are not copied out of what arrived. */
   public static <M extends MessageLite> RpcMessageCodec<M> of(Parser<M> parser) {
-    return new RpcMessageCodec<>(MessageLite::toByteArray, bytes -> parse(parser, bytes));
+    return new RpcMessageCodec<>(
+        MessageLite::toByteArray, bytes -> parse(parser, ByteBuffer.wrap(bytes)));
   }
 
   byte[] encode(T value) {
@@ -30,7 +32,8 @@ public record RpcMessageCodec<T>(Function<T, byte[]> encoder, Function<byte[], T
     return bytes;
   }
 
-  private static <M> M parse(Parser<M> parser, byte[] bytes) {
+  /** Parses the remaining bytes, without copying the fields of bytes out of them. */
+  public static <M> M parse(Parser<M> parser, ByteBuffer bytes) {
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
     input.enableAliasing(true);
     try {

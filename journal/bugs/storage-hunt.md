@@ -19,4 +19,4 @@
 
 **Only read.** `EncodedStageCache`, the forwarding of outputs, results that are computed again, the collection of garbage, drains, the choice of files to compact, and the changes to RPC. Full and hung disks and cut links were not attacked anew.
 
-**Read from the code, and not reproduced.** A file with a surplus replica, all four or more of whose copies are unreadable, is verified again in every round, and may delay the removal of other surplus on its holders. It deletes nothing.
+**Read from the code.** A file with a surplus replica, all of whose copies are unreadable, delayed the removal of other surplus. That was reproduced later, and [is fixed](replica-unreadable-file-keeps-surplus.md).

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.repair;
 
-import com.google.common.collect.Sets;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.request.ReplicaReport;
@@ -85,7 +84,7 @@ final class RepairTransfer {
         .thenCompose(
             damage -> {
               damage.reports(route.from(), topology, asOf).forEach(damaged::add);
-              unreadable.addAll(Sets.difference(damage.found(), damage.toReport().keySet()));
+              unreadable.addAll(damage.unreadable());
               List<DataFile> rest =
                   wanted.stream().filter(file -> !damage.found().contains(file.id())).toList();
               return damage.found().isEmpty() || rest.isEmpty()

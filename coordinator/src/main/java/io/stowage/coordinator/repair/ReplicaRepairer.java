@@ -24,7 +24,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -101,7 +103,7 @@ public final class ReplicaRepairer {
     }
     transfers.forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
     reportEndedTransfers();
-    surplus.reportEnded();
+    surplus.reportEnded(this::noteUnreadable, unreadable::remove);
     noteLiveAttempts();
     Set<CopyRoute> avoided = failedRoutes.avoidedAt(clock.get());
     ReplicaRepairList listed =
@@ -135,11 +137,16 @@ public final class ReplicaRepairer {
     }
     round++;
     published = List.copyOf(transfers);
-    List<CompletableFuture<Void>> started = new ArrayList<>(surplus.start(due, listed.asOf()));
+    List<ReplicaRepairList.FileRepair> readableFirst =
+        due.stream()
+            .sorted(Comparator.comparing(it -> unreadable.contains(it.file().id())))
+            .toList();
+    List<CompletableFuture<Void>> started =
+        new ArrayList<>(surplus.start(readableFirst, listed.asOf()));
     transfers.subList(earlier, transfers.size()).forEach(transfer -> started.add(transfer.ended()));
     awaitBriefly(started);
     reportEndedTransfers();
-    surplus.reportEnded();
+    surplus.reportEnded(this::noteUnreadable, unreadable::remove);
     return Collections.max(
         List.of(
             SHORTEST_ROUND, RepairSettings.timeFor(heaviestLoad, settings.repairBytesPerSecond())));
@@ -271,9 +278,7 @@ public final class ReplicaRepairer {
     List<RepairTransfer> ended = transfers.stream().filter(each -> each.ended().isDone()).toList();
     transfers.removeAll(ended);
     for (RepairTransfer transfer : ended) {
-      transfer.unreadable().stream()
-          .limit(MOST_UNREADABLE_FILES - unreadable.size())
-          .forEach(unreadable::add);
+      noteUnreadable(transfer.unreadable());
       transfer.made().forEach(made -> made.files().forEach(unreadable::remove));
       if (transfer.routeFailed()) {
         failedRoutes.failed(transfer.route(), clock.get());
@@ -287,6 +292,10 @@ public final class ReplicaRepairer {
     report(
         ended.stream().flatMap(RepairTransfer::damaged).toList(),
         ReplicaCatalogCommand.DropDamagedReplicas::new);
+  }
+
+  private void noteUnreadable(Collection<FileId> files) {
+    files.stream().limit(MOST_UNREADABLE_FILES - unreadable.size()).forEach(unreadable::add);
   }
 
   private void report(

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.repair;
 
+import com.google.common.collect.Sets;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
@@ -35,6 +36,11 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
    *     catalog would rely on it unread.
    */
   record Damage(Set<FileId> found, Map<FileId, Optional<WorkerId>> toReport) {
+    /** Those that no other holder could read either. */
+    Set<FileId> unreadable() {
+      return Sets.difference(found, toReport.keySet());
+    }
+
     /** One report for each holder that has read some of the files. */
     Stream<ReplicaReport> reports(WorkerId holder, ClusterTopology topology, long asOf) {
       Map<Optional<WorkerId>, List<FileId>> byReader = new LinkedHashMap<>();

@@ -106,8 +106,13 @@ final class SurplusReplicaRemover {
     return new Verification(repairs, asOf, answers);
   }
 
-  /** Tells the catalog of the damage that was found, and of the surplus of the intact files. */
-  void reportEnded() {
+  /**
+   * Tells the catalog of the damage that was found, and of the surplus of the intact files.
+   *
+   * @param onUnreadable takes the files that no holder could read
+   * @param onIntact takes each that all its keepers have read
+   */
+  void reportEnded(Consumer<Set<FileId>> onUnreadable, Consumer<FileId> onIntact) {
     List<Verification> ended = underWay.stream().filter(each -> each.ended().isDone()).toList();
     if (ended.isEmpty()) {
       return;
@@ -130,11 +135,13 @@ final class SurplusReplicaRemover {
         } else {
           ReplicaVerifier.Damage damage = answer.getValue().join();
           bad.addAll(damage.found());
+          onUnreadable.accept(damage.unreadable());
           damage.reports(keeper, topology, verification.asOf()).forEach(damaged::add);
         }
       }
       for (ReplicaRepairList.FileRepair repair : verification.repairs()) {
         if (allAnswered && !bad.contains(repair.file().id())) {
+          onIntact.accept(repair.file().id());
           repair.surplus().forEach(holder -> surplus.add(holder, List.of(repair.file().id())));
         }
       }

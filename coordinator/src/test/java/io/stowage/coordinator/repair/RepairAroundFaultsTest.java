@@ -221,6 +221,27 @@ class RepairAroundFaultsTest {
     assertThat(files()).allMatch(file -> file.holders().size() == 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 100000000", "2500, 100"})
+  void filesThatNoHolderCanReadHoldUpNoRemovalOfSurplus(int count, long size) {
+    commit(
+        new JobReadWriteSet(List.of(), Optional.of("t")),
+        new TableChange.Create(EMPTY),
+        count + 1,
+        size,
+        w(0),
+        w(1),
+        w(2),
+        w(3));
+    files().subList(0, count).forEach(file -> damagedEverywhere.add(file.id()));
+    rounds(10);
+    assertThat(files().getLast().holders()).hasSize(3);
+    assertThat(files().subList(0, count)).allMatch(file -> file.holders().size() == 4);
+    damagedEverywhere.clear();
+    rounds(5);
+    assertThat(files()).allMatch(file -> file.holders().size() == 3);
+  }
+
   @Test
   void aThirdCopyGoesElsewhereWhileItsTargetCannotWrite() {
     write(w(0), w(1));

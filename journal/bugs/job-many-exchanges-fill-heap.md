@@ -13,4 +13,4 @@ memory counted, nor the other exchanges of the job.
 **Test.** The script, which stays because it needs real heaps, and `ExchangeRelayPlanTest.smallWorkersAndManyExchangesAtOnceNeedRelaysSooner`. The older cases of that class now name a worker's memory, for which the limit is the former one.
 
 **Cost.** Small workers use relays sooner, so rows cross the network twice from about 13,000 requests on a worker of 600 MB. Large ones use them later: from about 440,000 on 16 GB.
-Requests are still not charged, so more than some twenty jobs that are all just under the limit at the same moment could fill a heap. Three workers of two cores run twelve.
+Many jobs that were each just under the limit could still fill a heap. That [is fixed too](job-many-jobs-requests-fill-heap.md).

@@ -4,6 +4,7 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
+import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.progress.PlanProgress;
@@ -80,6 +81,7 @@ public final class AdaptivePlanRunner {
       AttemptDataTracker data,
       OptimizerSettings settings,
       AdaptiveThresholds thresholds,
+      ExchangeRequestBudget requests,
       DispatchClock clock,
       int firstTask) {}
 
@@ -91,7 +93,13 @@ public final class AdaptivePlanRunner {
     thresholds = context.thresholds();
     dispatcher =
         new TaskDispatcher(
-            attempt, context.execution(), data, context.clock(), context.firstTask(), progress);
+            attempt,
+            context.execution(),
+            data,
+            context.requests(),
+            context.clock(),
+            context.firstTask(),
+            progress);
     budget = new ShuffleBudget(data);
     ClusterShape cluster = data.topology().cluster(1);
     replanner =

@@ -57,6 +57,7 @@ public final class TaskDispatcher {
   private final long attempt;
   private final AttemptExecution execution;
   private final AttemptDataTracker data;
+  private final ExchangeRequestBudget requests;
   private final DispatchClock clock;
   private final DispatchListener listener;
   private final TaskMessageBuilder messages;
@@ -86,12 +87,14 @@ public final class TaskDispatcher {
       long attempt,
       AttemptExecution execution,
       AttemptDataTracker data,
+      ExchangeRequestBudget requests,
       DispatchClock clock,
       int firstTask,
       DispatchListener listener) {
     this.attempt = attempt;
     this.execution = execution;
     this.data = data;
+    this.requests = requests;
     this.clock = clock;
     this.listener = listener;
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
@@ -106,15 +109,18 @@ public final class TaskDispatcher {
     wave = stages;
     ExchangeRelayPlan.Limits each =
         limits.sharedBy(stages.stream().mapToInt(stage -> stage.receivers().size()).sum());
-    List<StageExecution> relays =
-        stages.stream().flatMap(stage -> relaysFor(stage, each).stream()).toList();
-    run(relays);
-    relayed =
-        relays.stream()
-            .flatMap(stage -> stage.reports().stream())
-            .map(TaskReport::counters)
-            .reduce(relayed, TaskCounters::plus);
-    run(stages);
+    int coordinators = data.topology().liveCoordinators().size();
+    try (var claim = requests.claim(limits.requestsOfAllJobs(coordinators))) {
+      List<StageExecution> relays =
+          stages.stream().flatMap(stage -> relaysFor(stage, each, claim).stream()).toList();
+      run(relays);
+      relayed =
+          relays.stream()
+              .flatMap(stage -> stage.reports().stream())
+              .map(TaskReport::counters)
+              .reduce(relayed, TaskCounters::plus);
+      run(stages);
+    }
     wave = List.of();
   }
 
@@ -126,7 +132,8 @@ public final class TaskDispatcher {
   }
 
   /** Reroutes those exchanges of a stage that need relays, and returns a stage of them for each. */
-  private List<StageExecution> relaysFor(StageExecution stage, ExchangeRelayPlan.Limits limits) {
+  private List<StageExecution> relaysFor(
+      StageExecution stage, ExchangeRelayPlan.Limits limits, ExchangeRequestBudget.Claim claim) {
     List<StageExecution> stages = new ArrayList<>();
     TaskPlacement taskPlacement = taskPlacement(attempt + nextRelayId);
     stage
@@ -141,6 +148,7 @@ public final class TaskDispatcher {
                       senders,
                       receivers.stream().map(TaskExecution::assignment).toList(),
                       limits,
+                      claim::tryAdd,
                       taskPlacement)
                   .ifPresent(
                       relays -> stages.add(stage.reroute(node, receivers, relays, nextRelayId++)));

@@ -10,6 +10,7 @@ import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.engine.LowPriorityAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
@@ -46,6 +47,7 @@ record CoordinatorContext(
     RetryingClusterView clusterView,
     Map<String, ExecutionEngine> engines,
     MemoryAdmissionController memoryAdmission,
+    ExchangeRequestBudget exchangeRequests,
     SystemTableReadLimiter largeReads,
     BatchedJobRequests batchedRequests,
     ReplicaReporter replicaReporter,
@@ -153,6 +155,7 @@ record CoordinatorContext(
       long attempt,
       Map<String, TableManifest> inputs,
       JobMetricsCollector metrics) {
-    return new AttemptContext(attempt, inputs, engine, clusterView::topology, metrics);
+    return new AttemptContext(
+        attempt, inputs, engine, clusterView::topology, exchangeRequests, metrics);
   }
 }

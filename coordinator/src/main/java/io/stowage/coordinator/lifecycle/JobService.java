@@ -20,6 +20,7 @@ import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.RetryingCatalog;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
@@ -126,6 +127,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             clusterView,
             Map.copyOf(engines),
             new MemoryAdmissionController(capacity),
+            new ExchangeRequestBudget(),
             new SystemTableReadLimiter(LARGE_READ_PATIENCE, LARGE_READ_ROOM_BYTES),
             new BatchedJobRequests(this.catalog),
             new ReplicaReporter(this.catalog),

@@ -12,6 +12,7 @@ import io.stowage.coordinator.copyin.CopyInputLoader;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
+import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
@@ -59,6 +60,7 @@ public final class AttemptContext implements AutoCloseable {
   private final AttemptExecution execution;
   private final Supplier<ClusterTopology> topologies;
   private final ClusterTopology topologyAtStart;
+  private final ExchangeRequestBudget requests;
   private final JobMetricsCollector metrics;
   private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
   private Optional<ExternalSink> sink = Optional.empty();
@@ -69,6 +71,7 @@ public final class AttemptContext implements AutoCloseable {
       Map<String, TableManifest> inputs,
       ExecutionEngine engine,
       Supplier<ClusterTopology> topologies,
+      ExchangeRequestBudget requests,
       JobMetricsCollector metrics) {
     this.attempt = attempt;
     this.inputs = inputs;
@@ -76,6 +79,7 @@ public final class AttemptContext implements AutoCloseable {
     this.execution = engine.open(attempt);
     this.topologies = topologies;
     this.topologyAtStart = topologies.get();
+    this.requests = requests;
     this.metrics = metrics;
   }
 
@@ -201,6 +205,7 @@ public final class AttemptContext implements AutoCloseable {
             attempt,
             execution,
             data,
+            requests,
             DispatchClock.REAL,
             0,
             metrics.startRun(new JobPlan(new LinkedHashMap<>(), plan), data.tables()));
@@ -241,6 +246,7 @@ public final class AttemptContext implements AutoCloseable {
                   data,
                   plan.settings(),
                   plan.thresholds(),
+                  requests,
                   DispatchClock.REAL,
                   firstTask),
               listener,

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import com.google.common.math.LongMath;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -53,6 +55,9 @@ public record ExchangeRelayPlan(
     /** Requests may take this part of a job's memory. Many more jobs may run than it expects. */
     private static final long SHARES_OF_MEMORY = 4;
 
+    /** All jobs together may make as many requests as so many of them alone. */
+    private static final long JOBS_AT_THEIR_LIMIT = 8;
+
     /** Relays would not make fewer. */
     private static final long FEW_REQUESTS = 1 << 10;
 
@@ -61,6 +66,11 @@ public record ExchangeRelayPlan(
      */
     public static Limits of(int peers, long memory) {
       return new Limits(peers, memory / SHARES_OF_MEMORY / REQUEST_BYTES);
+    }
+
+    /** The requests that all the jobs of one of so many coordinators may make together. */
+    public long requestsOfAllJobs(int coordinators) {
+      return LongMath.saturatedMultiply(requests, JOBS_AT_THEIR_LIMIT) / Math.max(1, coordinators);
     }
 
     /** The limits for each of so many exchanges that run at once. */
@@ -74,12 +84,14 @@ public record ExchangeRelayPlan(
    *
    * @param senders all task outputs of its input
    * @param receivers the tasks that read it, in order
+   * @param claimRoom takes room for so many requests beside those of other jobs, if there is any
    */
   public static Optional<ExchangeRelayPlan> of(
       PhysicalPlan exchange,
       List<TaskOutput> senders,
       List<TaskAssignment> receivers,
       Limits limits,
+      LongPredicate claimRoom,
       TaskPlacement taskPlacement) {
     if (receivers.size() <= 1) {
       return Optional.empty();
@@ -103,8 +115,11 @@ public record ExchangeRelayPlan(
     boolean manyCalls =
         pairs > (long) maxExchangePeers * maxExchangePeers && pairBytes < CALL_BYTES;
     boolean fewSources = broadcast && to.size() > maxExchangePeers && to.size() > 4 * from;
-    boolean manyRequests = (long) filled.size() * receivers.size() / to.size() > limits.requests();
-    if (!manyCalls && !fewSources && !manyRequests) {
+    long requests = (long) filled.size() * receivers.size() / to.size();
+    if (!manyCalls
+        && !fewSources
+        && requests <= limits.requests()
+        && (requests <= Limits.FEW_REQUESTS || claimRoom.test(requests))) {
       return Optional.empty();
     }
 

@@ -8,6 +8,7 @@ import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
+import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.model.plan.JobPlan;
@@ -68,6 +69,7 @@ final class PlanRunnerFixture implements AutoCloseable {
   DispatchClock clock = DispatchClock.REAL;
   Interceptor interceptor = (_, _, send) -> send.get();
 
+  final ExchangeRequestBudget requests = new ExchangeRequestBudget();
   final WorkerLoadMonitor load = new WorkerLoadMonitor();
 
   /** The number of the latest attempt. */
@@ -120,6 +122,7 @@ final class PlanRunnerFixture implements AutoCloseable {
                   new AttemptDataTracker(manifests, () -> topology),
                   settings,
                   limits,
+                  requests,
                   clock,
                   0));
       return switch (executed.output()) {

@@ -87,6 +87,37 @@ final class RelayedExchangeTest {
     assertThat(finished.executed().metrics().retries()).isPositive();
   }
 
+  @Test
+  void anExchangeGoesThroughRelaysWhileOtherJobsMakeTooManyRequests() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE fine PARTITIONED BY RANGE (k) PARTITIONS 200"
+            + " AS SELECT k, k * 7919 % 20000 AS v FROM generate_series(0::bigint, 19999) g(k)");
+    fixture.settings = fixture.settings.withBroadcast(false);
+    long all = fixture.limits.relayLimits().requestsOfAllJobs(1);
+    assertThat(joinUsesRelays()).isFalse();
+    try (var others = fixture.requests.claim(all)) {
+      assertThat(others.tryAdd(all)).isTrue();
+      assertThat(joinUsesRelays()).isTrue();
+    }
+    assertThat(joinUsesRelays()).isFalse();
+  }
+
+  private boolean joinUsesRelays() throws InterruptedException {
+    var relayed = new AtomicBoolean();
+    fixture.interceptor =
+        (_, tasks, send) -> {
+          if (tasks.stream()
+              .flatMap(task -> task.sources().values().stream())
+              .anyMatch(source -> source instanceof TaskInput.Senders from && from.inTransit())) {
+            relayed.set(true);
+          }
+          return send.get();
+        };
+    assertThat(fixture.run("SELECT count(*) FROM fine a JOIN fine b ON b.v = a.k").rows())
+        .containsExactly("20000");
+    return relayed.get();
+  }
+
   private void useRelays() {
     AdaptiveThresholds were = fixture.limits;
     fixture.limits =

@@ -68,6 +68,7 @@ final class ExchangeRelayPlanTest {
             .mapToObj(i -> new TaskAssignment(Optional.of(cuts), i, Map.of(), List.of(workerOf(i))))
             .toList(),
         limits,
+        _ -> true,
         TaskPlacementTest.homesOf("a0", "a1", "a2"));
   }
 

@@ -5,6 +5,7 @@ import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
@@ -116,6 +117,7 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
             data,
             conditions.settings(),
             conditions.limits(),
+            new ExchangeRequestBudget(),
             new TimeLimitedPacer(),
             firstTask));
   }

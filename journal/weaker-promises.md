@@ -30,7 +30,7 @@ Those not named here are missed targets of speed, missing features that are refu
 | Problem | Verdict |
 |---|---|
 | A wrong answer is not ruled out on 1,000 machines; healthy workers are declared dead under overload | See W12. |
-| A running task is never preempted | It breaks P42. It is fixed for one long job, and **open** for several: [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). |
+| A running task is never preempted | It breaks P42. It is fixed for the long jobs of a few users, and **open** for those of many: [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). |
 | Beyond 64 changes at once, some fail | See W1. |
 | Another session's temporary views do not prevent a DROP | It broke P75, and is **fixed**: [`outcome-temporary-view-does-not-stop-drop`](bugs/outcome-temporary-view-does-not-stop-drop.md). |
 | A transformation can raise the naive bound | See W9. |

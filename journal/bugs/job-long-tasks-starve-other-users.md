@@ -8,11 +8,14 @@
 
 **Fix.** In part. An attempt whose tasks have waited on a worker for five to ten seconds, while none of them ran, gets an extra thread there (`TaskSlotPool.relieveStarvedAttempts`). A worker has as many of those as cores.
 The script, which had one endless job, then held.
+One user with many endless jobs could still take every place and every extra thread. So a user who has no running job, and has waited for 15 s, gets one of four spare places (`AdmissionQueue.relieveStarvedUsers`).
+A worker likewise has four spare threads for users who have none.
 
-**Attempt.** What is left is a user with several endless jobs, which take the extra threads too, or all of a coordinator's places. A thread for every waiting attempt was rejected: a coordinator admits
+**Attempt.** What is left are five or more users with endless jobs, who take the spares too. A thread for every waiting attempt was rejected: a coordinator admits
 up to 128, and each task takes memory that is not charged, so the hang would become a crash. A task that is merely suspended keeps that memory too. So a full fix must stop jobs or tasks that run, and start them again later. That was not built.
 A superuser can cancel them, since system tables and CANCEL JOB do not wait.
 
-**Test.** `TaskSlotPoolTest.anAttemptThatHasWaitedLongRunsBesideOneThatHoldsEverySlot`. The script now has twelve endless jobs, and is expected to fail.
+**Test.** `TaskSlotPoolTest.anAttemptThatHasWaitedLongRunsBesideOneThatHoldsEverySlot`. `TaskSlotPoolTest.aUserWhoHasWaitedLongRunsBesideOneWhoHoldsEverySlotAndExtraThread`, and `AdmissionQueueTest.aFewUsersWhoHaveWaitedLongRunOneJobEachBesideOneWhoHoldsEveryPlace`.
+The script's twelve endless jobs now belong to twelve users, and it is expected to fail.
 
-**Cost.** A worker with long queues runs up to twice as many tasks as it has cores. Each stage of a job that is held up in this way still waits for up to ten seconds.
+**Cost.** A worker with long queues runs up to twice as many tasks as it has cores, and four more. A coordinator may run four jobs more than its share. Every stage now names its user, in the field that older builds know for quotas. Each stage of a job that is held up in this way still waits for up to ten seconds.

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -22,6 +23,11 @@ public final class AdmissionQueue {
   private static final double RECENT_WEIGHT = 0.1;
 
   private static final double LONG_WAIT_NANOS = 1e9;
+
+  /** Jobs are not preempted, so a user who has waited this long for a first place gets a spare. */
+  private static final long STARVED_NANOS = 15_000_000_000L;
+
+  private static final int SPARE_PLACES = 4;
 
   private final int maxQueued;
   private final PlaceRule placeRule;
@@ -80,6 +86,7 @@ public final class AdmissionQueue {
   public final class Ticket implements AutoCloseable {
     private final UserQueue userQueue;
     private final CountDownLatch decided = new CountDownLatch(1);
+    private final long enteredAt = nanoClock.getAsLong();
     private TicketState state = TicketState.WAITING;
     private long startedAt;
 
@@ -184,11 +191,30 @@ public final class AdmissionQueue {
     return ticket;
   }
 
-  /** Changes the capacity. If it shrinks, the jobs that are already running still finish. */
+  /**
+   * Changes the capacity. If it shrinks, the jobs that are already running still finish. Users who
+   * starve get their spare places now, so this should be called often.
+   */
   public synchronized void resize(int jobsAtOnce, ClusterJobCounts everywhere) {
     capacity = jobsAtOnce;
     demand = everywhere;
     admit();
+    relieveStarvedUsers();
+  }
+
+  private void relieveStarvedUsers() {
+    long now = nanoClock.getAsLong();
+    List<UserQueue> starved =
+        userQueues.values().stream()
+            .filter(userQueue -> userQueue.running == 0 && !userQueue.waiting.isEmpty())
+            .filter(userQueue -> now - userQueue.waiting.getFirst().enteredAt >= STARVED_NANOS)
+            .sorted(Comparator.comparingLong(userQueue -> userQueue.lastTurn))
+            .limit(Math.max(0, SPARE_PLACES - (running - capacity)))
+            .toList();
+    for (UserQueue userQueue : starved) {
+      queued--;
+      start(userQueue.waiting.remove());
+    }
   }
 
   private UserQueue queueOf(String user) {

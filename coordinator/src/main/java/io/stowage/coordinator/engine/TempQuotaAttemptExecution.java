@@ -1,7 +1,6 @@
 package io.stowage.coordinator.engine;
 
 import com.google.common.collect.MapMaker;
-import io.stowage.model.access.UserLimit;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
@@ -13,7 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Tells the workers whose quota an attempt's temporary files count against. */
+/** Tells the workers whose attempt it is, and what quota its temporary files count against. */
 public final class TempQuotaAttemptExecution extends ForwardingAttemptExecution {
   private final Supplier<TempQuota> quota;
 
@@ -36,10 +35,6 @@ public final class TempQuotaAttemptExecution extends ForwardingAttemptExecution 
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
     TempQuota own = quota.get();
-    return super.run(
-        own.bytes() == UserLimit.UNLIMITED
-            ? stage
-            : limited.computeIfAbsent(stage, _ -> stage.under(own)),
-        tasks);
+    return super.run(limited.computeIfAbsent(stage, _ -> stage.under(own)), tasks);
   }
 }

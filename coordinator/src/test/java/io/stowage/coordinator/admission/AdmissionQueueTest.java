@@ -36,6 +36,20 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void aFewUsersWhoHaveWaitedLongRunOneJobEachBesideOneWhoHoldsEveryPlace() {
+    AdmissionQueue queue = gate(2, 100);
+    List<AdmissionQueue.Ticket> tickets =
+        Stream.of("a", "a", "a", "b", "b", "c", "d", "e", "f").map(queue::enter).toList();
+    queue.resize(2, ClusterJobCounts.NONE);
+    assertThat(queue.runningJobs()).isEqualTo(2);
+    nanos += 60_000_000_000L;
+    queue.resize(2, ClusterJobCounts.NONE);
+    queue.resize(2, ClusterJobCounts.NONE);
+    assertThat(tickets.stream().map(AdmissionQueue.Ticket::mayRun))
+        .containsExactly(true, true, false, true, false, true, true, true, false);
+  }
+
+  @Test
   void aUserWhoAlsoQueuesElsewhereGetsEveryOtherTurn() {
     AdmissionQueue queue = gate(0, 100);
     Map<AdmissionQueue.Ticket, String> places = new HashMap<>();

@@ -87,7 +87,7 @@ final class WorkerStageExecution {
                         .add(inputs.arrival(task))
                         .thenApplyAsync(
                             _ -> threads.watching(() -> replicate(compute(task))),
-                            services.slots().of(stage.attempt())))
+                            services.slots().of(stage.attempt(), stage.tempQuota().user())))
             .toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()

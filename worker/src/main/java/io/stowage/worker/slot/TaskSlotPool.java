@@ -5,6 +5,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.engine.ExecutionEngine;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
  *
  * <p>Work is never preempted, and an attempt may hold all slots for hours. So one that has waited
  * for some seconds gets an extra thread, which shares the cores with the others. There are only as
- * many of those as slots, since every task needs some memory.
+ * many of those as slots, since every task needs some memory. One user's attempts may take them
+ * all, so a few more are spared for users who have no thread at all.
  *
  * <p>Side queries have extra threads, so that the system tables can be read however long the jobs'
  * tasks and their queue are. Each uses one at a time, so that a long one does not stop the others.
@@ -44,6 +46,8 @@ public final class TaskSlotPool implements AutoCloseable {
   /** More than two coordinators admit. Only those that are used take memory. */
   private static final int SIDE_QUERIES = 96;
 
+  private static final int SPARE_THREADS = 4;
+
   /** Each keeps its stack and its task's memory. */
   private static final int MOST_REPLACED_THREADS = 256;
 
@@ -51,9 +55,10 @@ public final class TaskSlotPool implements AutoCloseable {
   private final ThreadPoolExecutor jobs;
   private final ThreadPoolExecutor sideQueries;
   private final ThreadPoolExecutor extraThreads;
+  private final ThreadPoolExecutor spareThreads;
 
-  /** For each attempt, how much of its work is running, plus one if it has an extra thread. */
-  private final Map<Long, Integer> served = new ConcurrentHashMap<>();
+  /** How much work of each is running, plus one if it has been given a thread of its own. */
+  private final Map<Owner, Integer> served = new ConcurrentHashMap<>();
 
   /** The end of each side query's latest work, while it has any. */
   private final Map<Long, CompletableFuture<?>> latestSideWork = new ConcurrentHashMap<>();
@@ -67,6 +72,7 @@ public final class TaskSlotPool implements AutoCloseable {
     jobs = pool(name, count);
     sideQueries = pool(name + "-side", SIDE_QUERIES);
     extraThreads = pool(name + "-extra", count);
+    spareThreads = pool(name + "-spare", SPARE_THREADS);
   }
 
   private static ThreadPoolExecutor pool(String name, int count) {
@@ -85,53 +91,62 @@ public final class TaskSlotPool implements AutoCloseable {
     return threads;
   }
 
-  /** Runs one attempt's work in the order that it comes. */
+  /** Runs one attempt's work in the order that it comes, for no user in particular. */
   public Executor of(long attempt) {
-    return attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT
-        ? work -> inOrder(jobs, attempt).execute(() -> serve(attempt, work))
-        : work -> runAside(attempt, work);
+    return of(attempt, "");
   }
 
-  private void serve(long attempt, Runnable work) {
-    served.merge(attempt, 1, Integer::sum);
+  /** Runs the work of one of a user's attempts in the order that it comes. */
+  public Executor of(long attempt, String user) {
+    if (attempt >= ExecutionEngine.FIRST_UNLISTED_ATTEMPT) {
+      return work -> runAside(attempt, work);
+    }
+    List<Owner> owners = List.of(new Owner.User(user), new Owner.Attempt(attempt));
+    return work ->
+        jobs.execute(
+            new QueuedWork(attempt, arrivals.getAndIncrement(), owners, () -> serve(owners, work)));
+  }
+
+  private void serve(List<Owner> owners, Runnable work) {
+    owners.forEach(owner -> served.merge(owner, 1, Integer::sum));
     try {
       work.run();
     } finally {
-      endServing(attempt);
+      owners.forEach(this::endServing);
     }
   }
 
-  /** Gives an extra thread to each attempt that has none, and has waited since the last call. */
+  /** Gives a thread to each attempt and user that has none, and has waited since the last call. */
   public synchronized void relieveStarvedAttempts() {
-    for (QueuedWork work : queued().toList()) {
-      long attempt = work.attempt();
-      if (work.arrival() < arrivalsAtLastLook
-          && attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT
-          && served.putIfAbsent(attempt, 1) == null) {
-        inOrder(extraThreads, attempt).execute(() -> runUntilServed(attempt));
+    for (QueuedWork work : queued().filter(it -> it.arrival() < arrivalsAtLastLook).toList()) {
+      for (Owner owner : work.owners()) {
+        if (served.putIfAbsent(owner, 1) == null) {
+          inOrder(owner instanceof Owner.User ? spareThreads : extraThreads, work.attempt())
+              .execute(() -> runUntilServed(owner));
+        }
       }
     }
     arrivalsAtLastLook = arrivals.get();
   }
 
-  /** Runs an attempt's queued work, until there is none or the attempt has got a slot. */
-  private void runUntilServed(long attempt) {
+  /** Runs an owner's queued work, until there is none or the owner has got another thread. */
+  private void runUntilServed(Owner owner) {
     try {
-      while (served.getOrDefault(attempt, 0) == 1) {
+      while (served.getOrDefault(owner, 0) == 1) {
         Optional<QueuedWork> next =
-            queued().filter(work -> work.attempt() == attempt).min(Comparator.naturalOrder());
+            queued().filter(work -> work.owners().contains(owner)).min(Comparator.naturalOrder());
         if (next.isEmpty()) {
           return;
         }
         next.filter(jobs::remove).ifPresent(QueuedWork::run);
       }
     } finally {
-      endServing(attempt);
+      endServing(owner);
     }
   }
 
-  private void endServing(long attempt) {
-    served.computeIfPresent(attempt, (_, count) -> count > 1 ? count - 1 : null);
+  private void endServing(Owner owner) {
+    served.computeIfPresent(owner, (_, count) -> count > 1 ? count - 1 : null);
   }
 
   private Stream<QueuedWork> queued() {
@@ -159,7 +174,8 @@ public final class TaskSlotPool implements AutoCloseable {
   }
 
   private Executor inOrder(Executor threads, long attempt) {
-    return work -> threads.execute(new QueuedWork(attempt, arrivals.getAndIncrement(), work));
+    return work ->
+        threads.execute(new QueuedWork(attempt, arrivals.getAndIncrement(), List.of(), work));
   }
 
   /** The threads that have nothing to do. Work that is offered to them goes after all tasks. */
@@ -173,7 +189,7 @@ public final class TaskSlotPool implements AutoCloseable {
       @Override
       public void offer(Runnable work) {
         if (count() > 0) {
-          jobs.execute(new QueuedWork(Long.MAX_VALUE, arrivals.getAndIncrement(), work));
+          jobs.execute(new QueuedWork(Long.MAX_VALUE, arrivals.getAndIncrement(), List.of(), work));
         }
       }
     };
@@ -214,19 +230,25 @@ public final class TaskSlotPool implements AutoCloseable {
   /** Takes no more work, and waits a little for what it has. */
   @Override
   public void close() {
-    jobs.shutdown();
-    sideQueries.shutdown();
-    extraThreads.shutdown();
+    List<ThreadPoolExecutor> pools = List.of(jobs, sideQueries, extraThreads, spareThreads);
+    pools.forEach(ThreadPoolExecutor::shutdown);
     try {
-      jobs.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
-      sideQueries.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
-      extraThreads.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+      for (ThreadPoolExecutor pool : pools) {
+        pool.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private record QueuedWork(long attempt, long arrival, Runnable work)
+  /** Whom work is done for. */
+  private sealed interface Owner {
+    record Attempt(long number) implements Owner {}
+
+    record User(String name) implements Owner {}
+  }
+
+  private record QueuedWork(long attempt, long arrival, List<Owner> owners, Runnable work)
       implements Runnable, Comparable<QueuedWork> {
     @Override
     public void run() {

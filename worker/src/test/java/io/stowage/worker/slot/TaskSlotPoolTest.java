@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.protocol.engine.ExecutionEngine;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 class TaskSlotPoolTest {
@@ -44,6 +45,36 @@ class TaskSlotPoolTest {
       assertThat(CompletableFuture.allOf(first, second)).succeedsWithin(Duration.ofSeconds(30));
       assertThat(own).isNotDone();
       release.complete(null);
+    }
+  }
+
+  @Test
+  void aUserWhoHasWaitedLongRunsBesideOneWhoHoldsEverySlotAndExtraThread() {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Semaphore started = new Semaphore(0);
+    try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
+      for (int attempt = 1; attempt <= 8; attempt++) {
+        slots
+            .of(attempt, "ann")
+            .execute(
+                () -> {
+                  started.release();
+                  release.join();
+                });
+      }
+      started.acquireUninterruptibly();
+      slots.relieveStarvedAttempts();
+      slots.relieveStarvedAttempts();
+      started.acquireUninterruptibly();
+      var other = CompletableFuture.runAsync(() -> {}, slots.of(9, "bob"));
+      slots.relieveStarvedAttempts();
+      slots.relieveStarvedAttempts();
+      try {
+        assertThat(other).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(started.availablePermits()).isZero();
+      } finally {
+        release.complete(null);
+      }
     }
   }
 

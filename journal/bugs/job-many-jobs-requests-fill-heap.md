@@ -9,6 +9,6 @@ Each worker held about a million requests, and collected garbage with a full hea
 
 **Fix.** `ExchangeRequestBudget` counts the requests of all a coordinator's jobs. The coordinators together may make as many as eight jobs at their limit. An exchange that finds no room goes through relays.
 
-**Test.** `RelayedExchangeTest.anExchangeGoesThroughRelaysWhileOtherJobsMakeTooManyRequests`.
+**Test.** `RelayedExchangeTest.anExchangeGoesThroughRelaysWhileOtherJobsMakeTooManyRequests`. In the case above a worker then kept 305 MB. The slow link still let only 22 jobs end in 200 s.
 
 **Cost.** Whether an exchange is relayed can now depend on the other jobs. `shuffled_bytes` does not, but `wire_bytes` does. Exchanges of up to 1,024 requests for each worker are not counted.

@@ -2,12 +2,15 @@
 
 **Scripts.** `job-garbled-reply-loses-rows`
 
-**How it showed.** In seed 513 of [the promise check](../promise-check.md#the-garbled-messages-in-seed-513) two queries failed with XX000 while bytes changed between workers, without TLS.
-The same two bytes, written once at the row count that a reply announces, make a query count 202 of 300 groups, with no error. That breaks P6.
+**How it showed.** In [the promise check's seed 513](../promise-check.md#the-garbled-messages-in-seed-513) two queries failed with XX000. In the script, two changed bytes make a query count 202 of 300 groups.
+In a third case, one byte was changed in 671 packets between four workers without TLS. Of 1,423 joins of a table with 60 partitions, ten gave too few rows, and one failed with XX000.
+A changed byte can announce a partition of no rows, which its reader skips, or ask for another partition. P6 says that damage never gives an empty partition or other rows.
 
-**Cause.** A block has a checksum, but the message around it has none. `StageShuffleInputs.senders` leaves out a partition that announces no rows, although it has blocks, so nothing compares the two.
-A reply with too few partitions, and a request for a block that does not exist, are taken for internal errors. Between real machines TLS protects these bytes.
+**Cause.** Only the blocks had checksums. Their counts, their sizes and the requests for them had none.
 
-**Fix.** None yet.
+**Fix.** Every message to or from a worker's service has a CRC32C (`ChecksummedMessageCodec`). A damaged one fails like a broken connection, so the work is tried again.
 
-**Test.** The script, which is expected to fail.
+**Test.** `WorkerRpcMethodsTest` tries every value of every byte. Without the fix, two of its cases fail, with messages that decode to something else. In the third case all 565 joins were then right, with 237 changed packets.
+The script stays. It changes the same two bytes, which the checksum has moved by 13 places, and its checks are as before.
+
+**Cost.** Protocol: 26 bytes in each message, in a field that older builds skip. Messages from those builds are not checked. The header of a frame, and the calls to the catalog and to coordinators, are left to TCP and TLS.

@@ -1,11 +1,10 @@
-# Open: rank 3.
 """Wrong answer: without TLS, which is the default on loopback only, two changed bytes in a reply between workers can make a query leave out rows.
 
 Promise: P6, "A missing or damaged file or block is an error or is read elsewhere. It is never an empty partition or other rows."
 Shown: the promise check's fault `garbled blocks` writes 0x55 0xaa into a packet. Here it does so once, at the row count that a reply announces for its first partition.
 Cause: a block has a checksum, but the message around it has none. The count now reads as 0, and StageShuffleInputs.senders leaves out a partition of no rows
 although it has blocks, so ShuffleReadOperator never compares the two. Other bytes of that message gave the XX000 of seed 513.
-Fix: leave out only partitions that have neither rows nor blocks, and blame the holder for a reply with too few partitions or for a block that it does not have.
+Fix: a checksum of the whole message.
 """
 import re
 import subprocess
@@ -15,8 +14,8 @@ from harness import expect, expect_equal, main
 
 QUERY = 'SELECT count(*), sum(total) FROM (SELECT ref, sum(id) AS total FROM t GROUP BY ref) s'
 RIGHT = [(300, 45150)]
-# After the headers of TCP and of a frame come a partition's tag and its length, and then its measure: a tag, a length of 5, and the tag of `rows`.
-MEASURE, PLACES = 0x0a0508, (53, 54)
+# After the headers of TCP and of a frame, and 13 bytes of checksum, come a partition's tag and its length, and then its measure: a tag, a length of 5, and the tag of `rows`.
+MEASURE, PLACES = 0x0a0508, (66, 67)
 
 
 def reproduce():

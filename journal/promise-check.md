@@ -79,6 +79,9 @@
 | c64045b4 | 513 | 12 | 6,388 | **Broken**: P26, twice, by [`job-garbled-reply-loses-rows`](bugs/job-garbled-reply-loses-rows.md); [see below](#the-garbled-messages-in-seed-513) |
 | e39d7151 | 514 | 13 | 5,296 | Held |
 | 09b30a3a | 515 | 15 | 8,646 | Held, once an old slip in the verdict was corrected; see below |
+| 3fa67c44 | 601 | 19 | 5,429 | Held |
+| 242bfd47 | 602 | 31 | 11,193 | **Broken** once before the upgrade was finalized, by a bug of 9b87dbd5; [see below](#the-upgrade-in-seed-602) |
+| 86f4a68f | 603 | 14 | 8,156 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -144,6 +147,9 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 513 | 100 | heavy, pages, days, orders, ledger | garbled blocks |
 | 514 | 80 | heavy, pages, days, orders, ledger | garbled blocks, with `--tls` |
 | 515 | 120 | ledger, sessions, swap, churn, names, values | aimed (3), pause, kill, lost replies, drain, damage |
+| 601 | 150 | | |
+| 602 | 120 | orders, columns, swap, values, names, revoked | the default, after `--upgrade-from` 9b87dbd5 |
+| 603 | 120 | moments, lent, heirs, sessions, values | aimed (3), pause, kill, lost replies, all coordinators, isolate |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
@@ -169,6 +175,10 @@ So it was at first counted as a fault beyond the promises, and not as a bug. The
 
 **A second reader did not agree.** It is true that the documents name no such fault. But P6 says that a damaged block is never an empty partition, and these are the bytes that tell whether a partition is empty.
 That no answer was wrong was luck: the same two bytes in another place make a query leave out rows. It is the bug [`job-garbled-reply-loses-rows`](bugs/job-garbled-reply-loses-rows.md).
+
+## The upgrade in seed 602
+It was the first upgrade with the workload `names`. One listing, at 61 s, lacked a view that a transaction was renaming just then. Its coordinator ran 9b87dbd5 until 70 s.
+That is [`sql-catalog-query-sees-half-a-commit`](bugs/sql-catalog-query-sees-half-a-commit.md), whose fix waits for cluster version 5.
 
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key
@@ -197,3 +207,10 @@ That no answer was wrong was luck: the same two bytes in another place make a qu
 - **In seed 503 `amnesia` was reported as not felt,** because the check did not know the words in which members refuse to start on empty disks. Their logs have those words.
 - **In seed 515 the verdict failed on a write without a key that a full queue had refused,** since it looked for that write's SQL error. Such a write has none to compare with PostgreSQL's,
   and is still judged as not published. The verdict was given from the same record.
+- **The rule for a skipped import, and the corrections after seeds 505 and 515, were looked at again** by the check's next keeper, who wrote none of them.
+  - *The import.* **It is stricter.** Before, any EIO was excused. Now the error must fit a fault of that disk at that time, and one outside the location always fails the run. ENOSPC is newly excused, but only while the check
+    itself has filled that disk. Nothing has been sent by then, so no answer escapes the verdict. The forged record is caught.
+  - *Seed 505.* **It is as strict.** The number in a large plan's comment is not its request's, so the verdict had looked at other requests' times, or failed. It now finds the request by its text, which that number makes unique. The limit is still 3 s.
+  - *Seed 515.* **It is as strict.** The new condition changes only cases in which the verdict ended with an exception. 53000 was never compared with PostgreSQL's errors, and a refusal must still give a time to try again, or have a fault.
+    A new forged record shows that the rows of such a write would be caught.
+- **Added from seed 603 on, and run only when named:** the workloads of `together.py`, for listings beside rows (P3, P67), temporary views (P75) and replaced users (P72, P85). Each has a forged record that is caught.

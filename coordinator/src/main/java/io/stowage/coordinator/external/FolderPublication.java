@@ -90,7 +90,7 @@ final class FolderPublication implements StartedPublication {
     deleteSuccess.ifPresent(Runnable::run);
     ConcurrentFileActions.forEach(
         files, file -> store.publishUnderOwnName(file.url(), file.token()));
-    return finishOrUndo();
+    return finishOrUndo(true);
   }
 
   private void publishClaim(String claim, Optional<CopyFolder.Marker> earlier) {
@@ -127,14 +127,16 @@ final class FolderPublication implements StartedPublication {
     store.discardPending(folder.partPrefix(publication.id()));
     store.discardPending(folder.urlOf(INCOMPLETE));
     store.discardPending(folder.urlOf(SUCCESS));
-    return finishOrUndo();
+    return finishOrUndo(false);
   }
 
   /**
    * None of the files may be pending, so whoever looks decides alike. The folder is listed before
    * the marker is read, so that no file of a later COPY is taken for an earlier one's.
+   *
+   * @param allAppeared whether that was seen, so that any that are missing have been taken away
    */
-  private Outcome finishOrUndo() {
+  private Outcome finishOrUndo(boolean allAppeared) {
     Map<Boolean, List<String>> partsByOwn =
         folder.files().stream()
             .filter(FolderMarkers::isPartOfCopy)
@@ -146,13 +148,14 @@ final class FolderPublication implements StartedPublication {
     Optional<CopyFolder.Marker> incomplete = folder.marker(INCOMPLETE);
     Optional<CopyFolder.Marker> success = folder.marker(SUCCESS);
     Optional<CopyFolder.Marker> claim = incomplete.filter(this::isOwn);
-    if (own.size() < publication.files() && success.filter(this::isOwn).isEmpty()) {
+    boolean isWhole = own.size() >= publication.files() || success.filter(this::isOwn).isPresent();
+    if (!isWhole && !allAppeared) {
       ConcurrentFileActions.forEach(own, store::delete);
       claim.ifPresent(this::restoreMarkers);
       return Outcome.INTERRUPTED;
     }
     // With neither marker, somebody has deleted ours.
-    if (claim.isPresent() || (incomplete.isEmpty() && success.isEmpty())) {
+    if (claim.isPresent() || (isWhole && incomplete.isEmpty() && success.isEmpty())) {
       String token = folder.prepareMarker(SUCCESS, publication.id(), job);
       Runnable release = confirmedRelease(claim);
       ConcurrentFileActions.forEach(partsByOwn.getOrDefault(false, List.of()), store::delete);

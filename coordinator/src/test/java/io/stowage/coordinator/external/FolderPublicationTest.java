@@ -119,6 +119,20 @@ class FolderPublicationTest {
     }
   }
 
+  /** It would otherwise run again, and its rows be delivered twice. */
+  @Test
+  void aCopyIsNotUndoneBecauseItsFilesWereTakenOrReplaced() {
+    Coordinator emptied = new Coordinator();
+    emptied.onceFilesAppeared = () -> store.delete(folder.urlOf(partOf(STOPPED, 0)));
+    assertThat(emptied.publish(STOPPED)).isEqualTo(Outcome.PUBLISHED);
+    assertThat(contents()).containsExactly(SUCCESS + " " + STOPPED, partOf(STOPPED, 1));
+    useNewFolder();
+    Coordinator overtaken = new Coordinator();
+    overtaken.onceFilesAppeared = () -> new Coordinator().publish(LATER);
+    assertThat(overtaken.publish(STOPPED)).isEqualTo(Outcome.PUBLISHED);
+    assertThat(contents()).containsExactly(SUCCESS + " " + LATER, partOf(LATER, 0), partOf(LATER, 1));
+  }
+
   @Test
   void aLateDeletionSparesALaterFile() {
     String url = folder.urlOf(SUCCESS);
@@ -190,6 +204,8 @@ class FolderPublicationTest {
     private final Runnable meanwhile;
     private int stepsLeft;
     private int dieAfterFiles = -1;
+    private int appeared;
+    private Runnable onceFilesAppeared = () -> {};
     private boolean owner = true;
     private boolean staysOwner;
     private boolean dead;
@@ -261,7 +277,10 @@ class FolderPublicationTest {
         throw e.getCause();
       }
       if (method.getName().startsWith("publish") && arguments[0].toString().endsWith(".csv")) {
-        dead = --dieAfterFiles == 0;
+        dead = ++appeared == dieAfterFiles;
+        if (appeared == 2) {
+          onceFilesAppeared.run();
+        }
       }
       return result instanceof Runnable deletion
           ? (Runnable)

@@ -11,7 +11,7 @@
 - *The Iceberg table is dropped.* A commit takes effect by one swap in its catalog, and the drop erases that entry. Whatever a coordinator writes before the swap is there without it too, and it can die before it writes anything after.
 - *An older catalog is restored.* After the backup, the job may have published and a later one replaced its output, or the job may have failed and that later one run all the same. Only the lost log could tell.
 - *The job began before version 5.* Its coordinator recorded nothing of what it was publishing.
-- *A single file is taken away at once, or may not be read.* [It may as well have been deleted unpublished](external-pending-file-taken.md).
+- *A fault strikes as a single file appears, and that is taken away at once, or may not be read.* [It may as well have been deleted unpublished](external-taken-file-in-doubt.md).
 - *The store is given up.* Nothing is left that the cluster may look at.
 
 **Changed test.** The last one in the table now requires the refusal first, and then drops with `CASCADE`.

@@ -18,6 +18,7 @@ Credentials that may only write get no witness any more, which they could not re
 written twice: `aFileThatWasTakenAwayHasBeenPublished` and `aFileThatCannotBeReadGetsADefiniteOutcome` of `FilePublicationTest`, which have new names,
 `CopyToLocationTest.aFileThatAConsumerTookBeforeTheTakeoverIsNotPublishedAgain`, the lost answer under write-only credentials in `external-lost-answer-fails-write`, which has more cases than before,
 and in `scripts/publishing-faults` the jobs whose file the consumer has taken before the fault.
+That was true of three of them. [The other two are restored, and the rest is an open bug](external-taken-file-in-doubt.md).
 
 **Cost.** Two cases that were rightly confirmed now end in doubt, if the coordinator dies or the answer is lost just as the file appears: a consumer takes it at once, or the credentials may not read it, which
 the documents require. Neither arises in a store that accepts a repeated completion, as the real S3 server of the tests does. In S3, a job may run again whose file has the same bytes as the one before it.

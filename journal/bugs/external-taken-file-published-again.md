@@ -7,7 +7,7 @@
 **Cause.** The URL is as it was before, and the pending file is gone, which is also so after an earlier owner has discarded it.
 
 **Fix.** A new owner no longer discards the pending file, but publishes it, which its token allows only once. If it is gone, a second pending file, the witness, tells why.
-That one is never published and is discarded first, so a file that is gone while its witness is there is not written again. [Nor is it confirmed](external-pending-file-taken.md), unless it is at its URL.
+That one is never published and is discarded first, so a file that is gone while its witness is there is not written again. [Nor is it confirmed](external-pending-file-taken.md), unless it is at its URL or [its witness is marked](external-taken-file-in-doubt.md).
 The file is given up only if the store refuses to publish it, and a coordinator that has lost its job leaves both files alone.
 
 **Test.** `FilePublicationTest`, in a file system and in a real S3 server, with an owner that dies or is paused before each request.

@@ -19,9 +19,16 @@ public sealed interface Publication {
    * @param token names the pending file
    * @param replacedVersion that of the file which was at the URL before; empty if there was none
    * @param witness names a second pending file, which is never published; empty if there is none
+   * @param ownVersion that which the file will have at the URL; empty if the store does not tell
    */
   record SingleFile(
-      String location, String url, long rows, String token, String replacedVersion, String witness)
+      String location,
+      String url,
+      long rows,
+      String token,
+      String replacedVersion,
+      String witness,
+      String ownVersion)
       implements Publication {}
 
   /**

@@ -33,6 +33,7 @@ public final class CopyToSink implements ExternalSink {
   private List<WrittenObject> files = List.of();
   private String witness = "";
   private String replacedVersion = "";
+  private String ownVersion = "";
 
   /**
    * Fails at once if the folder is taken, or its store cannot fence a publication.
@@ -82,6 +83,9 @@ public final class CopyToSink implements ExternalSink {
       return Optional.of(ofFolder());
     }
     replacedVersion = FilePublication.versionAt(store, copy.url());
+    if (ownVersion.isEmpty()) {
+      ownVersion = FilePublication.versionOf(store, Iterables.getOnlyElement(files));
+    }
     if (witness.isEmpty()) {
       witness = FilePublication.newWitness(store, Iterables.getOnlyElement(files), replacedVersion);
     }
@@ -96,7 +100,8 @@ public final class CopyToSink implements ExternalSink {
             rows(),
             files.getFirst().token(),
             replacedVersion,
-            witness),
+            witness,
+            ownVersion),
         store);
   }
 

@@ -3,17 +3,19 @@ package io.stowage.coordinator.external;
 import io.stowage.catalog.job.Publication;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.storage.objectstore.ObjectStore;
+import java.util.Optional;
 
 /**
  * One file appears in one step, which its token allows only once. So every owner of the job tries
  * to publish the same token.
  *
- * <p>A pending file that is gone has either appeared or been deleted, and only a new file at the
- * URL shows that it has appeared. If there is none, a consumer may have taken it. So the job runs
- * again only if a second pending file, the witness, is gone too: an owner that gives up discards
- * that first, and whatever clears away all pending files takes it.
+ * <p>A pending file that is gone has either appeared or been deleted, and a consumer may take it
+ * from its URL at once. So whoever sees it appear marks a second pending file, the witness. Without
+ * that mark or a new file at the URL, the job runs again only if the witness is gone too: an owner
+ * that gives up discards that first, and whatever clears away all pending files takes it.
  */
 record FilePublication(Publication.SingleFile file, ObjectStore store)
     implements StartedPublication {
@@ -45,14 +47,23 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     }
   }
 
+  /** What {@link Publication.SingleFile#ownVersion} is for a pending file. */
+  static String versionOf(ObjectStore store, WrittenObject file) {
+    return asVersion(store.findPending(file.url(), file.token()));
+  }
+
   private static String readVersion(ObjectStore store, String url) {
-    return store.find(url).map(found -> found.size() + " " + found.version()).orElse("");
+    return asVersion(store.find(url));
+  }
+
+  private static String asVersion(Optional<StoredObject> file) {
+    return file.map(found -> found.size() + " " + found.version()).orElse("");
   }
 
   /** The first try, before which no other owner can have published the file. */
   Outcome publish(Runnable requireOwner) {
     try {
-      if (store.publishUnlessGone(file.url(), file.token())) {
+      if (store.publishUnlessGone(file.url(), file.token(), file.witness())) {
         return Outcome.PUBLISHED;
       }
     } catch (StowageException e) {
@@ -66,7 +77,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     requireOwner.run();
     forget();
     return file.replacedVersion().equals(UNREADABLE)
-            || !isNewSince(file.replacedVersion(), readVersion(store, file.url()))
+            || !hasAppearedSince(file.replacedVersion(), readVersion(store, file.url()))
         ? new Outcome.NotPublished(
             new StowageException(
                 SqlState.UNDEFINED_FILE,
@@ -78,7 +89,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
   @Override
   public Outcome settle() {
     try {
-      store.publish(file.url(), file.token());
+      store.publish(file.url(), file.token(), file.witness());
       return Outcome.PUBLISHED;
     } catch (StowageException e) {
       if (store.isPending(file.url(), file.token())) {
@@ -93,10 +104,15 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
       return unknowable(SqlState.INSUFFICIENT_PRIVILEGE, "its location may not read it");
     }
     String version = readVersion(store, file.url());
-    if (isNewSince(file.replacedVersion(), version)) {
+    if (hasAppearedSince(file.replacedVersion(), version)) {
       return Outcome.PUBLISHED;
     }
-    if (version.isEmpty() && hasWitness()) {
+    // In this order, since a witness that is marked meanwhile may no longer be pending.
+    boolean hasWitness = hasWitness();
+    if (!file.witness().isEmpty() && store.isMarked(file.url(), file.witness())) {
+      return Outcome.PUBLISHED;
+    }
+    if (hasWitness && (version.isEmpty() || !version.equals(file.replacedVersion()))) {
       return unknowable(SqlState.UNDEFINED_FILE, "somebody has deleted it or its pending file");
     }
     forget();
@@ -122,14 +138,16 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     if (!store.isPending(file.url(), file.token())) {
       throw refusal;
     }
-    return !discard() && isNewSince(version, readVersion(store, file.url()))
+    return !discard() && hasAppearedSince(version, readVersion(store, file.url()))
         ? Outcome.PUBLISHED
         : Outcome.INTERRUPTED;
   }
 
   /** A store that gives equal bytes one version may hide the file, but then nothing has changed. */
-  private static boolean isNewSince(String earlier, String version) {
-    return !version.isEmpty() && !version.equals(earlier);
+  private boolean hasAppearedSince(String earlier, String version) {
+    return !version.isEmpty()
+        && !version.equals(earlier)
+        && (file.ownVersion().isEmpty() || file.ownVersion().equals(version));
   }
 
   /** Returns true only if that shows that the file has never appeared. */
@@ -140,7 +158,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
 
   private void discardWitness() {
     if (!file.witness().isEmpty()) {
-      var _ = store.discard(file.url(), file.witness());
+      store.discardWitness(file.url(), file.witness());
     }
   }
 

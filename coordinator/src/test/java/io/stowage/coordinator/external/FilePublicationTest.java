@@ -55,6 +55,21 @@ class FilePublicationTest {
     server.close();
   }
 
+  @Test
+  void aFileThatWasTakenAwayHasBeenPublished() {
+    for (boolean isFirstOwner : List.of(true, false)) {
+      Publication.SingleFile file = prepare(store);
+      FilePublication dying = new FilePublication(file, store);
+      var _ = isFirstOwner ? dying.publish(() -> {}) : dying.settle();
+      store.delete(url);
+      FilePublication next = new FilePublication(file, store);
+      assertThat(next.settle()).isEqualTo(Outcome.PUBLISHED);
+      assertThat(store.find(url)).isEmpty();
+      next.forget();
+      assertThat(store.isMarked(url, file.witness())).isFalse();
+    }
+  }
+
   /** The store is the same whether a consumer took the file, or somebody deleted it unpublished. */
   @Test
   void aFileThatIsGoneIsNeitherConfirmedNorPublishedAgain() {
@@ -120,6 +135,14 @@ class FilePublicationTest {
     assertThat(read()).isEqualTo("old");
   }
 
+  @Test
+  void aFileWhoseOwnerDiedBeforeMarkingItsWitnessIsKnownAtItsUrl() {
+    write("old");
+    Publication.SingleFile file = prepare(store);
+    store.publish(url, file.token());
+    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.PUBLISHED);
+  }
+
   /** An owner whom the store may refuse is stopped before each request, and another settles. */
   @Test
   void anOwnerThatDiesOrIsPausedAtAnyStepDoesNoHarm() {
@@ -165,10 +188,10 @@ class FilePublicationTest {
   private Publication.SingleFile prepare(ObjectStore seen) {
     String token = store.prepare(url, "new".getBytes(UTF_8));
     String version = FilePublication.versionAt(seen, url);
-    String witness =
-        FilePublication.newWitness(
-            seen, new WrittenObject(url, token, 1, 3, List.of(), List.of()), version);
-    return new Publication.SingleFile("lake", url, 1, token, version, witness);
+    WrittenObject written = new WrittenObject(url, token, 1, 3, List.of(), List.of());
+    String witness = FilePublication.newWitness(seen, written, version);
+    return new Publication.SingleFile(
+        "lake", url, 1, token, version, witness, FilePublication.versionOf(seen, written));
   }
 
   private void write(String text) {

@@ -130,7 +130,8 @@ class FolderPublicationTest {
     Coordinator overtaken = new Coordinator();
     overtaken.onceFilesAppeared = () -> new Coordinator().publish(LATER);
     assertThat(overtaken.publish(STOPPED)).isEqualTo(Outcome.PUBLISHED);
-    assertThat(contents()).containsExactly(SUCCESS + " " + LATER, partOf(LATER, 0), partOf(LATER, 1));
+    assertThat(contents())
+        .containsExactly(SUCCESS + " " + LATER, partOf(LATER, 0), partOf(LATER, 1));
   }
 
   @Test

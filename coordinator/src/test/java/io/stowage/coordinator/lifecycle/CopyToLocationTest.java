@@ -243,9 +243,9 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   @Test
   void aFileThatAConsumerTookBeforeTheTakeoverIsNotPublishedAgain() throws IOException {
     takeOverOncePublished(() -> assertThat(lake.resolve("one.csv").toFile().delete()).isTrue());
-    assertThat(error("COPY t TO '@/one.csv'")).contains("may exist");
+    assertThat(run("COPY t TO '@/one.csv'")).isEqualTo("COPY 1000");
     InMemoryTestCluster.eventually(() -> Objects.requireNonNull(lake.toFile().list()).length == 0);
-    assertThat(client.lastJob("state, retries")).isEqualTo("failed|0");
+    assertThat(client.lastJob("state, retries")).isEqualTo("done|0");
     assertThat(namesIn("")).isEmpty();
   }
 
@@ -270,6 +270,21 @@ class CopyToLocationTest extends ExternalFilesTestBase {
     String copy = "SET job_key = 'k'; COPY (SELECT 'new') TO '@/report.csv'";
     takeOverAsPublishingStarts(this::deleteThePendingRows, other -> other.error(at(copy)));
     assertThat(error(copy)).contains("may exist");
+  }
+
+  @Test
+  void norIsItIfSomebodyHasTouchedTheOldFile() throws IOException {
+    Path file = write("report.csv", "old\n");
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.StartPublishing.class,
+            () -> {
+              deleteThePendingRows();
+              assertThat(file.toFile().setLastModified(0)).isTrue();
+            });
+    assertThat(error("COPY (SELECT 'new') TO '@/report.csv'")).startsWith("58P01");
+    assertThat(file).hasContent("old");
   }
 
   /** As a clearing by age or by size does, it spares the witness. */

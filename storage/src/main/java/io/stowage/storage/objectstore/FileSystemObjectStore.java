@@ -142,23 +142,63 @@ final class FileSystemObjectStore implements ObjectStore {
 
   @Override
   public void publish(String url, String token) {
+    publish(url, token, "");
+  }
+
+  /**
+   * The folder is synced after a failure too, since a process that died may have moved the file.
+   */
+  @Override
+  public void publish(String url, String token, String witness) {
     inFolderOf(
         "write",
         url,
         folder -> {
-          Files.move(
-              folder.resolve(token),
-              folder.resolve(ExternalUrls.nameOf(url)),
-              StandardCopyOption.ATOMIC_MOVE);
-          DurableFolders.sync(folder);
+          try {
+            Files.move(
+                folder.resolve(token),
+                folder.resolve(ExternalUrls.nameOf(url)),
+                StandardCopyOption.ATOMIC_MOVE);
+            if (!witness.isEmpty()) {
+              mark(folder, witness);
+            }
+          } finally {
+            DurableFolders.sync(folder);
+          }
           return folder;
         });
   }
 
-  @Override
-  public boolean publishUnlessGone(String url, String token) {
+  private static void mark(Path folder, String witness) {
     try {
-      publish(url, token);
+      Files.move(
+          folder.resolve(witness), folder.resolve(marked(witness)), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException _) {
+      // The file has appeared all the same.
+    }
+  }
+
+  /** It is no longer than the witness's own name, which may be as long as a name can be. */
+  private static String marked(String witness) {
+    return witness.substring(0, witness.length() - PENDING.length() - 1) + "+" + PENDING;
+  }
+
+  @Override
+  public boolean isMarked(String url, String witness) {
+    return isPending(url, marked(witness));
+  }
+
+  @Override
+  public void discardWitness(String url, String witness) {
+    if (!discard(url, witness)) {
+      var _ = discard(url, marked(witness));
+    }
+  }
+
+  @Override
+  public boolean publishUnlessGone(String url, String token, String witness) {
+    try {
+      publish(url, token, witness);
       return true;
     } catch (StowageException e) {
       if (e.state() != SqlState.UNDEFINED_FILE) {
@@ -198,8 +238,13 @@ final class FileSystemObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<StoredObject> findPending(String url, String token) {
+    return find(folderOf(url) + "/" + token);
+  }
+
+  @Override
   public boolean isPending(String url, String token) {
-    return find(folderOf(url) + "/" + token).isPresent();
+    return findPending(url, token).isPresent();
   }
 
   @Override

@@ -44,6 +44,19 @@ public interface ObjectStore {
    */
   void publish(String url, String token);
 
+  /**
+   * As {@link #publish}, and marks a witness as soon as the file has appeared, if it can.
+   *
+   * @param witness the token of another pending file for the URL, or nothing
+   */
+  void publish(String url, String token, String witness);
+
+  /** Whether a witness was marked. Unlike a file that is missing, no deletion can feign that. */
+  boolean isMarked(String url, String witness);
+
+  /** Frees a witness, marked or not. */
+  void discardWitness(String url, String witness);
+
   /** As {@link #publish}, for a URL that is used once, and so shows that a lost answer was yes. */
   default void publishUnderOwnName(String url, String token) {
     try {
@@ -56,10 +69,15 @@ public interface ObjectStore {
   }
 
   /** As {@link #publish}, but returns false if the pending file was gone before this call. */
-  boolean publishUnlessGone(String url, String token);
+  boolean publishUnlessGone(String url, String token, String witness);
 
   /** As {@link #publish}, unless there is a file. Of several that try at once, one gets true. */
   boolean publishIfAbsent(String url, String token);
+
+  /** A pending file with the version that it will keep, in a store that tells that beforehand. */
+  default Optional<StoredObject> findPending(String url, String token) {
+    return Optional.empty();
+  }
 
   /** Whether a finished file has been neither published nor discarded. */
   boolean isPending(String url, String token);

@@ -46,6 +46,11 @@ final class S3ObjectStore implements ObjectStore {
   /** S3 allows 10,000 parts, which makes 80 GB. */
   private static final int PART_BYTES = 8 << 20;
 
+  /**
+   * The part that marks a witness, whose own is the first. {@link #isPending} may add the second.
+   */
+  private static final int MARK = 3;
+
   private static final String WRONG_TAG = '"' + "0".repeat(32) + '"';
 
   /** The locations whose stores have passed {@link #requireSafeDeletion}. */
@@ -164,13 +169,49 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public boolean publishUnlessGone(String url, String token) {
+  public void publish(String url, String token, String witness) {
+    publish(url, token);
+    mark(url, witness);
+  }
+
+  private void mark(String url, String witness) {
+    try {
+      var _ = !witness.isEmpty() && addEmptyPart(url, witness, MARK);
+    } catch (StowageException _) {
+      // The file has appeared all the same.
+    }
+  }
+
+  @Override
+  public boolean isMarked(String url, String witness) {
+    try {
+      return request(
+              "list",
+              url,
+              key -> client.listParts(it -> it.bucket(bucket).key(key).uploadId(idOf(witness))))
+          .parts()
+          .stream()
+          .anyMatch(part -> part.partNumber() == MARK);
+    } catch (StowageException _) {
+      // Not every store lists parts, nor for everybody.
+      return false;
+    }
+  }
+
+  @Override
+  public void discardWitness(String url, String witness) {
+    abort(url, idOf(witness));
+  }
+
+  @Override
+  public boolean publishUnlessGone(String url, String token, String witness) {
     return request(
         "write",
         url,
         key -> {
           try {
             client.completeMultipartUpload(completion(key, token).build());
+            mark(url, witness);
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() != NOT_FOUND || !Objects.equals(e.numAttempts(), 1)) {
@@ -208,26 +249,33 @@ final class S3ObjectStore implements ObjectStore {
   /** Whoever cannot list uploads can still add a part, which publishing leaves out. */
   @Override
   public boolean isPending(String url, String token) {
-    List<String> lines = token.lines().toList();
-    String id = lines.getFirst();
     try {
-      return uploadsFrom(url).stream().anyMatch(upload -> upload.uploadId().equals(id));
+      return uploadsFrom(url).stream().anyMatch(upload -> upload.uploadId().equals(idOf(token)));
     } catch (StowageException _) {
-      return succeeds(
-          "write",
-          url,
-          key ->
-              client.uploadPart(
-                  it -> it.bucket(bucket).key(key).uploadId(id).partNumber(lines.size()),
-                  RequestBody.empty()),
-          Set.of(NOT_FOUND));
+      return addEmptyPart(url, token, (int) token.lines().count());
     }
+  }
+
+  /** Returns false if there is no such upload. */
+  private boolean addEmptyPart(String url, String token, int number) {
+    return succeeds(
+        "write",
+        url,
+        key ->
+            client.uploadPart(
+                it -> it.bucket(bucket).key(key).uploadId(idOf(token)).partNumber(number),
+                RequestBody.empty()),
+        Set.of(NOT_FOUND));
+  }
+
+  private static String idOf(String token) {
+    return token.lines().findFirst().orElseThrow();
   }
 
   /** A store may accept the abort of an upload that it has completed. */
   @Override
   public boolean discard(String url, String token) {
-    abort(url, token.lines().findFirst().orElseThrow());
+    abort(url, idOf(token));
     return false;
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.request.CatalogQuery.FindLayoutsWithSameRouting;
@@ -77,7 +78,10 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
   }
 
   TableChange drop(SqlStatement.DropTable drop) {
-    var _ = snapshot.tables().get(drop.table());
+    // A table from an older release can have such a name too, and may be dropped.
+    if (Optional.of(snapshot.tables().get(drop.table())).equals(SystemTableScanInliner.find(drop.table()))) {
+      throw new StowageException(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
+    }
     return new TableChange.Drop(
         drop.cascade() && snapshot.topology().clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION);
   }

@@ -152,6 +152,7 @@ class PgCatalogTest extends InMemoryClusterTestBase {
     assertThat(client.error("SELECT oid::oid[] FROM pg_am")).startsWith("42846");
     assertThat(client.error("SELECT bool_or(oid) FROM pg_am")).startsWith("42804");
     assertThat(client.error("CREATE TABLE pg_tables (n INTEGER)")).startsWith("42939");
+    assertThat(client.error("DROP TABLE pg_tables")).startsWith("42501");
     assertThat(client.error("SELECT 'a b'::regclass")).startsWith("42P01");
     assertThat(client.run("SELECT version(), INTERVAL '1 day'")).endsWith("1 day");
     assertThat(client.error("SELECT * FROM pg_stat_activity, t")).startsWith("0A000");

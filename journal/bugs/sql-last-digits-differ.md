@@ -30,6 +30,6 @@ In plans, SQRT of a DECIMAL has a second argument, and it, LN and LOG can return
 | Logarithms with all the 32 places that an argument of 16 can need | Their sum over 400,000 rows overflowed. With 20 places it does not, and that was kept. |
 | 24 places for a product of two plain NUMERICs, in a later attempt that was run on a few rows. This made the script's product exact. | The square of 20,000,000 overflowed. |
 
-The later attempt kept the powers above the fourth, which the second row's sums of squares do not need. It wrote no new code for variances: PostgreSQL chooses their places for each value, and those of BIGINTs reach 1e38.
+The later attempt kept the powers above the fourth, which the second row's sums of squares do not need. Variances have [an attempt of their own](sql-rounded-variance-has-wrong-digits.md), which fixed those that are rounded or cast.
 
 What is left needs a number type with more than 38 digits.

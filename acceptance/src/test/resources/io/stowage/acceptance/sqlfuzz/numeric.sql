@@ -166,3 +166,12 @@ SELECT x::int AS x FROM (SELECT variance(i) AS x FROM generate_series(1, 2) i UN
 SELECT trunc((i / 7e9::float8)::numeric, 2) AS a, trunc((i / 7::float8)::numeric, 2) AS b FROM generate_series(1, 2) i ORDER BY i;
 CREATE TABLE stored_spread AS SELECT stddev_pop(i) AS s FROM generate_series(1, 2) i;
 SELECT s::int AS a, round(s)::int AS b, round(s, 2) AS c FROM stored_spread;
+
+-- A variance that is rounded or cast has all its digits.
+CREATE TABLE spread (id INTEGER, amount NUMERIC(20,2), k BIGINT, rate NUMERIC);
+INSERT INTO spread VALUES (1, 123456789012345.67, 9007199254740993, 0.035), (2, -5.25, 1, 0.0351), (3, NULL, NULL, NULL), (4, 25000.50, -7, 1.5), (5, 98765432.10, -7, 1.5);
+SELECT round(variance(amount), 2)::text, var_pop(amount)::numeric(38,3)::text, round(variance(k))::text, stddev(k)::bigint, round(stddev_pop(amount), 6)::text FROM spread;
+SELECT variance(id)::text, stddev(id)::text, var_pop(amount)::text, stddev_pop(k)::text, variance(rate)::text, variance(DISTINCT k)::text FROM spread;
+SELECT id / 2, variance(amount)::text, stddev_pop(k)::text, (variance(id) FILTER (WHERE id > 1))::text FROM spread GROUP BY ROLLUP (id / 2) ORDER BY 1;
+SELECT id, (variance(amount) OVER w)::text, round(stddev(k) OVER w, 2)::text FROM spread WINDOW w AS (ORDER BY id ROWS 2 PRECEDING) ORDER BY id;
+SELECT variance(k)::text, round(stddev_pop(amount), 2) FROM spread WHERE id > 5;

@@ -1,5 +1,7 @@
 package io.stowage.columns.function;
 
+import java.math.BigInteger;
+import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
@@ -117,6 +119,14 @@ final class NumericKernels {
       return DecimalArithmetic.generate(
           in.rows(), call.type(), i -> function.apply(first.at(i), last.at(i)));
     };
+  }
+
+  /** The variance that one row of VARIANCE_TEXT's arguments stands for. */
+  static BigDecimal variance(KernelArguments in, int row) {
+    return DecimalVariance.of(
+        new BigDecimal(new BigInteger(in.string(0, row)), 2 * (int) in.longs(3)[row]),
+        BigDecimal.valueOf(in.longs(1)[row]).multiply(BigDecimal.valueOf(in.longs(2)[row])),
+        (int) in.longs(4)[row]);
   }
 
   private static boolean isReal(FunctionCall call) {

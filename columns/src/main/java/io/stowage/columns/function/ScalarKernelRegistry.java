@@ -9,6 +9,7 @@ import static io.stowage.columns.function.TextKernels.returningLong;
 import static io.stowage.columns.function.TextKernels.returningText;
 import static io.stowage.columns.function.TextKernels.writingText;
 
+import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.CheckedDoubleMath;
 import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.columns.number.DecimalPowers;
@@ -64,6 +65,8 @@ public final class ScalarKernelRegistry {
                   ? NumericKernels.ofDecimals(call, DecimalPowers::power)
                   : NumericKernels.exactlyOfDecimals(call, DecimalPowers::wholePower)
               : NumericKernels.reals(CheckedDoubleMath::power);
+      case VARIANCE_TEXT -> returningText((in, i) -> Utf8Slice.of(NumericKernels.variance(in, i).toPlainString()));
+      case STDDEV_TEXT -> returningText((in, i) -> Utf8Slice.of(DecimalVariance.root(NumericKernels.variance(in, i)).toPlainString()));
       case SQRT ->
           takesDecimals(call)
               ? in ->

@@ -83,7 +83,7 @@ abstract sealed class ExactDoubleAccumulator extends AggregateAccumulator
   }
 
   @Override
-  public final Vector results(int from, int to) {
+  public Vector results(int from, int to) {
     double[] results = new double[to - from];
     boolean[] nulls = new boolean[to - from];
     for (int group = from; group < to; group++) {

@@ -11,7 +11,7 @@ import io.stowage.columns.vector.Vector;
  * warns against this formula for its cancellation, which cannot hurt exact sums. The values are
  * DOUBLEs, or DECIMALs of scale 0.
  */
-final class VarianceAccumulator extends ExactDoubleAccumulator {
+sealed class VarianceAccumulator extends ExactDoubleAccumulator permits VarianceNumeratorAccumulator {
   // A square is two doubles: the rounded product, and what rounding lost.
   private static final int COUNT = 0;
   private static final int SUM = 1;
@@ -90,7 +90,12 @@ final class VarianceAccumulator extends ExactDoubleAccumulator {
     if (!Double.isNaN(numerator)) {
       return numerator / divisor;
     }
-    return checkRange(comoment(count, at + SQUARES, at + SUM, at + SUM).roundedOver(divisor));
+    return checkRange(numerator(group).roundedOver(divisor));
+  }
+
+  final ExactBinaryFraction numerator(int group) {
+    int at = SUMS * group;
+    return comoment(sums.high(at + COUNT), at + SQUARES, at + SUM, at + SUM);
   }
 
   /** The rounded numerator by arithmetic on pairs of doubles, or NaN if that leaves any doubt. */

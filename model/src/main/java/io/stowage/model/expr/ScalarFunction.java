@@ -86,6 +86,14 @@ public enum ScalarFunction {
   ACOS,
   ATAN,
   ATAN2,
+  /**
+   * A {@link AggregateFunction#VARIANCE_NUMERATOR}, the count, the degrees of freedom, the place of
+   * the unit that the values were counted in, and the places that they show: PostgreSQL's text of
+   * their variance.
+   */
+  VARIANCE_TEXT,
+  /** As {@link #VARIANCE_TEXT}, for its root. */
+  STDDEV_TEXT,
   /** From here to {@link #SHIFT_RIGHT}: two integers. */
   BIT_AND,
   BIT_OR,

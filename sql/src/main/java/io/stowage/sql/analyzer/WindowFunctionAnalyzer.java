@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.sql.typing.Variances;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -127,9 +128,7 @@ final class WindowFunctionAnalyzer {
         .computeIfAbsent(
             new PendingCall(function, arguments, frame),
             _ ->
-                trial
-                    .call(function, arguments, frame)
-                    .map(part -> ids.fresh(function, part.type())));
+                Variances.mapWays(trial.call(function, arguments, frame), part -> ids.fresh(function, part.type())));
   }
 
   /**
@@ -149,16 +148,14 @@ final class WindowFunctionAnalyzer {
                         .map(a -> a.isConstant() ? a : reading.apply(a))
                         .toList();
                 Iterator<Expr> parts =
-                    window
+                    Variances.ways(window
                         .call(
                             call.function(),
                             AggregateFunctionResolver.inOrder(
                                 call.function(), arguments, inputOrder),
-                            call.frame())
-                        .parts()
+                            call.frame()))
                         .iterator();
-                placeholders
-                    .parts()
+                Variances.ways(placeholders)
                     .forEach(part -> results.add(new Assignment((Column) part, parts.next())));
               });
           window.finish();

@@ -131,7 +131,7 @@ public final class AggregateFunctionResolver {
           case "bool_or" -> into.max(TypeCoercion.condition(a.get(0)));
           case "bit_and" -> bitwise(AggregateFunction.BIT_AND, a.integer(0), into);
           case "bit_or" -> bitwise(AggregateFunction.BIT_OR, a.integer(0), into);
-          default -> varianceOrStddev(a, into);
+          default -> Variances.of(a, into);
         };
     if (!Set.of("sum", "min", "max", "any_value").contains(name)) {
       return a.areExact() && result.type().equals(DataType.DOUBLE)
@@ -276,40 +276,5 @@ public final class AggregateFunctionResolver {
 
   private static Expr bitwise(AggregateFunction function, Expr integer, Accumulator into) {
     return into.add(function, Optional.of(integer), integer.type());
-  }
-
-  private static Expr varianceOrStddev(FunctionArguments a, Accumulator into) {
-    AggregateFunction function =
-        a.function().endsWith("_pop") ? AggregateFunction.VAR_POP : AggregateFunction.VAR_SAMP;
-    Expr variance =
-        a.get(0).is(Kind.DECIMAL) || a.get(0).is(Kind.BIGINT)
-            ? varianceOfExact(function, a.decimal(0), into)
-            : into.add(function, Optional.of(a.real(0)), DataType.DOUBLE);
-    return a.function().startsWith("stddev")
-        ? FunctionCall.of(ScalarFunction.SQRT, DataType.DOUBLE, variance)
-        : variance;
-  }
-
-  /** A DOUBLE would round the values, so they are counted in units of their last place. */
-  private static Expr varianceOfExact(AggregateFunction function, Expr decimal, Accumulator into) {
-    DataType type = decimal.type();
-    int places = Math.min(type.scale(), DataType.MAX_PRECISION - 1);
-    DataType whole = DataType.decimal(type.precision(), 0);
-    Expr units =
-        type.scale() == 0
-            ? decimal
-            : FunctionCall.of(
-                ScalarFunction.MULTIPLY,
-                whole,
-                decimal,
-                new Literal(
-                    new Value.Exact(BigDecimal.TEN.pow(places)), DataType.decimal(places + 1, 0)));
-    Expr variance = into.add(function, Optional.of(units), DataType.DOUBLE);
-    return type.scale() == 0
-        ? variance
-        : ArithmeticOperatorResolver.numbers(
-            ScalarFunction.DIVIDE,
-            variance,
-            LiteralTyping.real(Double.parseDouble("1e" + 2 * places)));
   }
 }

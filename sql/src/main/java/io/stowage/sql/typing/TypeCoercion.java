@@ -129,9 +129,9 @@ public final class TypeCoercion {
       case BoundExpression.Untyped untyped -> untyped.as(type);
       case BoundExpression.Interval interval when type.equals(DataType.TEXT) ->
           IntervalFormatter.text(interval);
-      case BoundExpression.Typed(Expr number, TypeDetail detail)
-          when detail == TypeDetail.Simple.APPROXIMATE_NUMERIC && type.isInteger() ->
-          to(MathFunctionSignatures.roundedAwayFromZero(number), type);
+      case BoundExpression.Typed(_, TypeDetail detail)
+          when detail == TypeDetail.Simple.APPROXIMATE_NUMERIC && !type.isFloatingPoint() ->
+          ofApproximateNumeric(term, type);
       case BoundExpression.Typed(_, TypeDetail.OpenScale _) when type.equals(DataType.TEXT) ->
           OpenScaleDecimals.text(term);
       case BoundExpression.Typed(Literal(Value.Real(double real), _), TypeDetail detail)
@@ -142,6 +142,18 @@ public final class TypeCoercion {
       case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ ->
           to(term.value(), type);
     };
+  }
+
+  private static Expr ofApproximateNumeric(BoundExpression term, DataType type) {
+    Expr number = term.value();
+    Optional<Expr> text = Variances.exactText(term);
+    if (!type.isInteger()) {
+      return to(text.orElse(number), type);
+    }
+    return to(
+        text.map(digits -> to(digits, DataType.decimal(DataType.MAX_PRECISION, 0)))
+            .orElseGet(() -> MathFunctionSignatures.roundedAwayFromZero(number)),
+        type);
   }
 
   public static Expr to(Expr value, DataType type) {

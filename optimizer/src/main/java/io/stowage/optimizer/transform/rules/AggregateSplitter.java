@@ -42,7 +42,7 @@ final class AggregateSplitter {
   static boolean canSplit(AggregateCall call) {
     return switch (call.function()) {
       case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
-      case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
+      case VAR_POP, VAR_SAMP, VARIANCE_NUMERATOR, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
       case SUM -> {
         DataType type = call.argument().orElseThrow().type();
         yield !type.equals(DataType.DOUBLE)

@@ -74,7 +74,7 @@ public enum RuntimeErrorRisk {
       case CAST_IN_ZONE -> ofCast(call.argument(0).type(), call.type());
       case TO_LOCAL_TIME, FROM_LOCAL_TIME, ADD_IN_ZONE ->
           last instanceof Literal ? OVERFLOW : ERROR;
-      case SORT_KEY, STRING_AGG_ENTRY, DOUBLE_PAIR -> NONE;
+      case SORT_KEY, STRING_AGG_ENTRY, DOUBLE_PAIR, VARIANCE_TEXT, STDDEV_TEXT -> NONE;
       case ENCODE,
           DECODE,
           JSON_CHECK,

@@ -175,3 +175,5 @@ SELECT variance(id)::text, stddev(id)::text, var_pop(amount)::text, stddev_pop(k
 SELECT id / 2, variance(amount)::text, stddev_pop(k)::text, (variance(id) FILTER (WHERE id > 1))::text FROM spread GROUP BY ROLLUP (id / 2) ORDER BY 1;
 SELECT id, (variance(amount) OVER w)::text, round(stddev(k) OVER w, 2)::text FROM spread WINDOW w AS (ORDER BY id ROWS 2 PRECEDING) ORDER BY id;
 SELECT variance(k)::text, round(stddev_pop(amount), 2) FROM spread WHERE id > 5;
+-- A high power that becomes a DOUBLE may be too large for a DECIMAL.
+SELECT id, power(id + 0.5, 40)::float8, power(id / 10 + 0.01, 30)::float8, power(id + 0.5, 40) * 2::float8 FROM spread ORDER BY id;

@@ -162,6 +162,26 @@ final class MathFunctionSignatures {
                     TypeDetail.Simple.QUOTIENT));
   }
 
+  static boolean isHighPower(Expr number) {
+    return number instanceof FunctionCall call
+        && call.function() == ScalarFunction.POWER
+        && !call.type().isFloatingPoint();
+  }
+
+  /** As a floating-point number, it may also be too large for its DECIMAL. */
+  static Expr realOfHighPower(FunctionCall power, DataType type) {
+    Expr real = new FunctionCall(ScalarFunction.POWER, power.arguments(), DOUBLE);
+    return FunctionCall.of(
+        ScalarFunction.CASE,
+        type,
+        FunctionCall.predicate(
+            ScalarFunction.LESS,
+            FunctionCall.of(ScalarFunction.ABS, DOUBLE, real),
+            LiteralTyping.real(Math.pow(10, DecimalTypeRules.whole(power.type())))),
+        FunctionCall.of(ScalarFunction.CAST, type, power),
+        TypeCoercion.to(real, type));
+  }
+
   /** Such as {@code 2.0 ^ 64}, if a DECIMAL holds it. */
   private static Optional<Expr> wholePower(Expr base, Expr exponent) {
     Predicate<BigDecimal> isWhole = number -> number.stripTrailingZeros().scale() <= 0;

@@ -157,6 +157,9 @@ public final class TypeCoercion {
   }
 
   public static Expr to(Expr value, DataType type) {
+    if (type.isFloatingPoint() && MathFunctionSignatures.isHighPower(value)) {
+      return MathFunctionSignatures.realOfHighPower((FunctionCall) value, type);
+    }
     Expr expr =
         (type.kind() == Kind.DECIMAL || type.isInteger()) && type.scale() < value.type().scale()
             ? RoundedDecimals.beforeRounding(value, type.scale())

@@ -24,4 +24,4 @@ So were [odd texts and casts](sql-odd-texts-differ.md), and the [forms that were
 
 - What SQL leaves open: the order in `string_agg` without any ORDER BY, which of two equal INTERVALs `greatest` gives, and the zone in which a cursor's rows are shown after SET.
 - Where PostgreSQL 15 is itself at fault: `right(s, -2147483648)`, `'1:00 1.5 days'`, and grouping sets of two aliases of one column or of constants.
-- A jsonb that is stored is TEXT, as documented.
+- A jsonb that was stored was TEXT, [which has since been fixed](sql-stored-jsonb-is-text.md).

@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
+"""Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, such a CHAR(n) is a VARCHAR(n), and such a jsonb, or one in an Iceberg table, is a TEXT.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: their stored types cannot be told from declared ones.
@@ -14,7 +14,7 @@ from harness import cluster, main
 def reproduce():
     os.environ['STOWAGE_JAVA_OPTIONS'] = '-Dstowage.version.newest=4'
     with cluster(workers=2) as c:
-        c.session().run('CREATE TABLE old AS SELECT 0.0 AS d', 'CREATE TABLE codes (c char(4))')
+        c.session().run('CREATE TABLE old AS SELECT 0.0 AS d', 'CREATE TABLE codes (c char(4))', "CREATE TABLE docs AS SELECT '1.0'::jsonb AS doc")
         c.stowage('down')
         del os.environ['STOWAGE_JAVA_OPTIONS']
         c.stowage('up')
@@ -22,6 +22,7 @@ def reproduce():
         s = Checker(c.url())
         s.run("INSERT INTO codes VALUES ('AB  ')")
         s.gives("SELECT count(*) FROM codes WHERE c = 'AB'", 1)
+        s.gives("SELECT count(*) FROM docs WHERE doc = '1'", 1)
         if s.accepts('INSERT INTO old VALUES (0.25)'):
             s.gives('SELECT max(d) FROM old', 0.25)
 

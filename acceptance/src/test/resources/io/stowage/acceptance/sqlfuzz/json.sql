@@ -31,3 +31,11 @@ SELECT doc::jsonb AS j FROM ranked WHERE id IN (11, 12) UNION SELECT '9.5' ORDER
 SELECT j FROM (SELECT doc::jsonb AS j FROM ranked WHERE id > 13 ORDER BY 1) q LIMIT 9;
 SELECT j, j < '10' AS less, j = '9.0' AS same, (j -> 0) >= '10' AS part, j::text < '10' AS by_text FROM (SELECT t::jsonb AS j FROM pg_namespace, (VALUES ('9'), ('10'), ('-1')) v (t) WHERE nspname = 'public') q ORDER BY j;
 SELECT count(*) FROM (SELECT DISTINCT t::jsonb FROM pg_namespace, (VALUES ('1'), ('1.0')) v (t)) q;
+
+-- A jsonb that CREATE TABLE AS stores is still one.
+CREATE TABLE kept AS SELECT id, doc::jsonb AS doc FROM (VALUES (1, '{"b":1,"a":2}'), (2, '10'), (3, '9'), (4, '9.0'), (5, NULL)) v (id, doc);
+INSERT INTO kept VALUES (6, '{ "a":2 , "b":1 }'), (7, NULL);
+UPDATE kept SET doc = '[1,2]' WHERE id = 7;
+SELECT id, doc::text FROM kept ORDER BY kept.doc, id;
+SELECT id FROM kept WHERE doc = '{"b":1,"a":2}' OR doc -> 1 > '1' ORDER BY id;
+SELECT count(DISTINCT doc) FROM kept;

@@ -179,9 +179,9 @@ public record PlanningSnapshot(
         statement instanceof SqlStatement.CopyIn copy
             ? binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList()
             : binder().storable(((SqlStatement.CreateTableFrom) statement).definition().fields());
-    // A CHAR(n) is loaded as TEXT, and loses its trailing spaces on its way into the table.
+    // These are loaded as TEXT. On the way into the table, a CHAR(n) loses its trailing spaces, and a jsonb is normalized.
     return fields.stream()
-        .map(field -> field.rules().padded() ? field.withRules(FieldConstraints.NONE) : field)
+        .map(field -> field.rules().padded() || field.rules().jsonb() ? field.withRules(FieldConstraints.NONE) : field)
         .toList();
   }
 

@@ -20,6 +20,7 @@ import java.util.OptionalInt;
  *     that in its own zone, and {@code fallback} is the result in the zone that declared it.
  * @param rounded whether such a DECIMAL was made of a quotient or a root, so that what is computed
  *     from it may be rounded too. A DOUBLE with it is a NUMERIC in PostgreSQL, such as a variance.
+ * @param jsonb whether a TEXT was made of a jsonb, and is compared and written as one
  */
 public record FieldConstraints(
     boolean required,
@@ -28,12 +29,16 @@ public record FieldConstraints(
     boolean padded,
     OptionalInt fewestPlaces,
     Optional<ZonedDefault> zonedDefault,
-    boolean rounded) {
+    boolean rounded,
+    boolean jsonb) {
   /** A DEFAULT as it was written, in another type than its column's. */
   public record ZonedDefault(Value value, DataType type) {}
 
   public static final FieldConstraints NONE =
       new FieldConstraints(false, OptionalInt.empty(), Value.NULL);
+
+  public static final FieldConstraints JSONB =
+      new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.empty(), Optional.empty(), false, true);
 
   /** The length of a plain VARCHAR, which unlike a TEXT is compared with a CHAR(n) as one. */
   public static final OptionalInt ANY_LENGTH = OptionalInt.of(Integer.MAX_VALUE);
@@ -60,26 +65,26 @@ public record FieldConstraints(
         padded,
         fewestPlaces,
         Optional.empty(),
-        isUsuallyRounded(fewestPlaces));
+        isUsuallyRounded(fewestPlaces), false);
   }
 
   public FieldConstraints withRequired(boolean other) {
     return new FieldConstraints(
-        other, length, fallback, padded, fewestPlaces, zonedDefault, rounded);
+        other, length, fallback, padded, fewestPlaces, zonedDefault, rounded, jsonb);
   }
 
   public FieldConstraints withFallback(Value other) {
     return new FieldConstraints(
-        required, length, other, padded, fewestPlaces, Optional.empty(), rounded);
+        required, length, other, padded, fewestPlaces, Optional.empty(), rounded, jsonb);
   }
 
   public FieldConstraints withZonedDefault(Optional<ZonedDefault> other) {
-    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, other, rounded);
+    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, other, rounded, jsonb);
   }
 
   public FieldConstraints withRounded(boolean other) {
     return new FieldConstraints(
-        required, length, fallback, padded, fewestPlaces, zonedDefault, other);
+        required, length, fallback, padded, fewestPlaces, zonedDefault, other, jsonb);
   }
 
   /**

@@ -32,6 +32,7 @@ public final class TableMessageCodec {
             .setType(ValueMessageCodec.encode(field.type()))
             .setRequired(field.rules().required())
             .setPadded(field.rules().padded())
+            .setJsonb(field.rules().jsonb())
             .setFallback(ValueMessageCodec.encode(field.rules().fallback()));
     field
         .rules()
@@ -77,7 +78,7 @@ public final class TableMessageCodec {
                 : Optional.empty(),
             message.hasRounded()
                 ? message.getRounded()
-                : FieldConstraints.isUsuallyRounded(fewestPlaces));
+                : FieldConstraints.isUsuallyRounded(fewestPlaces), message.getJsonb());
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(

@@ -120,6 +120,9 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
     if (storesTypeDetails && value.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC) {
       return new Field(name, type, FieldConstraints.NONE.withRounded(true));
     }
+    if (storesTypeDetails && value.detail() == TypeDetail.Simple.JSONB) {
+      return new Field(name, type, FieldConstraints.JSONB);
+    }
     if (storesTypeDetails && value.detail() == TypeDetail.Simple.VARCHAR) {
       return new Field(
           name, type, new FieldConstraints(false, FieldConstraints.ANY_LENGTH, Value.NULL));

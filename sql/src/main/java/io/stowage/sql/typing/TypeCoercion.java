@@ -65,6 +65,9 @@ public final class TypeCoercion {
           "\"%s\" is of type %s but the value is of type %s; cast it"
               .formatted(field.name(), field.type(), expr.type()));
     }
+    if (field.rules().jsonb() && !JsonFunctionSignatures.isJsonb(term)) {
+      return ScalarFunctionResolver.call("::jsonb", BoundExpression.of(to(term, DataType.TEXT))).value();
+    }
     if (field.rules().padded()) {
       return PaddedText.held(term, field.rules().length());
     }

@@ -102,6 +102,9 @@ public sealed interface TypeDetail {
 
   static TypeDetail of(Field field) {
     FieldConstraints rules = field.rules();
+    if (rules.jsonb()) {
+      return Simple.JSONB;
+    }
     if (rules.rounded() && field.type().equals(DataType.DOUBLE)) {
       return Simple.APPROXIMATE_NUMERIC;
     }

@@ -211,6 +211,21 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aViewCanBeReplacedAfterItsProductHasGivenUpPlaces() {
+    client.run(
+        """
+        CREATE TABLE t (n NUMERIC); INSERT INTO t VALUES (1.5);
+        CREATE VIEW v AS SELECT n * 1000000 AS micros FROM t""");
+    client.run("INSERT INTO t VALUES (1e18)");
+
+    client.run("CREATE OR REPLACE VIEW v AS SELECT n * 1000000 AS micros, 1 AS one FROM t");
+
+    assertThat(client.run("SELECT max(micros)::text FROM v")).isEqualTo("1" + "0".repeat(24));
+    assertThat(client.error("CREATE OR REPLACE VIEW v AS SELECT 1::numeric(5,2) AS micros, 1 AS one"))
+        .startsWith("42P16");
+  }
+
+  @Test
   void tablesAndViewsAreNotTakenForEachOther() {
     client.run("CREATE TABLE t (k INTEGER); CREATE VIEW v AS TABLE t");
 

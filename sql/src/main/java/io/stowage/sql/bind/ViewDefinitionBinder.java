@@ -1,5 +1,6 @@
 package io.stowage.sql.bind;
 
+import io.stowage.model.type.DataType;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.LogicalQuery;
@@ -47,7 +48,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
         query.text(),
         SqlTimeZone.current().name(),
         IntStream.range(0, names.size())
-            .mapToObj(i -> new Field(names.get(i), result.get(i).type()))
+            .mapToObj(i -> new Field(names.get(i), listedType(create, i, result.get(i))))
             .toList(),
         query.references().entrySet().stream()
             .map(
@@ -56,6 +57,19 @@ public record ViewDefinitionBinder(StatementBinder binder) {
                         name.getKey(), name.getValue(), columns(name.getValue(), unfolded)))
             .toList(),
         0);
+  }
+
+  /**
+   * A view that is replaced must keep its types. But nobody wrote the scale of a computed number,
+   * which changes with the statistics and the release, so the old type stands for the new one.
+   */
+  private DataType listedType(SqlStatement.CreateView create, int position, Field result) {
+    Optional<View> old = create.orReplace() ? binder.tables().findView(create.view()) : Optional.empty();
+    return old.filter(view -> position < view.fields().size())
+        .filter(view -> result.rules().fewestPlaces().isPresent() || view.query().equals(create.query().text()))
+        .map(view -> view.fields().get(position).type())
+        .filter(type -> type.kind() == DataType.Kind.DECIMAL && result.type().kind() == type.kind())
+        .orElse(result.type());
   }
 
   private static void requireStorable(SqlStatement.CreateView create) {

@@ -1,8 +1,7 @@
 package io.stowage.columns.function;
 
-import java.math.BigInteger;
-import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.DecimalArithmetic;
+import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.vector.DoubleVector;
@@ -11,6 +10,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.type.DataType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;

@@ -9,10 +9,10 @@ import static io.stowage.columns.function.TextKernels.returningLong;
 import static io.stowage.columns.function.TextKernels.returningText;
 import static io.stowage.columns.function.TextKernels.writingText;
 
-import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.CheckedDoubleMath;
 import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.columns.number.DecimalPowers;
+import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.text.JsonText;
@@ -65,8 +65,13 @@ public final class ScalarKernelRegistry {
                   ? NumericKernels.ofDecimals(call, DecimalPowers::power)
                   : NumericKernels.exactlyOfDecimals(call, DecimalPowers::wholePower)
               : NumericKernels.reals(CheckedDoubleMath::power);
-      case VARIANCE_TEXT -> returningText((in, i) -> Utf8Slice.of(NumericKernels.variance(in, i).toPlainString()));
-      case STDDEV_TEXT -> returningText((in, i) -> Utf8Slice.of(DecimalVariance.root(NumericKernels.variance(in, i)).toPlainString()));
+      case VARIANCE_TEXT ->
+          returningText((in, i) -> Utf8Slice.of(NumericKernels.variance(in, i).toPlainString()));
+      case STDDEV_TEXT ->
+          returningText(
+              (in, i) ->
+                  Utf8Slice.of(
+                      DecimalVariance.root(NumericKernels.variance(in, i)).toPlainString()));
       case SQRT ->
           takesDecimals(call)
               ? in ->

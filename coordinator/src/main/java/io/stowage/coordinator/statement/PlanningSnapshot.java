@@ -179,9 +179,14 @@ public record PlanningSnapshot(
         statement instanceof SqlStatement.CopyIn copy
             ? binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList()
             : binder().storable(((SqlStatement.CreateTableFrom) statement).definition().fields());
-    // These are loaded as TEXT. On the way into the table, a CHAR(n) loses its trailing spaces, and a jsonb is normalized.
+    // These are loaded as TEXT. On the way into the table, a CHAR(n) loses its trailing spaces, and
+    // a jsonb is normalized.
     return fields.stream()
-        .map(field -> field.rules().padded() || field.rules().jsonb() ? field.withRules(FieldConstraints.NONE) : field)
+        .map(
+            field ->
+                field.rules().padded() || field.rules().jsonb()
+                    ? field.withRules(FieldConstraints.NONE)
+                    : field)
         .toList();
   }
 

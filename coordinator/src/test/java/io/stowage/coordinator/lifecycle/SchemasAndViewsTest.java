@@ -221,7 +221,8 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
     client.run("CREATE OR REPLACE VIEW v AS SELECT n * 1000000 AS micros, 1 AS one FROM t");
 
     assertThat(client.run("SELECT max(micros)::text FROM v")).isEqualTo("1" + "0".repeat(24));
-    assertThat(client.error("CREATE OR REPLACE VIEW v AS SELECT 1::numeric(5,2) AS micros, 1 AS one"))
+    assertThat(
+            client.error("CREATE OR REPLACE VIEW v AS SELECT 1::numeric(5,2) AS micros, 1 AS one"))
         .startsWith("42P16");
   }
 

@@ -11,7 +11,8 @@ import io.stowage.columns.vector.Vector;
  * warns against this formula for its cancellation, which cannot hurt exact sums. The values are
  * DOUBLEs, or DECIMALs of scale 0.
  */
-sealed class VarianceAccumulator extends ExactDoubleAccumulator permits VarianceNumeratorAccumulator {
+sealed class VarianceAccumulator extends ExactDoubleAccumulator
+    permits VarianceNumeratorAccumulator {
   // A square is two doubles: the rounded product, and what rounding lost.
   private static final int COUNT = 0;
   private static final int SUM = 1;

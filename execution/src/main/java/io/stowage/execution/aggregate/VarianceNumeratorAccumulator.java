@@ -21,7 +21,12 @@ final class VarianceNumeratorAccumulator extends VarianceAccumulator {
         texts.appendNull();
       } else {
         ExactBinaryFraction whole = numerator(group);
-        byte[] digits = whole.mantissa().shiftLeft(whole.exponent()).toString().getBytes(StandardCharsets.US_ASCII);
+        byte[] digits =
+            whole
+                .mantissa()
+                .shiftLeft(whole.exponent())
+                .toString()
+                .getBytes(StandardCharsets.US_ASCII);
         texts.append(digits, 0, digits.length);
       }
     }

@@ -173,7 +173,8 @@ public final class WindowOperator extends SingleInputOperator {
       case WindowCall.Ranking _, WindowCall.Ntile _ -> Stream.empty();
       case WindowCall.LeadOrLag shift -> Stream.of(shift.argument(), shift.fallback());
       case WindowCall.NthValue nth -> Stream.of(nth.argument());
-      case WindowCall.FramedAggregate framed -> framed.aggregate().argument().filter(argument -> argument.type().isByteString()).stream();
+      case WindowCall.FramedAggregate framed ->
+          framed.aggregate().argument().filter(argument -> argument.type().isByteString()).stream();
     };
   }
 

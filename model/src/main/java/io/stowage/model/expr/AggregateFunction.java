@@ -37,7 +37,16 @@ public enum AggregateFunction {
   public boolean ignoresDuplicates() {
     return switch (this) {
       case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
-      case COUNT, SUM, VAR_POP, VAR_SAMP, VARIANCE_NUMERATOR, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
+      case COUNT,
+          SUM,
+          VAR_POP,
+          VAR_SAMP,
+          VARIANCE_NUMERATOR,
+          COVAR_POP,
+          COVAR_SAMP,
+          CORR,
+          STRING_AGG ->
+          false;
     };
   }
 }

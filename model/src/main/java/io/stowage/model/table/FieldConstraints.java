@@ -38,7 +38,15 @@ public record FieldConstraints(
       new FieldConstraints(false, OptionalInt.empty(), Value.NULL);
 
   public static final FieldConstraints JSONB =
-      new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.empty(), Optional.empty(), false, true);
+      new FieldConstraints(
+          false,
+          OptionalInt.empty(),
+          Value.NULL,
+          false,
+          OptionalInt.empty(),
+          Optional.empty(),
+          false,
+          true);
 
   /** The length of a plain VARCHAR, which unlike a TEXT is compared with a CHAR(n) as one. */
   public static final OptionalInt ANY_LENGTH = OptionalInt.of(Integer.MAX_VALUE);
@@ -65,7 +73,8 @@ public record FieldConstraints(
         padded,
         fewestPlaces,
         Optional.empty(),
-        isUsuallyRounded(fewestPlaces), false);
+        isUsuallyRounded(fewestPlaces),
+        false);
   }
 
   public FieldConstraints withRequired(boolean other) {
@@ -79,7 +88,8 @@ public record FieldConstraints(
   }
 
   public FieldConstraints withZonedDefault(Optional<ZonedDefault> other) {
-    return new FieldConstraints(required, length, fallback, padded, fewestPlaces, other, rounded, jsonb);
+    return new FieldConstraints(
+        required, length, fallback, padded, fewestPlaces, other, rounded, jsonb);
   }
 
   public FieldConstraints withRounded(boolean other) {

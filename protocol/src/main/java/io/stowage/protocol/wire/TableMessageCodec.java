@@ -78,7 +78,8 @@ public final class TableMessageCodec {
                 : Optional.empty(),
             message.hasRounded()
                 ? message.getRounded()
-                : FieldConstraints.isUsuallyRounded(fewestPlaces), message.getJsonb());
+                : FieldConstraints.isUsuallyRounded(fewestPlaces),
+            message.getJsonb());
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(

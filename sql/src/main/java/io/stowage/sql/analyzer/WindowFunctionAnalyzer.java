@@ -1,6 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.sql.typing.Variances;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -22,6 +21,7 @@ import io.stowage.sql.syntax.WindowSpecification.FrameClause;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.Variances;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -128,7 +128,9 @@ final class WindowFunctionAnalyzer {
         .computeIfAbsent(
             new PendingCall(function, arguments, frame),
             _ ->
-                Variances.mapWays(trial.call(function, arguments, frame), part -> ids.fresh(function, part.type())));
+                Variances.mapWays(
+                    trial.call(function, arguments, frame),
+                    part -> ids.fresh(function, part.type())));
   }
 
   /**
@@ -148,12 +150,12 @@ final class WindowFunctionAnalyzer {
                         .map(a -> a.isConstant() ? a : reading.apply(a))
                         .toList();
                 Iterator<Expr> parts =
-                    Variances.ways(window
-                        .call(
-                            call.function(),
-                            AggregateFunctionResolver.inOrder(
-                                call.function(), arguments, inputOrder),
-                            call.frame()))
+                    Variances.ways(
+                            window.call(
+                                call.function(),
+                                AggregateFunctionResolver.inOrder(
+                                    call.function(), arguments, inputOrder),
+                                call.frame()))
                         .iterator();
                 Variances.ways(placeholders)
                     .forEach(part -> results.add(new Assignment((Column) part, parts.next())));

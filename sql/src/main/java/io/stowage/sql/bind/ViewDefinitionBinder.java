@@ -1,6 +1,5 @@
 package io.stowage.sql.bind;
 
-import io.stowage.model.type.DataType;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.LogicalQuery;
@@ -9,6 +8,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
@@ -64,9 +64,13 @@ public record ViewDefinitionBinder(StatementBinder binder) {
    * which changes with the statistics and the release, so the old type stands for the new one.
    */
   private DataType listedType(SqlStatement.CreateView create, int position, Field result) {
-    Optional<View> old = create.orReplace() ? binder.tables().findView(create.view()) : Optional.empty();
+    Optional<View> old =
+        create.orReplace() ? binder.tables().findView(create.view()) : Optional.empty();
     return old.filter(view -> position < view.fields().size())
-        .filter(view -> result.rules().fewestPlaces().isPresent() || view.query().equals(create.query().text()))
+        .filter(
+            view ->
+                result.rules().fewestPlaces().isPresent()
+                    || view.query().equals(create.query().text()))
         .map(view -> view.fields().get(position).type())
         .filter(type -> type.kind() == DataType.Kind.DECIMAL && result.type().kind() == type.kind())
         .orElse(result.type());

@@ -11,7 +11,6 @@ import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

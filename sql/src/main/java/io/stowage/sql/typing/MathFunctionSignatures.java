@@ -256,7 +256,9 @@ final class MathFunctionSignatures {
               && count <= DataType.FEWEST_ROUNDED_PLACES
           // A direct cast would keep only 15 digits.
           ? TypeCoercion.to(
-              Variances.exactText(a.get(0)).filter(_ -> function == ScalarFunction.ROUND).orElseGet(() -> TypeCoercion.to(rounded, DataType.TEXT)),
+              Variances.exactText(a.get(0))
+                  .filter(_ -> function == ScalarFunction.ROUND)
+                  .orElseGet(() -> TypeCoercion.to(rounded, DataType.TEXT)),
               DataType.decimal(DataType.MAX_PRECISION, (int) count))
           : rounded;
     }

@@ -66,7 +66,8 @@ public final class TypeCoercion {
               .formatted(field.name(), field.type(), expr.type()));
     }
     if (field.rules().jsonb() && !JsonFunctionSignatures.isJsonb(term)) {
-      return ScalarFunctionResolver.call("::jsonb", BoundExpression.of(to(term, DataType.TEXT))).value();
+      return ScalarFunctionResolver.call("::jsonb", BoundExpression.of(to(term, DataType.TEXT)))
+          .value();
     }
     if (field.rules().padded()) {
       return PaddedText.held(term, field.rules().length());

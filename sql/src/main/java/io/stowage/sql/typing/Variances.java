@@ -29,13 +29,19 @@ public final class Variances {
     int places = isWide ? Math.min(a.decimal(0).type().scale(), DataType.MAX_PRECISION - 1) : 0;
     Optional<Expr> values = Optional.of(isWide ? units(a.decimal(0), places) : a.real(0));
     Expr ofUnits =
-        into.add(isSample ? AggregateFunction.VAR_SAMP : AggregateFunction.VAR_POP, values, DataType.DOUBLE);
+        into.add(
+            isSample ? AggregateFunction.VAR_SAMP : AggregateFunction.VAR_POP,
+            values,
+            DataType.DOUBLE);
     Expr variance =
         places == 0
             ? ofUnits
             : ArithmeticOperatorResolver.numbers(
-                ScalarFunction.DIVIDE, ofUnits, LiteralTyping.real(Double.parseDouble("1e" + 2 * places)));
-    Expr quick = isRoot ? FunctionCall.of(ScalarFunction.SQRT, DataType.DOUBLE, variance) : variance;
+                ScalarFunction.DIVIDE,
+                ofUnits,
+                LiteralTyping.real(Double.parseDouble("1e" + 2 * places)));
+    Expr quick =
+        isRoot ? FunctionCall.of(ScalarFunction.SQRT, DataType.DOUBLE, variance) : variance;
     if (!a.areExact()) {
       return quick;
     }
@@ -74,7 +80,10 @@ public final class Variances {
     return term.map(
         part ->
             exactText(term)
-                .map(text -> bothWays(change.apply(((FunctionCall) part).argument(1)), change.apply(text)))
+                .map(
+                    text ->
+                        bothWays(
+                            change.apply(((FunctionCall) part).argument(1)), change.apply(text)))
                 .orElseGet(() -> change.apply(part)));
   }
 
@@ -102,6 +111,7 @@ public final class Variances {
             ScalarFunction.MULTIPLY,
             DataType.decimal(decimal.type().precision(), 0),
             decimal,
-            new Literal(new Value.Exact(BigDecimal.TEN.pow(places)), DataType.decimal(places + 1, 0)));
+            new Literal(
+                new Value.Exact(BigDecimal.TEN.pow(places)), DataType.decimal(places + 1, 0)));
   }
 }

@@ -56,12 +56,21 @@ final class ReferenceAggregateFunctions {
   private static Value numerator(List<Value> values) {
     List<BigDecimal> wholes =
         values.stream()
-            .map(v -> v instanceof Value.Real(double real) ? new BigDecimal(real) : ReferenceNumericFunctions.exact(v))
+            .map(
+                v ->
+                    v instanceof Value.Real(double real)
+                        ? new BigDecimal(real)
+                        : ReferenceNumericFunctions.exact(v))
             .toList();
     BigDecimal sum = wholes.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
-    BigDecimal squares = wholes.stream().map(x -> x.pow(2)).reduce(BigDecimal.ZERO, BigDecimal::add);
+    BigDecimal squares =
+        wholes.stream().map(x -> x.pow(2)).reduce(BigDecimal.ZERO, BigDecimal::add);
     return new Value.Text(
-        squares.multiply(BigDecimal.valueOf(wholes.size())).subtract(sum.pow(2)).toBigInteger().toString());
+        squares
+            .multiply(BigDecimal.valueOf(wholes.size()))
+            .subtract(sum.pow(2))
+            .toBigInteger()
+            .toString());
   }
 
   private static Value variance(List<Value> values, int divisor) {

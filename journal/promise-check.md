@@ -82,6 +82,8 @@
 | 3fa67c44 | 601 | 19 | 5,429 | Held |
 | 242bfd47 | 602 | 31 | 11,193 | **Broken** once before the upgrade was finalized, by a bug of 9b87dbd5; [see below](#the-upgrade-in-seed-602) |
 | 86f4a68f | 603 | 14 | 8,156 | Held |
+| b69750eb | 604 | 22 | 4,437 | Held |
+| 1fa21eca | 605 | 15 | 7,837 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -150,6 +152,8 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 601 | 150 | | |
 | 602 | 120 | orders, columns, swap, values, names, revoked | the default, after `--upgrade-from` 9b87dbd5 |
 | 603 | 120 | moments, lent, heirs, sessions, values | aimed (3), pause, kill, lost replies, all coordinators, isolate |
+| 604 | 130 | | |
+| 605 | 130 | file.parquet, s3-file.parquet, iceberg, churn, orders, foreign | damage (2), aimed (2), bad store, pause, drain, worker disk |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -7,7 +7,7 @@ from client import PASSWORD, Client
 from layouts import Deletes, Foreign, Pages, Reuse
 from meaning import Names, Values
 from service import Hostile, Placement, Stops, export_swap
-from together import Heirs, Lent, Moments
+from together import Founded, Heirs, Lent, Moments
 from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
 
 
@@ -16,7 +16,7 @@ class Workloads:
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet')]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
-                           Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs()]
+                           Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
         self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))
@@ -35,7 +35,7 @@ class Workloads:
             options = f"endpoint 'http://127.0.0.1:{self.bucket.server.server_port}', access_key_id 'id', secret_access_key '{CREDENTIAL}'"
             statements += [(admin, f"CREATE LOCATION b 's3://b' WITH ({options})"), (admin, 'GRANT ALL ON LOCATION b TO ann')]
         for workload in self.all:
-            if name := {'iceberg': 'ice', 'foreign': 'other', 'deletes': 'lake_d'}.get(workload.name):
+            if name := {'iceberg': 'ice', 'foreign': 'other', 'deletes': 'lake_d', 'founded': 'fresh'}.get(workload.name):
                 os.makedirs(folder := f'{self.lake}-{workload.name}', exist_ok=True)
                 statements += [(admin, f"CREATE LOCATION {name} 'file://{folder}' WITH (catalog 'jdbc', catalog_name 'lake', catalog_uri 'jdbc:sqlite:{folder}.db?busy_timeout=60000')"),
                                (admin, f'GRANT ALL ON LOCATION {name} TO ann')]
@@ -50,7 +50,7 @@ class Workloads:
 
     def start(self):
         for workload in self.active:
-            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3}.get(workload.name, 1)):
+            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3}.get(workload.name, 1)):
                 self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann')), workload.write_one, workload.pause / self.crowd)
             for n in range((2 if workload.name in ('orders', 'ledger') else 1) * self.crowd):
                 self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, .8 / self.crowd)

@@ -1,4 +1,4 @@
-"""What must be true together, across sessions: a listing and the rows beside it, a temporary view and its table, and a user and her rights."""
+"""What must be true together, across sessions: a listing and the rows beside it, a temporary view and its table, a user and her rights, and a CREATE and its table."""
 from client import Client, step
 from history import is_unknown
 from service import Unread
@@ -84,3 +84,28 @@ class Heirs(Unread):
 
     def may_not_read(self, client, table):
         client.other(f'SELECT id FROM {table}', forbidden='P85', absent=self.DENIED)
+
+
+class Founded:
+    """Iceberg tables that are created, and must from then on be there, or not be there, as their clients were told."""
+    name, pause, maintain, setup = 'founded', 3, None, []
+
+    def __init__(self):
+        self.outcomes = []
+
+    def write_one(self, client):
+        op = next(client.history.ids)
+        sql, key = f'CREATE TABLE fresh.yard.t{op} AS SELECT {op}::bigint AS batch, id FROM base WHERE id <= 100', f'k{op}' if client.random.random() < .8 else None
+        code = client.write(op, keyed(key, sql) if key else [step(sql, publishes=True)], key, object=self.name, form='create', outside=True)
+        self.outcomes.append((op, code))
+        self.look(client, op, code)
+
+    def read_one(self, client, sql=None, phase=None, **options):
+        for outcome in list(self.outcomes) if phase == 'after the blackout' else client.random.sample(self.outcomes, min(1, len(self.outcomes))):
+            self.look(client, *outcome)
+        return {}
+
+    @staticmethod
+    def look(client, op, code):
+        client.other(f'SELECT min(batch), sum(id) FROM fresh.yard.t{op}', gives=[[str(op), '5050']], promises='P81', absent=['42P01'] * bool(code),
+                     forbidden='P21 P81' if code and not is_unknown(code) else None)

@@ -121,9 +121,14 @@ final class IcebergColumns {
     long least = source.typeId() == Type.TypeID.INTEGER ? Integer.MIN_VALUE : Long.MIN_VALUE;
     return value instanceof Value.Whole(long whole)
         && (truncate.matches()
-            ? whole <= least + Integer.parseInt(truncate.group(1))
+            ? truncationOverflows(whole, least, Integer.parseInt(truncate.group(1)))
             : transform.equals("hour")
                 && TimeUnit.MICROSECONDS.toHours(whole) >= Integer.MAX_VALUE);
+  }
+
+  /** The library adds the width to a remainder, and a long column may have been an integer. */
+  private static boolean truncationOverflows(long value, long least, int width) {
+    return value <= least + width || width > Integer.MAX_VALUE / 2;
   }
 
   /** The steps of a sort order that are not partition fields, and so not constant in each file. */

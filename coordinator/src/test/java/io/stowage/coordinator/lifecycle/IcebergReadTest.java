@@ -80,6 +80,16 @@ class IcebergReadTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void norDoesAnyBoundIfTheWidthOfAPartitionOverflows() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 0 AS i WHERE false");
+    lake.table("db.t").updateSpec().addField(Expressions.truncate("i", 2_000_000_000)).commit();
+    client.run("INSERT INTO lake.db.t VALUES (0), (200000000), (1999999999)");
+    for (String condition : List.of("i = 200000000", "i > 200000000", "i < 200000000")) {
+      assertThat(client.run("SELECT count(*) FROM lake.db.t WHERE " + condition)).as(condition).isEqualTo("1");
+    }
+  }
+
+  @Test
   void aDeleteKeyThatOnlyThePartitionGivesIsCompared() {
     client.run(
         """

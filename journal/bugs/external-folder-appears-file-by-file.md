@@ -6,9 +6,17 @@
 
 **Cause.** The files [get their names one by one](../external-output.md#publishing). Stowage's own readers heed the marker `_INCOMPLETE`, and others need not.
 
-**Fix.** None yet. In a file system, a folder that is new or empty could be renamed into place. That has not been tried: it would be a second protocol for publishing,
-and would still leave out OVERWRITE, a folder that is a mount point or the location itself, and one whose owner and permissions must stay.
+**Why no fix is possible** in S3. No request creates two objects, so after the first has appeared a listing shows a part. With OVERWRITE the old files must go one by one as well.
 
-**Why no fix is possible** in S3. No request creates two objects, so after the first has appeared a listing shows a part.
+**Attempt.** In a file system, renaming a finished hidden folder into place was tried with the plain calls, but not built into Stowage:
 
-**Test.** The script, which is expected to fail.
+| The folder at the URL | The rename |
+|---|---|
+| holds anything, be it old output, `_INCOMPLETE` or a task's pending file | fails, since it is not empty |
+| is a mount point | fails, since it is busy |
+| is empty, and was made for a consumer | loses its permissions, and a consumer that has it open sees no files in it |
+| is missing | works |
+
+So it can serve only a folder that does not exist yet, as a second protocol whose tasks write elsewhere and which claims nothing by a marker. That one case has a fix left to try.
+
+**Test.** The script, which is expected to fail. It now shows S3 too, where it takes no race.

@@ -15,8 +15,17 @@ Before the job ends, three commits move the table on to other files, and the fir
 **Why no fix is possible** in a REST catalog that does not let Stowage register a table, or change its properties, and allows only creating. A creation may carry no condition but that its name is free, and after the drop the catalog is
 as it was before. So it must answer the late request as it would have answered it in time. The script shows such a catalog.
 
-Two ways round were weighed, and neither was built. A catalog that allows renaming but not registering could be served like a JDBC catalog. But nothing tells beforehand that it will rename: a trial with a table
-that does not exist gets 404, as a server without that route answers too. A wrong guess fails a CREATE that works today, and leaves a provisional table that may not be dropped either.
+**Attempt.** A fallback was built and run against Iceberg's own REST server, with registering refused: create the table under a provisional name and rename it, and only if that is refused drop it and create as before.
+It was undone, since it is worse than the bug:
+
+| Case | Tables afterwards, with the fallback | Without it |
+|---|---|---|
+| The rename is late, and the table has been dropped | none | |
+| The creation is late, and the table has been dropped | the provisional one, with the job's rows | the table again |
+| The creation is late, and nothing has been dropped | the table and the provisional one | the table |
+| No fault, but renaming and dropping are refused | the table and the provisional one | the table |
+
+A provisional table is made by the same request, so a dead coordinator's can arrive late just as well. It shares the real table's files, so whoever purges it destroys those.
 Refusing CREATE in all these catalogs would end the bug, but would take away a documented statement that is right unless a takeover, a delayed request and a DROP coincide.
 
 **Test.** The JDBC script is the first one unchanged, and stays: only a real pause within the commit shows the bug. The new steps are covered by `IcebergWriteTest.aCoordinatorThatWakesDoesNotCreateADroppedTableAgain` and `aTableWhoseNameIsTakenAtTheLastMomentLeavesNothingBehind`. For Iceberg's own REST server there are `aLateRequestDoesNotCreateADroppedTableAgain`, `aTableIsCreatedAlikeWhetherOrNotItCanBeRegistered` and

@@ -1,4 +1,4 @@
-# Open: rank 3, by a race.
+# Open: rank 3.
 """Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
 
 Promise: P14 and W4: "Partial output is never visible."
@@ -9,6 +9,7 @@ import glob
 import os
 import threading
 
+from _files import S3
 from harness import cluster, expect, main
 
 
@@ -27,6 +28,17 @@ def reproduce():
             assert whole > 1
             parts += [f'{count} of {whole}' for count in seen - {0, whole}]
         expect('a listing has all files or none', not parts, parts[:5])
+        store, seen = S3(), set()
+        store.create_location(s)
+        perform = store.perform
+
+        def perform_and_list(*request):
+            answer = perform(*request)
+            seen.add(sum(key.endswith('.parquet') for key in store.objects))
+            return answer
+        store.perform = perform_and_list
+        s.run("COPY t TO 's3://b/out'")
+        expect('so has one in S3', len(seen) <= 2, seen)
 
 
 main(reproduce)

@@ -85,7 +85,9 @@ class IcebergReadTest extends IcebergClusterTestBase {
     lake.table("db.t").updateSpec().addField(Expressions.truncate("i", 2_000_000_000)).commit();
     client.run("INSERT INTO lake.db.t VALUES (0), (200000000), (1999999999)");
     for (String condition : List.of("i = 200000000", "i > 200000000", "i < 200000000")) {
-      assertThat(client.run("SELECT count(*) FROM lake.db.t WHERE " + condition)).as(condition).isEqualTo("1");
+      assertThat(client.run("SELECT count(*) FROM lake.db.t WHERE " + condition))
+          .as(condition)
+          .isEqualTo("1");
     }
   }
 

@@ -133,7 +133,7 @@ final class TransactionBlock {
       writes.neverCountAsOneWrite();
     }
     settings.beginTransaction();
-    settings.set(SqlStatement.SetSetting.TRANSACTION, modes, true);
+    set(new SqlStatement.SetSetting("", SqlStatement.SetSetting.TRANSACTION, modes, true));
     state = State.OPEN;
   }
 

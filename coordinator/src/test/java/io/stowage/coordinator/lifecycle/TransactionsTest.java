@@ -611,6 +611,8 @@ class TransactionsTest extends InMemoryClusterTestBase {
   void aReadOnlyTransactionThatHasBegunItsWorkStaysReadOnly(String work) {
     assertThat(client.error("BEGIN READ ONLY; " + work + "; SET TRANSACTION READ WRITE"))
         .startsWith("25001");
+    assertThat(client.error("ROLLBACK; BEGIN READ ONLY; " + work + "; BEGIN READ WRITE"))
+        .startsWith("25001");
     client.run("ROLLBACK; BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM t; COMMIT");
   }
 }

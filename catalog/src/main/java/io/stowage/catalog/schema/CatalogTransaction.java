@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -219,13 +220,8 @@ record CatalogTransaction(
       return;
     }
     String committed = committedKeyOf.apply(origin.name());
-    TableMetadataStore tables = objects.tables();
     long number = objects.sequence().getAsLong();
-    if (origin.appended().isEmpty()) {
-      tables.copy(committed, privateKeyOf(name), number);
-    } else {
-      tables.copyAndAppend(committed, privateKeyOf(name), origin.appended().get(), number);
-    }
+    objects.tables().copyAndAppend(committed, privateKeyOf(name), origin.appended(), number);
     workspace.put(
         draft.withOrigin(Optional.of(new Draft.Origin(origin.name(), latest, origin.appended()))));
     // Rows that came after a rename still conflict with whatever else is done to the copy or the
@@ -233,6 +229,26 @@ record CatalogTransaction(
     if (origin.name().equals(name) || !objects.findsAllConflicts()) {
       workspace.put(draftOf(origin.name()).withReplaced(objects.stateOf(committed)));
     }
+  }
+
+  /** What {@link #catchUp} would make of a copy that is behind, for a read that changes nothing. */
+  Optional<TableVersionSet> caughtUp(String name) {
+    return Optional.ofNullable(workspace.drafts.get(name))
+        .flatMap(Draft::origin)
+        .filter(_ -> conflictOver(name).isEmpty())
+        .flatMap(
+            origin ->
+                versionOf(origin.name())
+                    .filter(latest -> latest != origin.version())
+                    .map(
+                        latest ->
+                            objects
+                                .tables()
+                                .withCopy(
+                                    committedKeyOf.apply(origin.name()),
+                                    privateKeyOf(name),
+                                    origin.appended(),
+                                    latest)));
   }
 
   /** Catches up the copies that have no conflict. Returns the transaction's number. */

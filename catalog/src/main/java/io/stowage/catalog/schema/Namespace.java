@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.table.TableVersionSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
@@ -80,6 +81,13 @@ public final class Namespace {
   public String keyForReading(String name) {
     transaction.ifPresent(own -> own.catchUp(name));
     return keyOf(name);
+  }
+
+  /** The table under a key, with what others have appended if it is the transaction's copy. */
+  public TableVersionSet latestVersionsOf(String key) {
+    return transaction
+        .flatMap(own -> own.caughtUp(StorageKeys.nameOf(key)))
+        .orElseGet(() -> objects.tables().versionsOf(key));
   }
 
   /** Why the session's transaction can no longer use this object, if it cannot. */

@@ -397,7 +397,7 @@ public final class CatalogState {
       case CatalogQuery.ListManifests(String after) -> manifests(after);
       case CatalogQuery.ListTables(String after, int limit) ->
           TableSummaryBuilder.page(
-              names.tableKeysAfter(after).limit(pageSize(limit)).map(this::ownedTable),
+              names.tableKeysAfter(after).limit(pageSize(limit)).map(key -> ownedTable(names, key)),
               nodes.topology());
       case CatalogQuery.ListPartitions(String name) ->
           inTurn(partitionListing, Suppliers.ofInstance(partitions(names.keyOf(name))));
@@ -469,7 +469,7 @@ public final class CatalogState {
         reader.visibilityFor(user),
         names
             .tableKeysAfter("")
-            .collect(toImmutableSortedMap(byName, StorageKeys::nameOf, this::ownedTable)),
+            .collect(toImmutableSortedMap(byName, StorageKeys::nameOf, key -> ownedTable(names, key))),
         List.copyOf(tables.withSecondLayouts()),
         reader
             .definitionsAfter("")
@@ -481,8 +481,8 @@ public final class CatalogState {
         nodes.topology());
   }
 
-  private TableSummaryBuilder.OwnedTable ownedTable(String key) {
-    return new TableSummaryBuilder.OwnedTable(tables.versionsOf(key), accessControl.ownerOf(key));
+  private TableSummaryBuilder.OwnedTable ownedTable(Namespace names, String key) {
+    return new TableSummaryBuilder.OwnedTable(names.latestVersionsOf(key), accessControl.ownerOf(key));
   }
 
   static int pageSize(int limit) {

@@ -200,9 +200,21 @@ public final class TableMetadataStore {
         .map(manifest -> withPublished(key, manifest, number));
   }
 
-  /** Like {@link #copy}, with rows appended whose files are live already. */
-  public void copyAndAppend(String from, String to, TableChange.Append rows, long number) {
-    publish(to, withSmallChange(from, to, versionsOf(from).current()::orElseThrow, rows, number));
+  /** Like {@link #copy}, with any rows appended, whose files are live already. */
+  public void copyAndAppend(
+      String from, String to, Optional<TableChange.Append> rows, long number) {
+    publish(to, withCopy(from, to, rows, number));
+  }
+
+  /** What {@link #copyAndAppend} would store. It changes nothing. */
+  public TableVersionSet withCopy(
+      String from, String to, Optional<TableChange.Append> rows, long number) {
+    TableVersion current = versionsOf(from).current().orElseThrow();
+    if (rows.isPresent()) {
+      return withSmallChange(from, to, () -> current, rows.get(), number);
+    }
+    TableVersion version = current.copiedAs(StorageKeys.nameOf(to), number);
+    return withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true);
   }
 
   private TableVersionSet withSmallChange(
@@ -261,10 +273,7 @@ public final class TableMetadataStore {
    * and the versions that plans rely on stay the same.
    */
   public void copy(String from, String to, long number) {
-    TableVersion version =
-        versionsOf(from).current().orElseThrow().copiedAs(StorageKeys.nameOf(to), number);
-    publish(
-        to, withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true));
+    copyAndAppend(from, to, Optional.empty(), number);
   }
 
   /** The groups of those attempts whose files another table has too. */

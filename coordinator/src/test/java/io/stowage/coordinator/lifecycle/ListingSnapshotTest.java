@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.CatalogQuery;
@@ -118,6 +119,32 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
           return reply;
         };
     assertThat(client.run(query)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO a VALUES (1)                            | a | 1
+          ALTER TABLE a RENAME TO c                           | c | 0
+          INSERT INTO a VALUES (1); ALTER TABLE a RENAME TO c | c | 1
+          """)
+  void aTransactionsCopyIsReadAtTheSameMomentToo(String write, String copy, int ownRows) {
+    other.run("CREATE TABLE a AS SELECT 1 AS k; CREATE TABLE b AS TABLE a");
+    client.run("BEGIN; " + write);
+    AtomicInteger commits = new AtomicInteger();
+    cluster.first().interceptor =
+        (_, call) -> {
+          Object reply = call.get();
+          if (commits.incrementAndGet() < 40) {
+            other.run("BEGIN; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); COMMIT");
+          }
+          return reply;
+        };
+    String query =
+        "SELECT (SELECT count(*) FROM %1$s) - (SELECT count(*) FROM b), row_count - (SELECT count(*) FROM b) FROM system.tables WHERE name = '%1$s'".formatted(copy);
+    assertThat(client.run(query)).isEqualTo(ownRows + "|" + ownRows);
   }
 
   @Test

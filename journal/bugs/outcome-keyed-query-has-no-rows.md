@@ -11,6 +11,11 @@
 - Doing so only while its inputs are unchanged fails the script's case, and is still wrong for `random()`, `now()`, LIMIT without an order, and external files.
 - Keeping the rows means writing every keyed query's result to two machines before its first row is sent, and storing, repairing and charging it for 24 hours. That is a new feature, which a keyed `CREATE TABLE ... AS` already is.
 
-The error is clear, and gives no wrong rows.
+**Attempt.** [A review](outcome-last-review.md) tried the third way on a cluster, from the client's side, with the means that exist: store the result as a table, and read that. It gave the same rows in the same order for plain queries.
+It failed queries that work today: with two columns of one name (42701) or an INTERVAL (0A000), in a read-only session (25006), and for a user without room to store the result (53400).
+The first three need more code, but the last has no cure, since a result may be larger than all the room that its user has. Nothing was built into the server.
+Keeping only short results with the key would need a new stored format, and would leave rows in the catalog's log and snapshots, where `COMPACT` cannot erase them.
+
+The error is clear, and never passes for an empty result. That was checked for SELECT, an empty SELECT, `COPY TO STDOUT`, EXECUTE, a held cursor, a message of two queries and the job API.
 
 **Test.** The script, which is expected to fail.

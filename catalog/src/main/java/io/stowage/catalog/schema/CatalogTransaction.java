@@ -1,10 +1,10 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
+import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;

@@ -1,9 +1,9 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.catalog.table.TableVersionSet;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;

@@ -469,7 +469,8 @@ public final class CatalogState {
         reader.visibilityFor(user),
         names
             .tableKeysAfter("")
-            .collect(toImmutableSortedMap(byName, StorageKeys::nameOf, key -> ownedTable(names, key))),
+            .collect(
+                toImmutableSortedMap(byName, StorageKeys::nameOf, key -> ownedTable(names, key))),
         List.copyOf(tables.withSecondLayouts()),
         reader
             .definitionsAfter("")
@@ -482,7 +483,8 @@ public final class CatalogState {
   }
 
   private TableSummaryBuilder.OwnedTable ownedTable(Namespace names, String key) {
-    return new TableSummaryBuilder.OwnedTable(names.latestVersionsOf(key), accessControl.ownerOf(key));
+    return new TableSummaryBuilder.OwnedTable(
+        names.latestVersionsOf(key), accessControl.ownerOf(key));
   }
 
   static int pageSize(int limit) {

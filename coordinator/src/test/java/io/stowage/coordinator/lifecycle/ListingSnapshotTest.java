@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.CatalogQuery;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query of system tables sees one state of the catalog, however often that changes. */
@@ -143,7 +143,8 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
           return reply;
         };
     String query =
-        "SELECT (SELECT count(*) FROM %1$s) - (SELECT count(*) FROM b), row_count - (SELECT count(*) FROM b) FROM system.tables WHERE name = '%1$s'".formatted(copy);
+        "SELECT (SELECT count(*) FROM %1$s) - (SELECT count(*) FROM b), row_count - (SELECT count(*) FROM b) FROM system.tables WHERE name = '%1$s'"
+            .formatted(copy);
     assertThat(client.run(query)).isEqualTo(ownRows + "|" + ownRows);
   }
 

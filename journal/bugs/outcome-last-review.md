@@ -1,0 +1,29 @@
+# What an independent review of the last fixes tried and found
+
+It covers sessions, keys and transactions.
+
+**Attacked on real clusters.**
+- *Watched keys and replaced users.* Such transactions stayed open while the catalog's leader was killed, all members restarted, a member started from a new snapshot, and their coordinator was killed.
+  Two users were replaced in one message; the new ones got none of the old ones' grants, keys or sessions. The same messages ran at cluster version 4, and one transaction across the finalizing.
+- *System and ordinary tables.* 400 queries while their tables were replaced, renamed and deleted from and the leader was killed, and 780 in transactions beside appends.
+- *Temporary views.* The removed script holds. A view stops no `CREATE OR REPLACE TABLE`, TRUNCATE, swap by renaming or DROP with CASCADE, needs SELECT to be made, and ends with its session or its coordinator. The error names nobody.
+  Its owner can hold up a plain DROP, as with a published view, and as in PostgreSQL.
+- *Large plans.* Cursors on views with a literal of 900,000 characters or 1,500 columns are refused with 53000 after ten, on a coordinator of 500 MB that went on serving. Each query by itself returned all its rows.
+- *READ ONLY, cursors and the edges of COPY,* beside PostgreSQL.
+- *The job API.* 332 keyed writes, each sent at least twice through two coordinators, with cancels and deletes, and 126 paged queries with refetches and cancels, while coordinators, the leader and a worker were killed.
+  Every key had one outcome, which agreed with the table, and every result that ended was whole. Nothing was found.
+
+**Only read.** The gateway's checks of portals in the extended protocol, and errors from preparing a batch. dbt itself was not run.
+
+**Found and fixed.** [Half a COMMIT in a transaction](outcome-transaction-copy-behind-listing.md), [a wrong temporary table after a repeat](outcome-repeat-leaves-wrong-temporary-table.md),
+[what a new user inherited](outcome-new-user-inherits-table.md) and [a second BEGIN](outcome-second-begin-lifts-read-only.md).
+
+**Open.** [A write that reads a listing and a busy table](outcome-listing-write-loses-every-race.md), and [the rows of a keyed query](outcome-keyed-query-has-no-rows.md).
+
+**No bug.** These are accepted where PostgreSQL refuses them, and do what they say.
+- DISCARD ALL beside other statements that have not written does what it would do if each were sent by itself: it forgets a waiting key, and its temporary tables stay dropped after a later error. A test relies on that.
+- An empty statement in a failed transaction does nothing, and the transaction stays failed.
+- A lone backslash after COPY's end mark, as the last byte, is dropped. No row can follow it.
+
+**Changed tests.** All are as strict. `aSendingThatIsOvertakenKeepsItsWritesToTemporaryTables` demands the right rows at once, where its predecessor accepted 40003 and a second sending. The case that left `aMessageCanReplaceAUser`
+accepted a message that was half published, and its successor demands that nothing is. The two tests of `ViewRacesTest` need CASCADE to reach the same state, and check the same. The 40003 at version 4 was seen on a cluster.

@@ -3,7 +3,7 @@
 **Scripts.** `access-shared-name-taken-first`
 
 **How it showed.** A user takes a table's name and grants it to everybody, and another ordinary user's CREATE TABLE IF NOT EXISTS and INSERT fill it. Or she makes a schema that his search path names, and so also answers
-his queries. Or admin replaces her table or view by a statement that has the values written in it.
+his queries. Or admin replaces her table or view by a statement that has the values written in it. Or she swaps two of her schemas, each with a table of admin's under the same name, of which she may read one.
 
 **Cause.** `public` and the database are open to all by default, and a name means the object that has it.
 
@@ -15,6 +15,7 @@ superuser's tables were [closed later](access-superuser-fills-exchanged-table.md
   loads a team's table from a table of his own, which is what GRANT INSERT is for.
 - `aSuperuserCanRunHerNightAgain` replaces her tables and views by her own statements, which have constants in them. Her view gives her no more than those: it is still read with her rights
   (`herViewThatASuperuserReplacesIsStillReadWithHerRights`).
+- Swapping two schemas is how a new set of tables is put into service. The table that then has the name is admin's own, with the grants that he gave it.
 
 PostgreSQL 15 runs all of them, and is safe only because nobody may create in `public`, or create a schema, until that is granted. Only an administrator knows who may take names, and `REVOKE CREATE`
 [lets him say so](access-names-can-be-squatted.md). As the default, even of new clusters only, it would break the promise that anybody may create a table, on which every ordinary user's first job relies.

@@ -7,12 +7,12 @@ that his search path named. And the refusal of [a name that she planted in publi
 
 **Cause.** Only a superuser's CREATE was checked. Nothing remembered that he had made a table under the name.
 
-**Fix.** The catalog keeps the *expected* names: those under which a superuser has made a table in an ordinary user's schema, or replaced hers. They outlive the tables. While a user has claimed such a name, his INSERT, UPDATE
+**Fix.** The catalog keeps the *expected* names: those under which a superuser has replaced an ordinary user's table, or [from which she has taken his](access-given-schema-exchanged.md). They outlive the tables. While a user has claimed such a name, his INSERT, UPDATE
 and MERGE pass the check of his CREATE OR REPLACE (`ClaimedTarget`), and his COPY FROM is refused. Rows for a name without a schema are refused if her table hides a superuser's.
 He still fills any other table of hers, as in PostgreSQL.
 
 **Test.** `TakenNamesTest`: `norDoHisLaterStatementsFillATableThatHeHasReplaced`, `norOneThatSheHasPutInPlaceOfHisInHerSchema`, `norDoesHerSchemaOnHisPathReceiveTheRowsForASuperusersTable`, and one more case in
 `herTableDoesNotHideOneThatComesLaterInTheSearchPath`.
 
-**Cost.** A superuser who means such a table confirms its owner once, or writes its schema. The latest 10,000 names are kept, and only superusers add to them. `ImageHeader.expected_names` and `ResolveNames.filled` need
+**Cost.** A superuser who means such a table confirms its owner once, or writes its schema. The latest 10,000 names are kept, and she can add only one for each table of another user's in her schemas. `ImageHeader.expected_names` and `ResolveNames.filled` need
 cluster version 5, and `ReadTablesReply.expected` is new. No command has another outcome than before.

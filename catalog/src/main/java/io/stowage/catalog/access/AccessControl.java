@@ -81,8 +81,8 @@ public final class AccessControl {
   }
 
   /**
-   * The names that superusers have lately given to tables which an ordinary user can exchange for
-   * her own, oldest first. They outlive the tables, since a DROP is how she would do that.
+   * The names under which a superuser may expect his own table and find an ordinary user's, oldest
+   * first. They outlive the tables, since a DROP is how she exchanges them.
    */
   public List<String> expectedNames() {
     return List.copyOf(expectedNames);
@@ -159,6 +159,11 @@ public final class AccessControl {
                       ? "DATABASE " + ObjectNames.DATABASE
                       : "SCHEMA public"));
     }
+  }
+
+  /** Whether an ordinary user chose the object's name, and no superuser has confirmed its owner. */
+  public boolean isClaimed(String key) {
+    return ownership(key).claimed();
   }
 
   /**

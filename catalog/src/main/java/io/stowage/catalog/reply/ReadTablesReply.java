@@ -10,7 +10,7 @@ import java.util.Map;
  *
  * @param closed the inputs of the views that the user may read only through them
  * @param claimants for a superuser, the ordinary users who took the names that were asked for
- * @param expected those of these names under which a superuser has made a table too
+ * @param expected those of these names under which a superuser may expect his own table
  * @param hiddenBounds the tables whose range bounds were taken from others, and are not the user's
  *     to know
  */

@@ -160,19 +160,26 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     noteExpected(name);
   }
 
-  /**
-   * A superuser takes a table that he has made for his own. But if it or its schema belongs to an
-   * ordinary user, that user decides what his later statements find under its name.
-   */
+  /** A superuser takes a table that he has replaced or renamed for his own, whoever named it. */
   private void noteExpected(String name) {
+    AccessControl access = names.objects().accessControl();
+    if (access.isSuperuser(user.name()) && access.isClaimed(names.keyOf(name))) {
+      access.expect(name);
+    }
+  }
+
+  /**
+   * The owner of a schema can take another user's table from its name, and put her own there. A
+   * table that she has renamed counts only once, or she could push all other names out.
+   */
+  private void noteTakenAway(String name) {
     AccessControl access = names.objects().accessControl();
     String key = names.keyOf(name);
     if (names.objects().hasStrictRights()
-        && access.isSuperuser(user.name())
-        && (access.claimantAgainst(user.name(), key).isPresent()
-            || ObjectNames.requiredSchema(name)
-                .filter(schema -> !access.isSuperuser(access.ownerOf(names.keyOf(schema))))
-                .isPresent())) {
+        && !access.isSuperuser(user.name())
+        && names.kindOf(name).equals(Optional.of(ObjectKind.TABLE))
+        && !access.ownerOf(key).equals(user.name())
+        && !access.isClaimed(key)) {
       access.expect(name);
     }
   }
@@ -223,6 +230,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   }
 
   void drop(String name) {
+    noteTakenAway(name);
     names.objects().remove(names.keyForChange(name));
     names
         .transaction()
@@ -247,6 +255,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   void rename(String from, String to) {
     CatalogObjects objects = names.objects();
     List<String> members = ObjectNames.isSchema(from) ? names.membersOf(from) : List.of();
+    noteTakenAway(from);
     objects.copy(names.keyForChange(from), names.keyForChange(to));
     objects.remove(names.keyOf(from));
     noteNamed(to);

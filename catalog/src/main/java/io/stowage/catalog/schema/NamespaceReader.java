@@ -46,7 +46,7 @@ public record NamespaceReader(Namespace names) {
    * @param closed the inputs of those views that the user may not read directly
    * @param claimants for a superuser, who has taken the names that the statement uses. Anybody else
    *     can write to another user's table only if it was shared with him.
-   * @param expected those of these names under which a superuser has made a table too
+   * @param expected those of these names under which a superuser may expect his own table
    * @param hiddenBounds the tables whose range bounds the user may not know although she may use
    *     them
    */

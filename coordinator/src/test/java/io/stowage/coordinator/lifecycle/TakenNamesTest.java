@@ -83,6 +83,39 @@ class TakenNamesTest extends InMemoryClusterTestBase {
     takesConfirmationToFill("pay.draft");
   }
 
+  @Test
+  void norIfTheSchemaBecameHersAfterHeHadMadeTheTable() {
+    admin.run("CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT); ALTER SCHEMA pay OWNER TO eve");
+    eve.run(
+        """
+        BEGIN; DROP SCHEMA pay CASCADE; CREATE SCHEMA pay;
+        CREATE TABLE pay.run AS SELECT 0 AS amount; COMMIT""");
+    takesConfirmationToFill("pay.run");
+  }
+
+  @Test
+  void norOneThatSheHadOnlyRenamedWhenHeReplacedIt() {
+    eve.run("CREATE SCHEMA draft");
+    admin.run("CREATE TABLE draft.run (amount INT)");
+    eve.run("ALTER SCHEMA draft RENAME TO pay");
+    admin.run("CREATE OR REPLACE TABLE pay.run (amount INT)");
+    eve.run("DROP SCHEMA pay CASCADE; CREATE SCHEMA pay");
+    eve.run("CREATE TABLE pay.run AS SELECT 0 AS amount");
+    takesConfirmationToFill("pay.run");
+  }
+
+  @Test
+  void aSuperuserFillsHerTableIfHeHimselfGaveItsNameUp() {
+    eve.run("CREATE SCHEMA own");
+    admin.run("CREATE TABLE pay AS SELECT 777 AS amount");
+    admin.run("BEGIN; CREATE TABLE own.pay (amount INT); ROLLBACK");
+    admin.run("CREATE TABLE own.pay (amount INT)");
+    admin.run("DROP TABLE own.pay");
+    eve.run("CREATE TABLE own.pay (amount INT)");
+    admin.run("INSERT INTO own.pay TABLE pay");
+    assertThat(eve.run("TABLE own.pay")).isEqualTo("777");
+  }
+
   private void takesConfirmationToFill(String table) {
     admin.run("CREATE OR REPLACE TABLE salaries AS SELECT 777 AS amount");
     List<String> jobs =

@@ -115,6 +115,16 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void noFolderCanTakeTheNameOfAnothersMarker() throws IOException {
+    for (String name : List.of("_SUCCESS", "_SUCCESS/below", "_SUCCESS/one.csv", "._SUCCESS.x.pending")) {
+      assertThat(error("COPY t TO '@/out/%s'".formatted(name))).startsWith("22023");
+    }
+    assertThat(run(EXPORT)).isEqualTo("COPY 1000");
+    assertThat(namesIn("out")).hasSize(5).startsWith("_SUCCESS");
+    assertThat(run(SUMMARY)).isEqualTo(ALL_OF_T);
+  }
+
+  @Test
   void aFailedJobLeavesTheFolderAsItWas() throws IOException {
     run(EXPORT);
     List<String> before = namesIn("out");

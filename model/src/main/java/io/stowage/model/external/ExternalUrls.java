@@ -12,6 +12,9 @@ import java.util.regex.Pattern;
  * ..}. Percent signs are never decoded.
  */
 public final class ExternalUrls {
+  /** The file that shows that a folder's output is complete. */
+  public static final String SUCCESS_MARKER = "_SUCCESS";
+
   private static final String FILE = "file://";
   private static final String S3 = "s3://";
   private static final Pattern FILE_URL = Pattern.compile("(?s)(?:file:(?://)?+)?(/.*)");

@@ -15,7 +15,7 @@ public final class FolderMarkers {
   /** Is in a folder while a COPY makes its files appear. */
   public static final String INCOMPLETE = "_INCOMPLETE";
 
-  public static final String SUCCESS = "_SUCCESS";
+  public static final String SUCCESS = ExternalUrls.SUCCESS_MARKER;
 
   /**
    * Table formats in which a log says which files are current. Their other files hold deleted rows.

@@ -136,8 +136,28 @@ final class FileSystemObjectStore implements ObjectStore {
 
   @Override
   public PendingObject create(String url) {
+    requireOrdinaryFolders(url);
     String token = newToken(url);
     return inCreatedFolderOf(url, folder -> new FileWriter(url, folder.resolve(token)));
+  }
+
+  /**
+   * No file can replace a folder, and a pending file must be deleted in one step. So a folder with
+   * such a name would keep a COPY into the one above it from ever ending.
+   */
+  private void requireOrdinaryFolders(String url) {
+    for (String folder = folderOf(url);
+        folder.length() > location.url().length();
+        folder = folderOf(folder)) {
+      String name = ExternalUrls.nameOf(folder);
+      if (name.equals(ExternalUrls.SUCCESS_MARKER)
+          || (name.startsWith(".") && name.endsWith(PENDING))) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "cannot write %s, since COPY keeps the name %s for its own files; choose another"
+                .formatted(url, name));
+      }
+    }
   }
 
   @Override

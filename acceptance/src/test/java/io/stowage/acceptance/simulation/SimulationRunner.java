@@ -2,6 +2,7 @@ package io.stowage.acceptance.simulation;
 
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 
 /**
@@ -17,18 +18,31 @@ public final class SimulationRunner {
   private static final BiFunction<Long, Boolean, SimulationResult> STALE_LAYOUT =
       load("StaleLayoutScenario");
 
+  /** No monitor: the caller carries the simulated threads, and one that parks would keep it. */
+  private static final ReentrantLock RUNNING = new ReentrantLock();
+
   private SimulationRunner() {}
 
-  static synchronized SimulationResult runStaleLayout(long seed) {
-    return STALE_LAYOUT.apply(seed, false);
+  static SimulationResult runStaleLayout(long seed) {
+    return runAlone(STALE_LAYOUT, seed, false);
   }
 
-  static synchronized SimulationResult runMaintenance(long seed) {
-    return MAINTENANCE.apply(seed, false);
+  static SimulationResult runMaintenance(long seed) {
+    return runAlone(MAINTENANCE, seed, false);
   }
 
-  static synchronized SimulationResult run(long seed, boolean verbose) {
-    return SCENARIO.apply(seed, verbose);
+  static SimulationResult run(long seed, boolean verbose) {
+    return runAlone(SCENARIO, seed, verbose);
+  }
+
+  private static SimulationResult runAlone(
+      BiFunction<Long, Boolean, SimulationResult> scenario, long seed, boolean verbose) {
+    RUNNING.lock();
+    try {
+      return scenario.apply(seed, verbose);
+    } finally {
+      RUNNING.unlock();
+    }
   }
 
   /**

@@ -1,12 +1,12 @@
 # Open: rank 2.
-"""Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, fail with 22003, where the release before rounded them.
+"""Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 for a user who reads them only through a view, fail with 22003, where the release before rounded them.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: a DECIMAL has 38 digits and one scale for a whole column, and is not rounded to a scale that nobody wrote.
 Until it is fixed: round the value, or declare the column's scale. See journal/bugs/sql-numeric-refusals-remain.md.
 """
 from _sql import session
-from harness import expect, main
+from harness import Session, expect, main
 
 
 def reproduce():
@@ -22,6 +22,11 @@ def reproduce():
                     'INSERT INTO plain SELECT id::float8 / 700 FROM t'):
             got = s.outcome(sql)
             expect(sql, not isinstance(got, str), got)
+
+        s.run('CREATE TABLE sums AS SELECT sum(amount) AS total FROM t', 'CREATE VIEW shown AS TABLE sums',
+              "CREATE USER reader PASSWORD 'x'", 'GRANT SELECT ON shown TO reader')
+        got = Session(f'{s.connection.dsn} user=reader password=x').outcome('SELECT total * total FROM shown')
+        expect("a view's reader multiplies large sums", not isinstance(got, str), got)
 
 
 main(reproduce)

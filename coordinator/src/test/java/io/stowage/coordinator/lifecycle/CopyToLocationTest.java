@@ -116,7 +116,8 @@ class CopyToLocationTest extends ExternalFilesTestBase {
 
   @Test
   void noFolderCanTakeTheNameOfAnothersMarker() throws IOException {
-    for (String name : List.of("_SUCCESS", "_SUCCESS/below", "_SUCCESS/one.csv", "._SUCCESS.x.pending")) {
+    for (String name :
+        List.of("_SUCCESS", "_SUCCESS/below", "_SUCCESS/one.csv", "._SUCCESS.x.pending")) {
       assertThat(error("COPY t TO '@/out/%s'".formatted(name))).startsWith("22023");
     }
     assertThat(run(EXPORT)).isEqualTo("COPY 1000");

@@ -85,7 +85,8 @@ class TakenNamesTest extends InMemoryClusterTestBase {
 
   @Test
   void norIfTheSchemaBecameHersAfterHeHadMadeTheTable() {
-    admin.run("CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT); ALTER SCHEMA pay OWNER TO eve");
+    admin.run(
+        "CREATE SCHEMA pay; CREATE TABLE pay.run (amount INT); ALTER SCHEMA pay OWNER TO eve");
     eve.run(
         """
         BEGIN; DROP SCHEMA pay CASCADE; CREATE SCHEMA pay;

@@ -9,9 +9,9 @@
 - The order of 39 jsonb values in ORDER BY, DISTINCT, DISTINCT ON, groups, windows, joins, subqueries, `greatest` and `string_agg`, and as the key of layouts.
 - RANGE frames of days across both changes of the clocks, in two zones, also through a view and a prepared statement.
 - Casts to `oid` and `"char"`, fractions of intervals, MSK and other abbreviations; `pg_catalog` and the search path.
+- With a few statements each: `Field.rounded` in Iceberg tables and at cluster version 4; USING, NULLIF, lists and arrays across the types of text; DROP SUBPARTITION of a CHAR(n), a NUMERIC and a jsonb; stored deviations and computed CHARs.
 
-**Only read:** `Field.rounded` in Iceberg's comments and at cluster version 4; a takeover while the statistics change; DROP SUBPARTITION's value; `MagnitudeEstimator` for views.
-The types of USING, NULLIF, lists and CHAR parameters were neither read nor attacked, beyond running their tests.
+**Only read:** `MagnitudeEstimator` for views. **Not tried:** a takeover while the statistics change, and CHAR parameters.
 
 **Changed tests.** The two refusals that left `errors.txt` are answers now, which agree with PostgreSQL's. `sql-last-digits-differ` swapped two cases that hold for two that do not, and so shows what is left.
 The attempt at [trailing zeros](sql-trailing-zeros-differ.md) is a true one: it is the code that shows a plain NUMERIC today.
@@ -26,5 +26,6 @@ The attempt at [trailing zeros](sql-trailing-zeros-differ.md) is a true one: it 
 - `sql-numeric-refusals-remain`: two fixes traded one fault for a refusal. A high power fails from 1e22 on, where it had wrong last digits.
   A product fails for a factor with many places if the table's greatest value needs the whole digits, even if the query leaves that row out or it has been deleted; before, it failed only if that row was read.
 - `sql-last-digits-differ`: a quotient of two NUMERIC(30,0) has ten places, so 0.0099999999999999 equals 0.01.
+- `sql-old-and-iceberg-columns-round`: a jsonb that was stored before cluster version 5, or in an Iceberg table, is still a TEXT.
 
 The zone `UT` in a timestamp is refused, though PostgreSQL knows it.

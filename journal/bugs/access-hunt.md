@@ -15,7 +15,7 @@
 - 32 statements with credentials that fail in different ways, against `system.jobs`, `pg_stat_activity` and the nodes' logs.
 
 **Only read.** `PathHandle`, `FileSystemObjectStore`, a COPY's markers, Iceberg's commits, the limiter of logins, SCRAM, tokens, the job API, the console's files, the modes of backups, and every use of a table's
-statistics outside the optimizer. Nothing more was found. The original scripts on these subjects were run again, and hold.
+statistics outside the optimizer. Nothing more was found. The original scripts on these subjects were run again, and hold. [A review](access-last-review.md) attacked most of them afterwards.
 
 **Cleared.**
 - A comment is kept with its statement, also one in which an old password was left. It is text that the user wrote, like any string in a query.

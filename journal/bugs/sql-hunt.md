@@ -12,7 +12,7 @@
 
 Nothing ended in XX000.
 
-**Not attacked:** spills; views for a user who may not read their tables; edge values of the functions of text and time, which [the second review](sql-second-review.md) had tried.
+**Not attacked:** spills; views for a user who may not read their tables; edge values of the functions of text and time, which [the second review](sql-second-review.md) had tried. [A later hunt](functions-hunt.md) took the first and the last.
 
 **Found and fixed.**
 
@@ -20,7 +20,7 @@ Nothing ended in XX000.
 - [Products that were rounded to a few places, or to 0](sql-product-of-few-places-vanishes.md).
 - [The types of USING, NULLIF, lists, arrays and CHAR parameters](sql-operands-keep-their-type.md), and [of computed values](sql-computed-value-forgets-its-type.md).
 
-**Open.** [Three rare forms](sql-rare-types-differ.md).
+**Fixed later**, but for some casts of huge DOUBLEs: [three rare forms](sql-rare-types-differ.md).
 
 **Other values that were left**, since SQL leaves them open: which of two equal CHARs `greatest` and `least` give, how a sum of distinct INTERVALs is divided into days and hours
 if two of them are equal, and trailing zeros. Where grouping sets have a constant or a subquery for a key, PostgreSQL 15 is itself at fault.

@@ -9,7 +9,7 @@
 - **A parameter without a declared type** was read anew in each place. `UntypedReadings` notes the readings, with the select list before WHERE as in PostgreSQL. If they differ, the statement is bound again
   with the first type. If that type does not fit every place, PostgreSQL refuses the statement, and the first plan is kept, so `$1 IS NULL OR k = $1` still works.
 - **Grouping sets with both `x` and `f(x)`** took an output that the binder writes in terms of `f(x)`, as ILIKE with `lower`, for that key. A function's own definition is now not searched for such keys.
-  BETWEEN and implicit casts still are, as in PostgreSQL. Two spellings of one function still count as one key.
+  BETWEEN and implicit casts still are, as in PostgreSQL. Two spellings of one function [are refused](sql-rare-types-differ.md).
 - **A REAL in a list** got the list's common type only with constants. Now any item that reads no column of its query counts, such as a subquery, an outer column or `count(*)`.
 - **A TIMESTAMPTZ literal in a prepared statement** was read in the zone of each execution. After a change of zone, the statement now runs with those literals written with their offsets, so a coordinator that takes
   the job over reads the same. So it is with literals inside an array and in queries of pg_catalog, which were fixed later (`listed` and `cataloged` in `prepared.sql`).

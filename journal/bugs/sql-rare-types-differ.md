@@ -1,15 +1,22 @@
-# Three rare forms still have another type than in PostgreSQL
+# Three rare forms had another type than in PostgreSQL
 
-**Scripts.** `sql-rare-types-differ`, which is open. [A hunt](sql-hunt.md) found them.
+**Scripts.** `sql-rare-types-differ`. [A hunt](sql-hunt.md) found them. Its three checks hold now, and it has been narrowed to what is left of the third, which is open.
 
-**How it showed, and cause.**
+**How it showed.** Grouping sets took `code` and `code::text` for one key. A parameter that was declared as TEXT ignored its trailing spaces against a CHAR(n).
+`x::numeric` failed with 22003 for a stored 1e20.
 
-- **Grouping sets with both `code` and `code::text`.** CHAR, VARCHAR and TEXT are one type in a plan, so the cast leaves no trace, and the two keys are one.
-- **A parameter that is declared as TEXT** counts as a VARCHAR, so its trailing spaces do not count against a CHAR(n).
-- **`x::numeric` of a DOUBLE** has 20 places, and so 18 whole digits. The release before had 28, and rounded at ten places.
+**Cause and fix.**
 
-**Fix.** None was built. What stands in the way:
+- **Grouping sets** compared their keys as bound expressions, in which such a cast leaves no trace. So it was with `k` and `coalesce(k)` or `+k`, `n` and `n::numeric`, and `length` and `char_length`.
+  Two keys with one value are now refused (0A000) if they differ in their types or in the functions that they name, unless they stand in the same sets. To keep them apart, a plan would need all of PostgreSQL's
+  types and implicit casts: there `upper(code)` reads the key `code::text`.
+- **Every declared text counted as a VARCHAR.** `ParameterValue.Text` now has PostgreSQL's rule. A parameter without a type that is compared with a CHAR(n) is described as `bpchar`,
+  so that a driver which declares it as it was described gets the same answer. As in PostgreSQL, a padded value that is sent back as TEXT does not find its row.
+- **`x::numeric` of a DOUBLE** had 20 places, and so 18 whole digits. If a column's statistics show larger values, the cast now gives up places that its smallest value does not need.
 
-- A cast that leaves a trace would break `SELECT upper(v::text) ... GROUP BY upper(v)`, which PostgreSQL accepts.
-- Clients see a CHAR(n) as TEXT, and send its padded values back as that. With PostgreSQL's rule they would no longer find their rows. Results would first have to be described as `bpchar`.
-- No one scale holds both the tiny DOUBLEs and the huge ones.
+**Attempt.** That rule was built so that no cast which works can begin to fail. So it leaves out a column that also holds numbers below 1, and computed DOUBLEs, whose magnitude is only a guess.
+The 15 digits of 1e-6 and those of 1e20 need 41 in one scale, and a DECIMAL has 38. These casts still fail with 22003, and never give another value.
+
+**Test.** `char.sql` and `rare-forms.sql`, beside PostgreSQL, and `groupingSetsRefuseTwoKeysWithOneValue` and `parameterThatIsComparedWithCharIsDescribedAsOne` in `ScriptsAgreeWithPostgresTest`.
+
+**Cost.** The catalog keeps a TEXT parameter's type as `TEXT,0,+0`, which an older coordinator still reads as TEXT. Grouping sets also refuse two spellings that PostgreSQL takes for one key, such as `trim(x)` and `btrim(x)`, if one query has both.

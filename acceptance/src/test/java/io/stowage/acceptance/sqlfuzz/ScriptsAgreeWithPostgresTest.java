@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,6 +124,37 @@ class ScriptsAgreeWithPostgresTest {
                   .getLast()
                   .contains("t binary timestamptz, r binary float4, u binary uuid, b binary bytea"))
           .isEqualTo(options.equals(BINARY));
+    }
+  }
+
+  @Test
+  void parameterThatIsComparedWithCharIsDescribedAsOne() throws Exception {
+    try (Connection ours = connect(BINARY);
+        PreparedStatement query = ours.prepareStatement("SELECT 'ab'::char(4) = ?")) {
+      assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("bpchar");
+    }
+  }
+
+  /** PostgreSQL keeps these keys apart, while a plan would have only one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          GROUPING SETS ((code), (code::text))         | error 0A000
+          GROUPING SETS ((n), (n::numeric))            | error 0A000
+          ROLLUP (k, coalesce(k))                      | error 0A000
+          CUBE (length(code), char_length(code))       | error 0A000
+          k, ROLLUP (n), +k                            | [1, 1]
+          ROLLUP ((code, code::text))                  | [1, 1]
+          GROUPING SETS ((k), (t.k), (k::int))         | [1, 1, 1]
+          GROUPING SETS ((abs(k) + 1), (ABS(t.k) + 1)) | [1, 1]
+          """)
+  void groupingSetsRefuseTwoKeysWithOneValue(String keys, String expected) throws Exception {
+    try (Connection ours = connect(TEXT)) {
+      String table = "(VALUES (1, 'ab'::char(4), 1.5::numeric(4, 2))) t(k, code, n)";
+      assertThat(outcome(ours, "SELECT count(*) FROM %s GROUP BY %s".formatted(table, keys)))
+          .endsWith(expected);
     }
   }
 

@@ -73,3 +73,10 @@ SELECT coalesce(t, c), greatest(c, t), CASE WHEN id = 1 THEN t ELSE c END AS a, 
 SELECT count(*) FROM (SELECT c FROM mixed UNION SELECT t || ' ' FROM mixed) q;
 SELECT count(*) FROM (SELECT t || ' ' FROM mixed UNION SELECT c FROM mixed) q;
 SELECT c IN ('x', 'ab '::text), c IN ('ab '::text) FROM mixed ORDER BY id;
+PREPARE as_text(text) AS SELECT c = $1, $1 < c, c IN ($1, 'x'), c = ANY (ARRAY[$1]), nullif(c, $1) IS NULL FROM mixed ORDER BY id;
+EXECUTE as_text('ab ');
+PREPARE as_varchar(varchar) AS SELECT c = $1, $1 < c FROM mixed ORDER BY id;
+EXECUTE as_varchar('ab ');
+PREPARE as_inferred AS SELECT c = $1, $1 < c FROM mixed ORDER BY id;
+EXECUTE as_inferred('ab ');
+EXECUTE as_inferred('ab '::text);

@@ -53,6 +53,9 @@ public final class JobSubmissionCodec {
   /** The type of a CHAR parameter, spelled so that an older coordinator still reads it as TEXT. */
   private static final String PADDED_TEXT = "TEXT,+0,0";
 
+  /** Likewise that of a TEXT parameter. The usual spelling stands for a VARCHAR. */
+  private static final String PLAIN_TEXT = "TEXT,0,+0";
+
   private JobSubmissionCodec() {}
 
   public static JobSubmission of(StatementRequest request, CoordinatorId coordinator) {
@@ -277,6 +280,7 @@ public final class JobSubmissionCodec {
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) ->
           text.map(value -> "=" + value).orElse("");
+      case ParameterValue.Text(String text) -> PLAIN_TEXT + "=" + text;
       case ParameterValue.Padded(String text) -> PADDED_TEXT + "=" + text;
       case ParameterValue.TypedArray(PgType type, String text) -> type + "=" + text;
       case ParameterValue.Typed(Literal(Value value, DataType type)) ->
@@ -294,6 +298,9 @@ public final class JobSubmissionCodec {
     Optional<String> text = valueOf(encoded);
     if (declared.isEmpty()) {
       return new ParameterValue.Untyped(text);
+    }
+    if (declared.equals(PLAIN_TEXT)) {
+      return new ParameterValue.Text(text.orElseThrow());
     }
     if (declared.equals(PADDED_TEXT)) {
       return new ParameterValue.Padded(text.orElseThrow());

@@ -259,6 +259,9 @@ final class PreparedSqlStatement {
       return new ParameterValue.Typed(
           new Literal(ValueTextFormat.parseExactly(fitting, text.get()), fitting));
     }
+    if (declared.get().base() == PgBaseType.TEXT) {
+      return new ParameterValue.Text(text.get());
+    }
     if (declared.get().base() == PgBaseType.BPCHAR) {
       return new ParameterValue.Padded(text.get());
     }

@@ -17,15 +17,22 @@ import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds the keys of a GROUP BY, which may be expressions or refer to the select list. */
 record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanBuilder plan) {
   /** A key's value, and the index of the output that it named by position or alias. */
   private record BoundKey(BoundExpression value, Optional<Integer> output) {}
+
+  /** What tells two keys with one value apart: their types, and the functions that they name. */
+  private record KeyForm(TypeDetail detail, Set<String> functions) {}
 
   void bind(GroupByClause clause, AggregationAnalyzer aggregation) {
     boolean severalSets = clause.sets().size() > 1;
@@ -51,6 +58,9 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
               .token()
               .locateErrors(() -> IntervalArithmetic.groupable(value)));
     }
+    if (severalSets) {
+      requireDistinguishable(clause, keys, values);
+    }
     aggregation.groupBy(
         values,
         keys.stream().map(key -> IntervalArithmetic.groupable(key.value())).toList(),
@@ -68,6 +78,63 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
         aggregation.keepPartsOf(terms.get(i), values.get(i));
       }
     }
+  }
+
+  /**
+   * In PostgreSQL {@code code} and {@code code::text}, or {@code k} and {@code coalesce(k)}, are
+   * two keys, of which one can be NULL while the other is not. In a plan they are one expression.
+   */
+  private void requireDistinguishable(
+      GroupByClause clause, List<BoundKey> keys, List<Expr> values) {
+    Map<Expr, Map<KeyForm, Set<Integer>>> setsWithKey = new HashMap<>();
+    List<KeyForm> forms =
+        IntStream.range(0, keys.size())
+            .mapToObj(i -> formOf(keys.get(i), clause.keys().get(i).value()))
+            .toList();
+    for (int set = 0; set < clause.sets().size(); set++) {
+      for (int key : clause.sets().get(set)) {
+        setsWithKey
+            .computeIfAbsent(values.get(key), _ -> new HashMap<>())
+            .computeIfAbsent(forms.get(key), _ -> new HashSet<>())
+            .add(set);
+      }
+    }
+    for (int key = keys.size() - 1; key >= 0; key--) {
+      if (!keys.get(key).value().isConstant()
+          && Set.copyOf(setsWithKey.getOrDefault(values.get(key), Map.of()).values()).size() > 1) {
+        throw clause
+            .keys()
+            .get(key)
+            .value()
+            .token()
+            .unsupported(
+                "a key of grouping sets that is another key written differently",
+                "write both alike, or make them two columns of a subquery");
+      }
+    }
+  }
+
+  private KeyForm formOf(BoundKey key, ExpressionSyntax written) {
+    return new KeyForm(
+        key.value().detail(),
+        key.output().map(list::written).orElse(Optional.of(written)).stream()
+            .flatMap(GroupByBinder::functionsIn)
+            .collect(Collectors.toSet()));
+  }
+
+  private static Stream<String> functionsIn(ExpressionSyntax written) {
+    return switch (written) {
+      case ExpressionSyntax.Cast cast -> functionsIn(cast.operand());
+      case ExpressionSyntax.Operation operation ->
+          Stream.concat(
+              Stream.of(operation.function()),
+              operation.operands().stream().flatMap(GroupByBinder::functionsIn));
+      case ExpressionSyntax.FunctionCall call ->
+          Stream.concat(
+              Stream.of(call.name()),
+              call.arguments().stream().flatMap(GroupByBinder::functionsIn));
+      default -> Stream.empty();
+    };
   }
 
   /** A constant that is NULL where its key is. The key alone may lack its spaces or its zeros. */

@@ -15,6 +15,9 @@ public sealed interface ParameterValue {
   /** A value of the type that the client declared. */
   record Typed(Literal literal) implements ParameterValue {}
 
+  /** A text that the client declared as TEXT, whose trailing spaces count even against a CHAR. */
+  record Text(String text) implements ParameterValue {}
+
   /** A text that the client declared as CHAR, whose trailing spaces do not count. */
   record Padded(String text) implements ParameterValue {}
 

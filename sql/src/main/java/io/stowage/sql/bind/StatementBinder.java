@@ -275,6 +275,7 @@ public record StatementBinder(
                   literal.type().equals(DataType.TEXT)
                       ? TypeDetail.Simple.VARCHAR
                       : TypeDetail.Simple.NONE);
+      case ParameterValue.Text(String text) -> BoundExpression.text(text);
       case ParameterValue.Padded(String text) ->
           BoundExpression.text(text).with(TypeDetail.Padded.ANY_LENGTH);
       case ParameterValue.TypedArray(PgType type, String text) ->

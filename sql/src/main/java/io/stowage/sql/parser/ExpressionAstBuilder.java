@@ -311,10 +311,11 @@ record ExpressionAstBuilder(
   private static ExpressionSyntax prefix(SqlToken operator, ExpressionSyntax operand) {
     if (operator.is("-")
         && operand instanceof ExpressionSyntax.Constant(SqlToken number)
-        && number.kind() == SqlToken.Kind.NUMBER
-        && !number.value().startsWith("-")) {
+        && number.kind() == SqlToken.Kind.NUMBER) {
+      String digits = number.value();
       return new ExpressionSyntax.Constant(
-          operator.synthetic(SqlToken.Kind.NUMBER, "-" + number.value()));
+          operator.synthetic(
+              SqlToken.Kind.NUMBER, digits.startsWith("-") ? digits.substring(1) : "-" + digits));
     }
     return new Operation(operator, operator.value(), List.of(operand));
   }

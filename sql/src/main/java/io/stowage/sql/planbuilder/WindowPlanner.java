@@ -96,7 +96,10 @@ public final class WindowPlanner {
             isTime ? DataType.BIGINT : key.isFloatingPoint() ? DataType.DOUBLE : key.keyType());
     BoundExpression offset = BoundExpression.of(TypeCoercion.assign(amount, field));
     if (!ScalarFunctionResolver.holds(">=", offset, BoundExpression.of(Literal.bigint(0)))
-        || !ScalarFunctionResolver.holds("=", offset, amount)) {
+        || !ScalarFunctionResolver.holds("=", offset, amount)
+        || (key.isFloatingPoint()
+            && ScalarFunctionResolver.holds(
+                "=", offset, BoundExpression.Untyped.of(Optional.of("NaN"))))) {
       throw new StowageException(
           SqlState.INVALID_FRAME_OFFSET,
           "a frame's offset must be zero or more, and no finer than what it counts");

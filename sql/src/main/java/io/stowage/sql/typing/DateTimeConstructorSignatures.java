@@ -11,6 +11,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -54,17 +55,30 @@ final class DateTimeConstructorSignatures {
   }
 
   private static Expr fromFields(FunctionArguments a) {
-    BoundExpression day = call("make_date", a.get(0), a.get(1), a.get(2));
+    BoundExpression micros =
+        call("*", BoundExpression.of(a.real(5)), whole(IntervalArithmetic.SECOND));
+    BoundExpression seconds =
+        call(
+            "*",
+            BoundExpression.of(TypeCoercion.to(micros, DataType.BIGINT)),
+            BoundExpression.of(
+                new Literal(new Value.Exact(new BigDecimal("0.000001")), DataType.decimal(6, 6))));
+    BoundExpression day = call("||", call("make_date", a.get(0), a.get(1), a.get(2)), text(" "));
     return TypeCoercion.to(
         call(
             "||",
-            day,
-            text(" "),
+            call("replace", day, text("BC "), text("")),
             BoundExpression.of(a.integer(3)),
             text(":"),
             BoundExpression.of(a.integer(4)),
             text(":"),
-            BoundExpression.of(TypeCoercion.to(a.number(5), DataType.decimal(12, 6)))),
+            // A text may have 60.5 seconds, but these fields may not.
+            call("case", call(">", seconds, whole(60)), call("ceil", seconds), seconds),
+            call(
+                "case",
+                call("<", BoundExpression.of(a.integer(0)), whole(0)),
+                text(" BC"),
+                text(""))),
         DataType.TIMESTAMP);
   }
 

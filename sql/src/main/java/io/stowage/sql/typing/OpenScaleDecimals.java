@@ -23,6 +23,10 @@ public final class OpenScaleDecimals {
   /** It holds the 15 digits of any DOUBLE from 1e-6 to 1e18. */
   private static final DataType OF_DOUBLE = DataType.decimal(DataType.MAX_PRECISION, 20);
 
+  static final int WHOLE_DIGITS_OF_DOUBLE = OF_DOUBLE.precision() - OF_DOUBLE.scale();
+
+  private static final int DIGITS_OF_DOUBLE = 15;
+
   /** Enough for ten places of each factor. */
   private static final int PRODUCT_PLACES = 20;
 
@@ -50,7 +54,8 @@ public final class OpenScaleDecimals {
       return BoundExpression.of(TypeCoercion.to(expr, DecimalTypeRules.typeOf(expr)))
           .with(TypeDetail.ofDecimal(List.of(term), Math::max));
     }
-    DataType usual = expr.type().isFloatingPoint() ? OF_DOUBLE : ParsedTypeName.BARE_DECIMAL;
+    DataType usual =
+        expr.type().isFloatingPoint() ? ofDouble(term.detail()) : ParsedTypeName.BARE_DECIMAL;
     // A constant has just the places that it shows, and none to spare.
     Optional<DataType> own =
         expr instanceof Literal(Value value, DataType from) && !value.equals(Value.NULL)
@@ -59,6 +64,17 @@ public final class OpenScaleDecimals {
     return new BoundExpression.Typed(
         exactly(BoundExpression.of(expr), own.orElse(usual)),
         new TypeDetail.OpenScale(own.map(DataType::scale).orElse(0), false));
+  }
+
+  /** Huge numbers get the room of the places that none of the column's values needs. */
+  private static DataType ofDouble(TypeDetail detail) {
+    return detail instanceof TypeDetail.HugeFloat(int fewest, int most)
+        ? DataType.decimal(
+            DataType.MAX_PRECISION,
+            Math.max(
+                DIGITS_OF_DOUBLE - fewest,
+                Math.max(DataType.MAX_PRECISION - most - DIGITS_FOR_SUMS, 0)))
+        : OF_DOUBLE;
   }
 
   /**

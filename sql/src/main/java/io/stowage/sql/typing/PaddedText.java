@@ -5,6 +5,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.pgtype.PgBaseType;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Function;
@@ -46,6 +47,12 @@ public final class PaddedText {
    * spaces.
    */
   static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
+    if (term instanceof BoundExpression.Untyped untyped
+        && other.detail() instanceof TypeDetail.Padded) {
+      // A driver may declare a parameter as it was described, and as a TEXT it would compare
+      // otherwise.
+      untyped.onTyped().ifPresent(listener -> listener.accept(PgBaseType.BPCHAR.type()));
+    }
     return holdsSpaces(term) || (adapts(term) && other.detail() instanceof TypeDetail.Padded)
         ? BoundExpression.of(trimmed(term))
         : term;

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * PostgreSQL's rules for type conversions: explicit casts, assignment casts, and the implicit casts
@@ -85,7 +87,8 @@ public final class TypeCoercion {
   }
 
   /** The terms, each as the one type that holds them all, as for CASE or UNION. */
-  public static List<Expr> unify(List<BoundExpression> terms) {
+  public static List<Expr> unify(List<BoundExpression> written) {
+    List<BoundExpression> terms = written.stream().map(besideReals(written)).toList();
     DataType type = common(terms);
     TypeDetail detail = TypeDetail.common(terms, type);
     if (terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL)
@@ -101,6 +104,15 @@ public final class TypeCoercion {
                         ? ScalarFunctionResolver.call("::jsonb", term).value()
                         : to(CatalogTypeCasts.beside(term, detail), type))
         .toList();
+  }
+
+  /** A literal such as {@code 3.4e38} is a NUMERIC in PostgreSQL, and so gives way to a REAL. */
+  private static UnaryOperator<BoundExpression> besideReals(List<BoundExpression> terms) {
+    Predicate<BoundExpression> isWide = term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL;
+    boolean isReal =
+        terms.stream().anyMatch(term -> term.is(Kind.REAL))
+            && terms.stream().filter(term -> term.is(Kind.DOUBLE)).allMatch(isWide);
+    return term -> isReal && isWide.test(term) ? BoundExpression.of(to(term, DataType.REAL)) : term;
   }
 
   /**
@@ -277,8 +289,10 @@ public final class TypeCoercion {
       return list;
     }
     Expr widest = value;
+    UnaryOperator<BoundExpression> narrowed =
+        besideReals(Stream.concat(Stream.of(sought), constants.stream()).toList());
     for (BoundExpression constant : constants) {
-      if (constant instanceof BoundExpression.Typed(Expr expr, _)) {
+      if (narrowed.apply(constant) instanceof BoundExpression.Typed(Expr expr, _)) {
         widest = Literal.nullOf(common(widest, expr).orElse(widest.type()));
       }
     }

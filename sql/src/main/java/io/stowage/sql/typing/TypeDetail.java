@@ -66,6 +66,17 @@ public sealed interface TypeDetail {
   }
 
   /**
+   * A stored DOUBLE or REAL whose values all have from {@code fewest} to {@code most} whole digits,
+   * of which the most are too many for the usual type of {@code x::numeric}.
+   */
+  record HugeFloat(int fewest, int most) implements TypeDetail {
+    @Override
+    public TypeDetail computed() {
+      return Simple.NONE;
+    }
+  }
+
+  /**
    * A CHAR(n); see {@link PaddedText}.
    *
    * @param isDeclared whether the length also binds later writes to a column that is made of it.
@@ -115,6 +126,17 @@ public sealed interface TypeDetail {
 
   /** That of a table's column, whose values have these statistics. */
   static TypeDetail of(Field field, FieldStatistics values) {
+    if (of(field) == Simple.NONE
+        && values.min() instanceof Value.Real(double min)
+        && values.max() instanceof Value.Real(double max)
+        && (1 <= min || max <= -1)
+        && Double.isFinite(max - min)) {
+      int one = wholeDigits(new Value.Exact(new BigDecimal(min)));
+      int other = wholeDigits(new Value.Exact(new BigDecimal(max)));
+      if (Math.max(one, other) > OpenScaleDecimals.WHOLE_DIGITS_OF_DOUBLE) {
+        return new HugeFloat(Math.min(one, other), Math.max(one, other));
+      }
+    }
     return of(field) instanceof OpenScale open
         ? new OpenScale(
             open.fewestPlaces(),

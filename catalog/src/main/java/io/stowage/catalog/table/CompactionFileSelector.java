@@ -56,9 +56,17 @@ public final class CompactionFileSelector {
 
   private final CompactionPolicy policy;
   private final ClusterTopology topology;
+  private final Set<WorkerId> avoided;
   private final int machinesUp;
 
   public CompactionFileSelector(CompactionPolicy policy, ClusterTopology topology) {
+    this(policy, topology, Set.of());
+  }
+
+  /** The {@code avoided} workers are given only files that no other worker can merge. */
+  public CompactionFileSelector(
+      CompactionPolicy policy, ClusterTopology topology, Set<WorkerId> avoided) {
+    this.avoided = avoided;
     this.policy = policy;
     this.topology = topology;
     this.machinesUp = topology.spares(List.of(), Copyset.COPIES).size();
@@ -175,7 +183,8 @@ public final class CompactionFileSelector {
     for (List<DataFile> ofTask :
         groups(files, file -> List.of(file.id().attempt(), file.id().task()))) {
       List<WorkerId> able = workersThatCanMerge(ofTask);
-      ofTask.forEach(file -> mergers.put(file.id(), able));
+      List<WorkerId> sound = able.stream().filter(worker -> !avoided.contains(worker)).toList();
+      ofTask.forEach(file -> mergers.put(file.id(), sound.isEmpty() ? able : sound));
     }
     Function<DataFile, List<WorkerId>> mergersOf =
         file -> Objects.requireNonNull(mergers.get(file.id()));

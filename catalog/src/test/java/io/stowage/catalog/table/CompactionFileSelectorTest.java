@@ -21,6 +21,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -46,6 +47,19 @@ class CompactionFileSelectorTest {
     assertThat(select(first, file(1, 1, 100, ALL.subList(0, 2)))).isEmpty();
   }
 
+  @Test
+  void aWorkerThatJobsHaveGivenUpMergesOnlyWhatNoOtherCan() {
+    DataFile first = withDeletedRows(file(1, 0, 100, ALL.subList(0, 2)), ALL.subList(0, 2));
+    DataFile second = withDeletedRows(file(3, 0, 100, ALL.subList(1, 3)), ALL.subList(1, 3));
+    DataFile third = withDeletedRows(file(4, 0, 100, ALL.subList(1, 2)), ALL.subList(1, 2));
+
+    assertThat(select(Set.of(ALL.get(1)), first, second, third))
+        .containsExactly(
+            new CompactionFileSelector.FileMerge(0, ALL.get(0), List.of(first)),
+            new CompactionFileSelector.FileMerge(0, ALL.get(2), List.of(second)),
+            new CompactionFileSelector.FileMerge(0, ALL.get(1), List.of(third)));
+  }
+
   private static DataFile file(long attempt, int sequence, long rows, List<WorkerId> holders) {
     return new DataFile(
         new FileId(attempt, 0, sequence), RoutingInterval.ALL, 0, rows, 1000, 0, holders);
@@ -56,6 +70,11 @@ class CompactionFileSelectorTest {
   }
 
   private static List<CompactionFileSelector.FileMerge> select(DataFile... files) {
+    return select(Set.of(), files);
+  }
+
+  private static List<CompactionFileSelector.FileMerge> select(
+      Set<WorkerId> avoided, DataFile... files) {
     SortedMap<WorkerId, RegisteredWorker> up = new TreeMap<>();
     List<WorkerSpec> specs =
         ALL.stream()
@@ -74,7 +93,8 @@ class CompactionFileSelectorTest {
             TableStatistics.empty(1));
     return new CompactionFileSelector(
             CompactionPolicy.MINOR,
-            new ClusterTopology(1, up, List.of(), ClusterPlacement.over(specs), 1))
+            new ClusterTopology(1, up, List.of(), ClusterPlacement.over(specs), 1),
+            avoided)
         .select(new TableManifest(table, List.of(files)));
   }
 }

@@ -16,6 +16,7 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
@@ -315,6 +316,7 @@ public final class TaskDispatcher {
         if (holder.isEmpty()) {
           // The next attempt may be able to keep its data off the only worker that had it.
           run.soleDecliner().ifPresent(this::reportUnreachable);
+          data.links().poorCallers().forEach(this::reportUnreachable);
           throw lastRefusal;
         }
         giveUp(holder.get());
@@ -540,28 +542,38 @@ public final class TaskDispatcher {
             startable(
                 stuck.stream().filter(run -> !run.isAvailable(data)).distinct().toList(),
                 run -> run.runners() == Collections.frequency(stuck, run))));
-    hung.forEach(this::requireNoCopyInput);
+    hung.forEach(this::requireNoInputOfItsOwn);
     return false;
   }
 
   /**
-   * A chunk of a COPY has one holder, so only another attempt can go round it. That attempt must
-   * leave the worker out, which takes two reports.
+   * A chunk of a COPY has one holder, and so may the files that a compaction has chosen to merge.
+   * Only another attempt can go round that worker. It must leave it out, which takes two reports.
    */
-  private void requireNoCopyInput(WorkerTaskBatch hung) {
+  private void requireNoInputOfItsOwn(WorkerTaskBatch hung) {
     if (hung.tasks().stream()
         .filter(run -> !run.isAvailable(data) && run.runners() == 1)
         .flatMap(run -> run.assignment().inputs().values().stream())
         .anyMatch(
             input ->
                 input instanceof AssignedInput.Files own
-                    && own.files().stream().anyMatch(file -> file.id().attempt() == attempt))) {
+                    && (own.files().stream().anyMatch(file -> file.id().attempt() == attempt)
+                        || areOnlyTogetherOn(hung.worker(), own.files())))) {
       WorkerId worker = hung.worker();
       execution.clusterLoad().reportUnreachable(worker, data.incarnationOf(worker), -attempt);
       throw new WorkersUnavailableException(
           SqlState.INSUFFICIENT_RESOURCES,
           "%s makes no progress with its part of the input; check its disk".formatted(worker));
     }
+  }
+
+  /** Whether other workers can read each of the files, but none of them can read all. */
+  private boolean areOnlyTogetherOn(WorkerId worker, List<DataFile> files) {
+    List<WorkerId> others = data.usableWorkers().stream().filter(it -> !it.equals(worker)).toList();
+    return !files.isEmpty()
+        && files.stream().noneMatch(file -> Collections.disjoint(file.readers(), others))
+        && others.stream()
+            .noneMatch(other -> files.stream().allMatch(file -> file.readers().contains(other)));
   }
 
   private List<TaskExecution> repeatable(List<WorkerTaskBatch> batches) {

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
@@ -32,6 +33,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.protocol.engine.AttemptExecution;
@@ -99,6 +101,16 @@ public final class AttemptContext implements AutoCloseable {
 
   public ClusterTopology topologyAtStart() {
     return topologyAtStart;
+  }
+
+  /** The workers that serve, but that other attempts have lately had to give up. */
+  Set<WorkerId> recentlyUnreachable() {
+    return Set.copyOf(
+        execution
+            .clusterLoad()
+            .recentlyUnreachable(
+                worker ->
+                    topologyAtStart.worker(worker).map(RegisteredWorker::incarnation).orElse(-1L)));
   }
 
   /** The replicas that tasks found missing or damaged. */

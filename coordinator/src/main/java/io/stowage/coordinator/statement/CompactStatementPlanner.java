@@ -105,7 +105,8 @@ record CompactStatementPlanner(
         context.input(statement.table()).part(TablePart.filesOf(statement.secondLayout()));
     CompactionPolicy policy = statement.minor() ? CompactionPolicy.MINOR : CompactionPolicy.MAJOR;
     List<FileMerge> merges =
-        new CompactionFileSelector(policy, context.topologyAtStart()).select(input);
+        new CompactionFileSelector(policy, context.topologyAtStart(), context.recentlyUnreachable())
+            .select(input);
     if (merges.isEmpty()) {
       if (!statement.minor() && input.files().stream().anyMatch(file -> file.deletedRows() > 0)) {
         throw new WorkersUnavailableException(

@@ -6,6 +6,8 @@ import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.systems.LocalClusterController;
 import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 
 /** A cluster on this machine whose node processes the fault test controls one by one. */
 public final class FaultTestCluster implements AutoCloseable {
@@ -109,6 +112,37 @@ public final class FaultTestCluster implements AutoCloseable {
     node.terminate();
     SubprocessRunner.run(node.inGroup(commandOf(launcher, "up", "--only", node.name())));
     node.adopt(listed(node).pid());
+  }
+
+  /**
+   * Starts a coordinator under its name and on its folder, but on no port that the other nodes
+   * guard. A release from before they did cannot bind those.
+   */
+  Process startOnAnotherSqlPort(SupervisedNodeProcess node, Path launcher) throws IOException {
+    LocalClusterController.Node own = listed(node);
+    String seeds =
+        cluster.nodes().stream()
+            .filter(each -> each.role().equalsIgnoreCase(FaultTargetRole.CATALOG.name()))
+            .map(LocalClusterController.Node::address)
+            .collect(Collectors.joining(","));
+    int port;
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    return new ProcessBuilder(
+            launcher.toAbsolutePath().toString(),
+            "node",
+            "--role=coordinator",
+            "--name=" + own.name(),
+            "--data=" + own.dir(),
+            "--listen=" + own.address(),
+            "--sql=" + port,
+            "--seeds=" + seeds,
+            "--secrets=" + folder.resolve("secrets"),
+            "--memory=1g")
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(node.log().toFile()))
+        .start();
   }
 
   /** Kills the process of this node's folder that a launcher has started, if it still runs. */

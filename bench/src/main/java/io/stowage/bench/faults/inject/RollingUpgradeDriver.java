@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -164,9 +165,15 @@ public final class RollingUpgradeDriver {
       throws IOException, InterruptedException {
     node.terminate();
     int logged = log(node).length();
-    SubprocessRunner.run(testCluster.commandOf(previous, "up", "--only", node.name()));
+    Optional<Process> apart = Optional.empty();
+    if (node.role() == FaultTargetRole.COORDINATOR) {
+      apart = Optional.of(testCluster.startOnAnotherSqlPort(node, previous));
+    } else {
+      SubprocessRunner.run(testCluster.commandOf(previous, "up", "--only", node.name()));
+    }
     boolean refused =
         ConditionPoller.until(TO_BE_REFUSED, () -> log(node).substring(logged).contains(REFUSAL));
+    apart.ifPresent(process -> process.destroyForcibly().onExit().join());
     testCluster.stopUnsupervised(node);
     node.start();
     testCluster.awaitAllUp();

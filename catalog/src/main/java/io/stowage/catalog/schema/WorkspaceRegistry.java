@@ -84,19 +84,29 @@ public final class WorkspaceRegistry {
 
   /**
    * Gives ancestors to the drafts of an older cluster version, which COMMIT would otherwise take
-   * for dropped. As in that version, a copy stands for the object whose name it has.
+   * for dropped. A copy with an origin is known through its renames. Any other stands for the
+   * object whose name it has, as in that version, unless that object is known to live on elsewhere.
    */
   public void startTrackingAncestors() {
     for (Workspace workspace : byNumber.values()) {
       for (Draft draft : List.copyOf(workspace.drafts.values())) {
-        String name = draft.name();
-        if (draft.replaced().isPresent()
-            && !ObjectNames.isTemporary(name)
-            && objects.kindOf(StorageKeys.inWorkspace(workspace.number, name)).isPresent()) {
-          workspace.put(draft.withAncestor(Optional.of(Ancestor.unchanged(name))));
+        if (!ObjectNames.isTemporary(draft.name())) {
+          workspace.put(draft.withAncestor(likelyAncestorOf(draft, workspace)));
         }
       }
     }
+  }
+
+  private Optional<Ancestor> likelyAncestorOf(Draft draft, Workspace workspace) {
+    String name = draft.name();
+    if (draft.origin().isPresent()) {
+      Ancestor origin = Ancestor.unchanged(draft.origin().get().name());
+      // The rename came at some time after the transaction began.
+      return Optional.of(origin.name().equals(name) ? origin : origin.reshaped(() -> workspace.number));
+    }
+    return Optional.of(Ancestor.unchanged(name))
+        .filter(_ -> draft.replaced().isPresent() && !workspace.hasOrigin(name))
+        .filter(_ -> objects.kindOf(StorageKeys.inWorkspace(workspace.number, name)).isPresent());
   }
 
   /** Whether an open transaction has changed the object of this name. */

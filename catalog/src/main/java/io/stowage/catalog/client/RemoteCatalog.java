@@ -254,7 +254,9 @@ public final class RemoteCatalog implements Catalog {
           next = NodeAddress.parse(status.getLeader());
         }
       } catch (StowageException failure) {
-        if (failure.state() != SqlState.CONNECTION_FAILURE) {
+        // A member that is too old speaks only for itself. An earlier try may have been applied.
+        if (failure.state() != SqlState.CONNECTION_FAILURE
+            && !VersionedMessageCodec.isAboutUnknownFields(failure)) {
           throw failure;
         }
         unreachable.probe(member);

@@ -102,7 +102,8 @@ public final class WorkspaceRegistry {
     if (draft.origin().isPresent()) {
       Ancestor origin = Ancestor.unchanged(draft.origin().get().name());
       // The rename came at some time after the transaction began.
-      return Optional.of(origin.name().equals(name) ? origin : origin.reshaped(() -> workspace.number));
+      return Optional.of(
+          origin.name().equals(name) ? origin : origin.reshaped(() -> workspace.number));
     }
     return Optional.of(Ancestor.unchanged(name))
         .filter(_ -> draft.replaced().isPresent() && !workspace.hasOrigin(name))

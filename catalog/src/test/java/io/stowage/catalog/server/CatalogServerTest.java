@@ -25,6 +25,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.remote.CatalogRpcMethods;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcService;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
@@ -141,6 +142,25 @@ class CatalogServerTest {
             }
             return false;
           });
+    }
+  }
+
+  @Test
+  void aMemberOfAReleaseThatIsTooOldDoesNotAnswerForTheCatalog() {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      RpcService old =
+          new RpcService(CatalogRpcMethods.SERVICE)
+              .answers(
+                  CatalogRpcMethods.CALL,
+                  _ -> {
+                    throw new StowageException(
+                        SqlState.PROTOCOL_VIOLATION,
+                        "a CatalogRequest has fields that this release does not know");
+                  });
+      NodeAddress first = group.transport.serve(NodeAddress.loopback(0), old);
+      var catalog = new RemoteCatalog(group.transport, List.of(first, group.seeds.getFirst()));
+
+      assertThat(catalog.topology().workers()).isEmpty();
     }
   }
 

@@ -18,7 +18,8 @@ class RenamesAcrossUpgradeTest {
     "ALTER TABLE u RENAME TO x, ALTER TABLE x RENAME TO u",
     "ALTER TABLE u RENAME TO x; CREATE TABLE u (k INTEGER), INSERT INTO u VALUES (3)"
   })
-  void anotherSessionsTemporaryViewFollowsItsTable(String before, String after, @TempDir Path folder) {
+  void anotherSessionsTemporaryViewFollowsItsTable(
+      String before, String after, @TempDir Path folder) {
     var founder =
         new MembershipCatalogCommand.RegisterCoordinator(
             "c0", NodeAddress.loopback(1), "m", "founder", new SoftwareRelease("old", 3, 4));
@@ -29,7 +30,11 @@ class RenamesAcrossUpgradeTest {
       reader.run("CREATE TEMP VIEW v AS TABLE u");
 
       writer.run("BEGIN; " + before);
-      cluster.catalog().call(new MembershipCatalogCommand.RaiseClusterVersion(SoftwareRelease.COMMIT_CONFLICTS_VERSION));
+      cluster
+          .catalog()
+          .call(
+              new MembershipCatalogCommand.RaiseClusterVersion(
+                  SoftwareRelease.COMMIT_CONFLICTS_VERSION));
       cluster.first().tick();
       writer.run(after + "; COMMIT");
 

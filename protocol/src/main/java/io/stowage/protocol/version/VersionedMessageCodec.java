@@ -16,6 +16,9 @@ import java.util.Map;
  * has written.
  */
 public final class VersionedMessageCodec {
+  /** Older releases send these words too, so they must not change. */
+  private static final String UNKNOWN_FIELDS = " has fields that this release does not know";
+
   private VersionedMessageCodec() {}
 
   public static VersionProto.SoftwareRelease encode(SoftwareRelease release) {
@@ -24,6 +27,12 @@ public final class VersionedMessageCodec {
         .setOldestVersion(release.oldestVersion())
         .setNewestVersion(release.newestVersion())
         .build();
+  }
+
+  /** Whether a node has refused a message only because its own release is too old for it. */
+  public static boolean isAboutUnknownFields(StowageException error) {
+    return error.state() == SqlState.PROTOCOL_VIOLATION
+        && String.valueOf(error.getMessage()).endsWith(UNKNOWN_FIELDS);
   }
 
   public static SoftwareRelease decode(VersionProto.SoftwareRelease message) {
@@ -43,9 +52,7 @@ public final class VersionedMessageCodec {
       if (known.getSerializedSize() != bytes.size()
           || (SoftwareRelease.isHeldBack()
               && versionOf(known) > SoftwareRelease.CURRENT.newestVersion())) {
-        throw new StowageException(
-            SqlState.PROTOCOL_VIOLATION,
-            "a %s has fields that this release does not know".formatted(name));
+        throw new StowageException(SqlState.PROTOCOL_VIOLATION, "a " + name + UNKNOWN_FIELDS);
       }
       return known;
     } catch (InvalidProtocolBufferException e) {

@@ -46,10 +46,11 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
     for (String user : List.of(BuiltInUsers.ADMIN, "ann")) {
       SessionTestClient reader = cluster.first().connect(user);
       AtomicInteger number = new AtomicInteger(1000);
+      Thread own = Thread.currentThread();
       cluster.first().interceptor =
           (_, call) -> {
             Object reply = call.get();
-            if (number.get() < 1100) {
+            if (Thread.currentThread().equals(own) && number.get() < 1100) {
               other.run(
                   "ALTER SCHEMA s%d RENAME TO s%d"
                       .formatted(number.get(), number.incrementAndGet()));
@@ -109,15 +110,7 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
       })
   void ordinaryTablesBesideSystemTablesAreReadAtTheSameMoment(String query) {
     other.run("CREATE TABLE a AS SELECT 1 AS k; CREATE TABLE b AS TABLE a");
-    AtomicInteger commits = new AtomicInteger();
-    cluster.first().interceptor =
-        (_, call) -> {
-          Object reply = call.get();
-          if (commits.incrementAndGet() < 20) {
-            other.run("BEGIN; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); COMMIT");
-          }
-          return reply;
-        };
+    appendToBothAfterRequests(20);
     assertThat(client.run(query)).isEqualTo("0");
   }
 
@@ -133,15 +126,7 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
   void aTransactionsCopyIsReadAtTheSameMomentToo(String write, String copy, int ownRows) {
     other.run("CREATE TABLE a AS SELECT 1 AS k; CREATE TABLE b AS TABLE a");
     client.run("BEGIN; " + write);
-    AtomicInteger commits = new AtomicInteger();
-    cluster.first().interceptor =
-        (_, call) -> {
-          Object reply = call.get();
-          if (commits.incrementAndGet() < 40) {
-            other.run("BEGIN; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); COMMIT");
-          }
-          return reply;
-        };
+    appendToBothAfterRequests(40);
     String query =
         "SELECT (SELECT count(*) FROM %1$s) - (SELECT count(*) FROM b), row_count - (SELECT count(*) FROM b) FROM system.tables WHERE name = '%1$s'"
             .formatted(copy);
@@ -155,5 +140,19 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT count(*), max(row_count) FROM s1000.t, system.tables"))
         .isEqualTo("3|3");
     assertThat(client.run("COMMIT; SELECT count(*) FROM s1000.t")).isEqualTo("3");
+  }
+
+  /** Only this thread's requests count, since a session must not be used by two threads at once. */
+  private void appendToBothAfterRequests(int limit) {
+    Thread reader = Thread.currentThread();
+    AtomicInteger commits = new AtomicInteger();
+    cluster.first().interceptor =
+        (_, call) -> {
+          Object reply = call.get();
+          if (Thread.currentThread().equals(reader) && commits.incrementAndGet() < limit) {
+            other.run("BEGIN; INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); COMMIT");
+          }
+          return reply;
+        };
   }
 }

@@ -1,0 +1,36 @@
+# What an independent review of the last fixes tried and found
+
+## Attacked
+| Fix | Attack | Result |
+|---|---|---|
+| [No false confirmation](external-pending-file-taken.md) | A consumer and a takeover; a touched old file | [The doubt was far wider than it had to be](external-taken-file-in-doubt.md), and [one false confirmation was left](external-touched-file-confirmed.md). |
+| The second run of an undone COPY | A consumer, and another cluster, at one folder | [Rows were delivered twice](external-taken-folder-published-again.md). |
+| [The provisional table](external-provisional-table-left.md) | 30 CREATEs with three owners, two of them paused at random requests, and half of the tables dropped before they wake | 106 of 106 checks held. |
+| [Extreme bounds](external-iceberg-extreme-bound-skips-files.md) | 210 conditions against a stored table: truncation with a widened column and a changed spec, and years, months, days and hours around 1970 | [A very wide truncation skipped files](external-iceberg-wide-truncation-skips-files.md). |
+| [A declared CHAR(n)](external-declared-char-keeps-spaces.md) | 24 conditions on Parquet files whose bounds have trailing spaces | Right. |
+
+The tests of the provisional table, the extreme bounds, the buckets' name and CHAR(n) were each seen to fail without their fixes, and so were those of this review's three fixes of publishing.
+
+## Only read
+The merging of manifests, planning by field ids beyond the conditions above, and provisional tables that an earlier build recorded.
+
+## Changed tests
+Two of the five checks that had been changed to "may exist" were weaker than necessary, and are restored. The one in `scripts/publishing-faults` now allows the doubt at two steps only.
+The two for credentials that may only write cannot be passed without a false confirmation, so their change stands. The open script `external-taken-file-in-doubt` requires what all these no longer do.
+
+## Faults at each step
+Real processes had met only the small S3 server in memory, and Iceberg's steps no other store at all. `scripts/publishing-faults` now also takes the real S3 server, and a file system.
+
+| Store | Fault | Steps | Checks that held |
+|---|---|---|---|
+| File system | Kill | All 152: file, folder, append and CREATE | All |
+| File system | Pause | The 16 of a file | 64 of 64 |
+| Real S3 server | Kill | The 18 of a file | 54 of 54 |
+| Real S3 server | Pause | The 18 of a file | 72 of 72 |
+
+The other combinations have not been run. For folders, `FolderPublicationTest` covers them within one process.
+The first run in the file system stopped among the CREATEs before its fault, because the held calls took all threads of Iceberg's pool. The script now enlarges that, and CREATE and append were run again.
+
+## Leads
+- That pool is shared by all locations. A mount that hangs under as many Iceberg writes as the coordinator has cores holds up those to other locations too.
+- Under a very wide truncation an INSERT gives a file the partition that the library computes for one of its rows. Whether other engines then find all its rows was not tried.

@@ -84,6 +84,8 @@
 | 86f4a68f | 603 | 14 | 8,156 | Held |
 | b69750eb | 604 | 22 | 4,437 | Held |
 | 1fa21eca | 605 | 15 | 7,837 | Held |
+| e3de13d3 | 606 | 25 | 4,225 | Held |
+| 4892e5fe | 607 | 17 | 3,246 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5, and P49 by [`job-worker-with-full-heap-lingers`](bugs/job-worker-with-full-heap-lingers.md). The run ended there; [see below](#the-upgrade-in-seed-607). |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -154,6 +156,8 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 603 | 120 | moments, lent, heirs, sessions, values | aimed (3), pause, kill, lost replies, all coordinators, isolate |
 | 604 | 130 | | |
 | 605 | 130 | file.parquet, s3-file.parquet, iceberg, churn, orders, foreign | damage (2), aimed (2), bad store, pause, drain, worker disk |
+| 606 | 130 | | |
+| 607 | 120 | ledger, sessions, swap, names, churn | the default, after `--upgrade-from` 9b87dbd5 |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
@@ -183,6 +187,11 @@ That no answer was wrong was luck: the same two bytes in another place make a qu
 ## The upgrade in seed 602
 It was the first upgrade with the workload `names`. One listing, at 61 s, lacked a view that a transaction was renaming just then. Its coordinator ran 9b87dbd5 until 70 s.
 That is [`sql-catalog-query-sees-half-a-commit`](bugs/sql-catalog-query-sees-half-a-commit.md), whose fix waits for cluster version 5.
+
+## The upgrade in seed 607
+It was the first upgrade with the workload `churn`, and it ended before any coordinator had the new build. The wrong outcomes are those of the old coordinators that `sessions` aims at, as in seed 404.
+Their UPDATEs of a table that had been replaced by its own copy then filled two workers' heaps, [as in seed 401](bugs/job-update-of-many-files-fills-heap.md). The one with the old build ended, and came back.
+**The one with the new build did neither**, which is [a bug of its own](bugs/job-worker-with-full-heap-lingers.md).
 
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key

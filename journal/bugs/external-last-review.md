@@ -26,7 +26,7 @@ Real processes had met only the small S3 server in memory, and Iceberg's steps n
 | File system | Kill | All 152: file, folder, append and CREATE | All |
 | File system | Pause | The 16 of a file | 64 of 64 |
 | Real S3 server | Kill | The 18 of a file | 54 of 54 |
-| Real S3 server | Pause | The 18 of a file | 72 of 72 |
+| Real S3 server | Pause | The 18 of a file and the 48 of a folder | 264 of 264 |
 
 The other combinations have not been run. For folders, `FolderPublicationTest` covers them within one process.
 The first run in the file system stopped among the CREATEs before its fault, because the held calls took all threads of Iceberg's pool. The script now enlarges that, and CREATE and append were run again.

@@ -33,7 +33,7 @@ final class DateTimeTextFormat {
           (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
               (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) \\b )? )?
           (?: \\s* (?<early>BC|AD) )?
-          (?: \\s* (?: SAT | (?<zone> Z | UTC | GMT | MSK | [A-Z]{2,3}T | [A-Z]+ / [A-Z_/-]+ )
+          (?: \\s* (?: SAT | (?<zone> Z | ZULU | UTC? | GMT | MSK | [A-Z]{2,3}T | [A-Z]+ / [A-Z_/-]+ )
                      | (?<sign>[+-]) (?<hours>\\d\\d?) (?: :? (?<minutes>\\d\\d) (?: : (?<seconds>\\d\\d) )? )?
                      ) )?
           (?: \\s+ (?<late>BC|AD) )?

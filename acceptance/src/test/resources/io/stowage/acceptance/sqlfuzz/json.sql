@@ -39,3 +39,4 @@ UPDATE kept SET doc = '[1,2]' WHERE id = 7;
 SELECT id, doc::text FROM kept ORDER BY kept.doc, id;
 SELECT id FROM kept WHERE doc = '{"b":1,"a":2}' OR doc -> 1 > '1' ORDER BY id;
 SELECT count(DISTINCT doc) FROM kept;
+SELECT id, doc::int AS n, ('[2.5]'::jsonb -> 0)::bigint AS half, '-2.5'::jsonb::smallint AS negative FROM kept WHERE id BETWEEN 2 AND 5 ORDER BY id;

@@ -148,6 +148,10 @@ public final class TypeCoercion {
       case BoundExpression.Typed(_, TypeDetail detail)
           when detail == TypeDetail.Simple.APPROXIMATE_NUMERIC && !type.isFloatingPoint() ->
           ofApproximateNumeric(term, type);
+      case BoundExpression.Typed(Expr json, TypeDetail detail)
+          when detail == TypeDetail.Simple.JSONB && type.isInteger() ->
+          // Its number may have places, and is rounded as a NUMERIC is.
+          to(to(json, DataType.decimal(DataType.MAX_PRECISION, 0)), type);
       case BoundExpression.Typed(_, TypeDetail.OpenScale _) when type.equals(DataType.TEXT) ->
           OpenScaleDecimals.text(term);
       case BoundExpression.Typed(Literal(Value.Real(double real), _), TypeDetail detail)

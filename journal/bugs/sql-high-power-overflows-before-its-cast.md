@@ -6,8 +6,8 @@
 
 **Cause.** The power is a DECIMAL(38,16) before it is converted.
 
-**Fix.** Where it is converted to a floating-point number, one from 1e22 on is computed as a DOUBLE.
+**Fix.** Where it is converted to a floating-point number, one from about 1e21 on is computed as a DOUBLE. [Two refusals that this caused](sql-high-power-cast-is-refused.md) are fixed too.
 
 **Test.** The last query of `spread` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`.
 
-**Cost.** Such a power is computed twice. One from 1e22 on that stays a NUMERIC still fails; before, it had wrong digits from the 17th on.
+**Cost.** One from 1e22 on that stays a NUMERIC still fails; before, it had wrong digits from the 17th on.

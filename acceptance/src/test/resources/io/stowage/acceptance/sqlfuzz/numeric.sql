@@ -177,3 +177,6 @@ SELECT id, (variance(amount) OVER w)::text, round(stddev(k) OVER w, 2)::text FRO
 SELECT variance(k)::text, round(stddev_pop(amount), 2) FROM spread WHERE id > 5;
 -- A high power that becomes a DOUBLE may be too large for a DECIMAL.
 SELECT id, power(id + 0.5, 40)::float8, power(id / 10 + 0.01, 30)::float8, power(id + 0.5, 40) * 2::float8 FROM spread ORDER BY id;
+-- It may also be too small for a DOUBLE, or be a key.
+SELECT id, power(id / 10 + 0.01, 200)::float8, power(-id - 0.5, 35)::float8, power(id / 10 + 0.5, 2000)::real FROM spread ORDER BY id;
+SELECT power(id + 0.5, 6)::float8, power(id + 0.5, 6)::real, power(id + 0.5, 6) * 2::float8 FROM spread GROUP BY ROLLUP (power(id + 0.5, 6)) ORDER BY 1;

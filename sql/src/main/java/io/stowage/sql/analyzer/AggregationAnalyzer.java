@@ -24,7 +24,6 @@ import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.RoundedDecimals;
-import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -115,11 +114,8 @@ final class AggregationAnalyzer {
           && key.columns().allMatch(positions::containsKey)) {
         derivedKeys.add(key);
       }
-      // The cast of such a key to DATE goes around the time zone, and so does not contain the key.
-      if (TimeZoneFunctionSignatures.truncatedDate(key).isPresent()) {
-        partsOfKeys.put(
-            TypeCoercion.to(key, DataType.DATE),
-            TypeCoercion.to(key(key).orElseThrow(), DataType.DATE));
+      for (DataType type : TypeCoercion.castsAround(key)) {
+        partsOfKeys.put(TypeCoercion.to(key, type), TypeCoercion.to(key(key).orElseThrow(), type));
       }
     }
   }

@@ -168,16 +168,21 @@ final class MathFunctionSignatures {
         && !call.type().isFloatingPoint();
   }
 
-  /** As a floating-point number, it may also be too large for its DECIMAL. */
+  /**
+   * As a floating-point number, it may also be too large for its DECIMAL. The base tells, since a
+   * tiny power, which is 0 as a DECIMAL, would underflow as a DOUBLE.
+   */
   static Expr realOfHighPower(FunctionCall power, DataType type) {
     Expr real = new FunctionCall(ScalarFunction.POWER, power.arguments(), DOUBLE);
+    double exponent = LiteralTyping.exact(power.argument(1)).orElseThrow().doubleValue();
+    double largeBase = Math.pow(10, (DecimalTypeRules.whole(power.type()) - 1) / exponent);
     return FunctionCall.of(
         ScalarFunction.CASE,
         type,
         FunctionCall.predicate(
             ScalarFunction.LESS,
-            FunctionCall.of(ScalarFunction.ABS, DOUBLE, real),
-            LiteralTyping.real(Math.pow(10, DecimalTypeRules.whole(power.type())))),
+            FunctionCall.of(ScalarFunction.ABS, DOUBLE, TypeCoercion.to(power.argument(0), DOUBLE)),
+            LiteralTyping.real(largeBase)),
         FunctionCall.of(ScalarFunction.CAST, type, power),
         TypeCoercion.to(real, type));
   }

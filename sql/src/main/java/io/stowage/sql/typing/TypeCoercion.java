@@ -176,6 +176,16 @@ public final class TypeCoercion {
         type);
   }
 
+  /** The types whose cast does not wrap this value, but goes around it to its arguments. */
+  public static List<DataType> castsAround(Expr value) {
+    if (MathFunctionSignatures.isHighPower(value)) {
+      return List.of(DataType.REAL, DataType.DOUBLE);
+    }
+    return TimeZoneFunctionSignatures.truncatedDate(value).isPresent()
+        ? List.of(DataType.DATE)
+        : List.of();
+  }
+
   public static Expr to(Expr value, DataType type) {
     if (type.isFloatingPoint() && MathFunctionSignatures.isHighPower(value)) {
       return MathFunctionSignatures.realOfHighPower((FunctionCall) value, type);

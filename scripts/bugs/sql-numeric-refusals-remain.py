@@ -1,5 +1,5 @@
 # Open: rank 2.
-"""Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 for a user who reads them only through a view, fail with 22003, where the release before rounded them.
+"""Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 for a user who reads them only through a view, fail with 22003, where the release before rounded them.
 
 Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: a DECIMAL has 38 digits and one scale for a whole column, and is not rounded to a scale that nobody wrote.
@@ -18,6 +18,7 @@ def reproduce():
                     'SELECT total * total FROM totals',
                     'UPDATE totals SET total = total * 1.19',
                     'SELECT (id + 0.5) ^ 60 FROM t',
+                    'SELECT round(variance(amount), 10) FROM t',
                     'SELECT n * 10000000000 FROM mixed WHERE id = 1',
                     'INSERT INTO plain SELECT id::float8 / 700 FROM t'):
             got = s.outcome(sql)

@@ -13,6 +13,7 @@
 - *Rollback.* A cluster of 9b87dbd5 was upgraded and rolled back node by node, and with whole stops, with keyed jobs, DDL and transactions after every step. Nothing failed. The fault test did the same under load.
   The old release restored a backup of new members, and knew its keys.
 - *Transactions across the upgrade.* 450 random ones of renames, swaps, inserts and drops, beside another session's inserts and views, each ran at version 4, at version 5 and across. The tables always ended as at one of the two versions.
+- *A catalog that has gone back in time.* The only member got its disk from before the upgrade was finalized, and then a later one while the coordinator's folder was emptied. It answered no query and had no file deleted in 15 s of each, and answered rightly on its newest disk.
 
 **Only read.**
 - *Ten deaths taken back.* An innocent job fails only after fourteen wrong deaths of its own coordinators, as its entry says.

@@ -6,9 +6,11 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 
@@ -33,6 +35,7 @@ public final class AdmissionQueue {
   private final PlaceRule placeRule;
   private final LongSupplier nanoClock;
   private final Map<String, UserQueue> userQueues = new HashMap<>();
+  private final Set<Ticket> inSparePlaces = new HashSet<>();
   private int capacity;
   private int running;
   private int queued;
@@ -204,16 +207,20 @@ public final class AdmissionQueue {
 
   private void relieveStarvedUsers() {
     long now = nanoClock.getAsLong();
+    // Other jobs are beyond the capacity too if it has shrunk, or if they were taken over.
+    int sparesTaken = Math.min(inSparePlaces.size(), running - capacity);
     List<UserQueue> starved =
         userQueues.values().stream()
             .filter(userQueue -> userQueue.running == 0 && !userQueue.waiting.isEmpty())
             .filter(userQueue -> now - userQueue.waiting.getFirst().enteredAt >= STARVED_NANOS)
             .sorted(Comparator.comparingLong(userQueue -> userQueue.lastTurn))
-            .limit(Math.max(0, SPARE_PLACES - (running - capacity)))
+            .limit(Math.max(0, SPARE_PLACES - sparesTaken))
             .toList();
     for (UserQueue userQueue : starved) {
       queued--;
-      start(userQueue.waiting.remove());
+      Ticket ticket = userQueue.waiting.remove();
+      inSparePlaces.add(ticket);
+      start(ticket);
     }
   }
 
@@ -263,6 +270,7 @@ public final class AdmissionQueue {
       case RUNNING -> {
         running--;
         userQueue.running--;
+        inSparePlaces.remove(ticket);
         typicalNanos += RECENT_WEIGHT * (nanoClock.getAsLong() - ticket.startedAt - typicalNanos);
       }
       case GONE -> {}

@@ -50,6 +50,22 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void jobsThatStartedBeforeTheCapacityShrankTakeNoSparePlaces() {
+    AdmissionQueue queue = gate(8, 100);
+    Stream.generate(() -> "a").limit(8).forEach(queue::enter);
+    List<AdmissionQueue.Ticket> tickets =
+        Stream.of("b", "c", "d", "e", "f").map(queue::enter).toList();
+    nanos += 60_000_000_000L;
+    queue.resize(4, ClusterJobCounts.NONE);
+    queue.resize(4, ClusterJobCounts.NONE);
+    assertThat(tickets.stream().map(AdmissionQueue.Ticket::mayRun))
+        .containsExactly(true, true, true, true, false);
+    tickets.getFirst().close();
+    queue.resize(4, ClusterJobCounts.NONE);
+    assertThat(tickets.getLast().mayRun()).isTrue();
+  }
+
+  @Test
   void aUserWhoAlsoQueuesElsewhereGetsEveryOtherTurn() {
     AdmissionQueue queue = gate(0, 100);
     Map<AdmissionQueue.Ticket, String> places = new HashMap<>();

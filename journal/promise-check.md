@@ -88,6 +88,7 @@
 | 4892e5fe | 607 | 17 | 3,246 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5, and P49 by [`job-worker-with-full-heap-lingers`](bugs/job-worker-with-full-heap-lingers.md). The run ended there; [see below](#the-upgrade-in-seed-607). |
 | 9451ee1a | 608 | 22 | 7,322 | **Broken**: P48, and so P44, once, by [`outcome-timeout-forgotten-at-takeover`](bugs/outcome-timeout-forgotten-at-takeover.md) |
 | c4d80bf2 | 610 | 18 | 7,990 | Held |
+| e49869de | 609 | 21 | 6,071 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -162,6 +163,7 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 607 | 120 | ledger, sessions, swap, names, churn | the default, after `--upgrade-from` 9b87dbd5 |
 | 608 | 120 | revoked, intruder, rights, heirs, lent, stops, placement | all coordinators (2), kill, stranger, aimed, pause, flood |
 | 610 | 120 | founded, file.parquet, s3-file.parquet, s3-folder, folder, moments | aimed (2), pause (2), kill, isolate, bad store, all coordinators |
+| 609 | 130 | | |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -189,6 +189,7 @@ So it was at first counted as a fault beyond the promises, and not as a bug. The
 
 **A second reader did not agree.** It is true that the documents name no such fault. But P6 says that a damaged block is never an empty partition, and these are the bytes that tell whether a partition is empty.
 That no answer was wrong was luck: the same two bytes in another place make a query leave out rows. It is the bug [`job-garbled-reply-loses-rows`](bugs/job-garbled-reply-loses-rows.md).
+Its fix moved those bytes by 13 places, and its script with them. The script's author found that as strict: it looks for the same bytes, and cannot hold unless it has changed them.
 
 ## The upgrade in seed 602
 It was the first upgrade with the workload `names`. One listing, at 61 s, lacked a view that a transaction was renaming just then. Its coordinator ran 9b87dbd5 until 70 s.
@@ -232,4 +233,4 @@ Their UPDATEs of a table that had been replaced by its own copy then filled two 
   - *Seed 505.* **It is as strict.** The number in a large plan's comment is not its request's, so the verdict had looked at other requests' times, or failed. It now finds the request by its text, which that number makes unique. The limit is still 3 s.
   - *Seed 515.* **It is as strict.** The new condition changes only cases in which the verdict ended with an exception. 53000 was never compared with PostgreSQL's errors, and a refusal must still give a time to try again, or have a fault.
     A new forged record shows that the rows of such a write would be caught.
-- **Added from seed 603 on, and run only when named:** the workloads of `together.py`, for listings beside rows (P3, P67), temporary views (P75) and replaced users (P72, P85). Each has a forged record that is caught.
+- **Added from seed 603 on, and run only when named:** the workloads of `together.py`, for listings beside rows (P3, P67), temporary views (P75), replaced users (P72, P85) and Iceberg's CREATE (P81). Each has a forged record that is caught.

@@ -8,12 +8,12 @@ on [the promise check](promise-check.md), and on trying what neither settled.
 ## W1 to W15
 | | The stronger promise | Verdict |
 |---|---|---|
-| W1 | A job fails only for a fault | **Kept** for faults: the brief allows a clean failure, the check demands a fault for each, and [lost results are computed again](bugs/job-result-not-recomputed.md). Races with older jobs [no longer count](bugs/job-many-updates-lose-races.md). |
+| W1 | A job fails only for a fault | **Kept** for faults: the brief allows a clean failure, the check demands a fault for each, and [lost results are computed again](bugs/job-result-not-recomputed.md). Races with older jobs [no longer count](bugs/job-many-updates-lose-races.md). **Open** for a write that reads both a long listing and a busy table: [`outcome-listing-write-loses-every-race`](bugs/outcome-listing-write-loses-every-race.md). |
 | W2 | PostgreSQL's meaning | **Kept** for the four that it names: [a subquery's order](bugs/sql-documented-differences.md), [days of intervals](bugs/sql-interval-days-become-hours.md), [CHAR(n)](bugs/sql-char-is-not-padded.md) and [ungrouped columns](bugs/sql-catalog-queries-differ.md). Other values still differ, and are **open**: [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md), and the other `sql-*` among [the known issues](../README.md#known-issues). |
 | W3 | Two machines have the output when a job is done | **Kept** as far as can be: the holders are called before [a job's commit](bugs/replica-commit-counts-dead-holder.md) and [a transaction's](bugs/replica-transaction-commits-on-dead-holder.md). Noticing a loss after that call is **impossible**. |
-| W4 | Writes outside the cluster are atomic, and a key settles them | **Kept** for [keys](bugs/external-copy-unknown-for-good.md), [cancels](bugs/external-cancelled-export-unknown-for-good.md), [paused coordinators](bugs/external-paused-coordinator-overwrites.md) and [rights](bugs/access-export-after-revoke.md). **Impossible** [once the evidence is destroyed](bugs/external-may-exist.md). That a folder's files appear one by one cannot be helped in S3, and is **open** for file systems: [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). See also the other `external-*` among the known issues. |
+| W4 | Writes outside the cluster are atomic, and a key settles them | **Kept** for [keys](bugs/external-copy-unknown-for-good.md), [cancels](bugs/external-cancelled-export-unknown-for-good.md), [paused coordinators](bugs/external-paused-coordinator-overwrites.md) and [rights](bugs/access-export-after-revoke.md). **Impossible** [once the evidence is destroyed](bugs/external-may-exist.md). That a folder's files appear one by one cannot be helped in S3, and is **open** for file systems: [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Also **open**: [a single file that is taken away at once](bugs/external-taken-file-in-doubt.md), and [a late CREATE in some REST catalogs](bugs/external-iceberg-create-after-drop.md). |
 | W5 | The hour of the third copy does not start again | **Kept**: [it outlasts the coordinators](bugs/replica-copy-deadline-starts-again.md). |
-| W6 | A key stands for its COPY's rows, and for its whole transaction | **Kept** for [the rows](bugs/outcome-key-drops-other-write.md). **Impossible** for an error that is answered before the key is sent: [`outcome-late-key`](bugs/outcome-late-key.md). |
+| W6 | A key stands for its COPY's rows, and for its whole transaction | **Kept** for [the rows](bugs/outcome-key-drops-other-write.md). **Impossible** for an error that is answered before the key is sent: [`outcome-late-key`](bugs/outcome-late-key.md), and for [a message that is sent to both releases](bugs/outcome-message-key-across-releases.md). |
 | W7 | A keyed job survives its connection, and returns its first outcome | **Kept** for writes: [one that cannot go on leaves its key free](bugs/outcome-lost-job-uses-key.md). **Open** for a query's rows: [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md). |
 | W8 | `done` includes published | **Kept** once the transaction has ended: [a write that is rolled back becomes `cancelled`](bugs/outcome-rolled-back-write-stays-done.md). Until then it is `done`, as its client was told (P27). The check now judges this under faults. |
 | W9 | No more bytes are shuffled than the naive plan's | **Kept** as the agreed interface and design now define both: the first puts copies, repeats and results outside the figure, and the second gives the naive plan the transformations. Seven joins with estimates that were made to mislead also moved less than the naive plan *without* transformations, but [nothing proves that bound](transformation-rules.md#the-naive-twin). |

@@ -26,7 +26,6 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,10 +126,11 @@ class ScriptsAgreeWithPostgresTest {
     }
   }
 
-  @Test
-  void parameterThatIsComparedWithCharIsDescribedAsOne() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"?", "coalesce(?, 'x'::char(4))"})
+  void parameterThatIsComparedWithCharIsDescribedAsOne(String operand) throws Exception {
     try (Connection ours = connect(BINARY);
-        PreparedStatement query = ours.prepareStatement("SELECT 'ab'::char(4) = ?")) {
+        PreparedStatement query = ours.prepareStatement("SELECT 'ab'::char(4) = " + operand)) {
       assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("bpchar");
     }
   }

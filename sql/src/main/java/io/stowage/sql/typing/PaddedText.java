@@ -47,15 +47,20 @@ public final class PaddedText {
    * spaces.
    */
   static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
-    if (term instanceof BoundExpression.Untyped untyped
-        && other.detail() instanceof TypeDetail.Padded) {
-      // A driver may declare a parameter as it was described, and as a TEXT it would compare
-      // otherwise.
-      untyped.onTyped().ifPresent(listener -> listener.accept(PgBaseType.BPCHAR.type()));
-    }
+    describeBeside(term, other.detail());
     return holdsSpaces(term) || (adapts(term) && other.detail() instanceof TypeDetail.Padded)
         ? BoundExpression.of(trimmed(term))
         : term;
+  }
+
+  /**
+   * Describes a parameter beside a CHAR as one. A driver may declare it as it was described, and as
+   * a TEXT it would compare otherwise.
+   */
+  static void describeBeside(BoundExpression term, TypeDetail other) {
+    if (term instanceof BoundExpression.Untyped untyped && other instanceof TypeDetail.Padded) {
+      untyped.onTyped().ifPresent(listener -> listener.accept(PgBaseType.BPCHAR.type()));
+    }
   }
 
   /** A text in the type in which it is compared with another: as a CHAR, or else as a TEXT. */

@@ -91,6 +91,7 @@ public final class TypeCoercion {
     List<BoundExpression> terms = written.stream().map(besideReals(written)).toList();
     DataType type = common(terms);
     TypeDetail detail = TypeDetail.common(terms, type);
+    terms.forEach(term -> PaddedText.describeBeside(term, detail));
     if (terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL)
         && new FunctionArguments("", terms).areNumeric()) {
       return terms.stream().map(TypeCoercion::besideWideLiteral).toList();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.columns.vector.Batch;
@@ -379,11 +378,7 @@ class CopyToLocationTest extends ExternalFilesTestBase {
           if (request instanceof JobCatalogCommand.StartPublishing) {
             cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
             before.run();
-            cluster
-                .catalog()
-                .call(
-                    new MembershipCatalogCommand.DeclareCoordinatorDead(
-                        cluster.first().view.self()));
+            cluster.declareDead(cluster.first());
             other.tick();
             after.accept(other.connect("ann"));
           }
@@ -400,11 +395,7 @@ class CopyToLocationTest extends ExternalFilesTestBase {
             JobCatalogCommand.Finish.class,
             () -> {
               meanwhile.run();
-              cluster
-                  .catalog()
-                  .call(
-                      new MembershipCatalogCommand.DeclareCoordinatorDead(
-                          cluster.first().view.self()));
+              cluster.declareDead(cluster.first());
               other.tick();
             });
   }
@@ -466,11 +457,7 @@ class CopyToLocationTest extends ExternalFilesTestBase {
         .before(
             JobCatalogCommand.Finish.class,
             () -> {
-              cluster
-                  .catalog()
-                  .call(
-                      new MembershipCatalogCommand.DeclareCoordinatorDead(
-                          cluster.first().view.self()));
+              cluster.declareDead(cluster.first());
               other.tick();
               assertThat(other.connect("ann").run(at("SET job_key = 'k'; " + EXPORT)))
                   .isEqualTo("COPY 1000");

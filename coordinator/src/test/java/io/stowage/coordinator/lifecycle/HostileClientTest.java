@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
@@ -244,11 +243,7 @@ class HostileClientTest extends InMemoryClusterTestBase {
         .before(
             JobCatalogCommand.Commit.class,
             () -> {
-              cluster
-                  .catalog()
-                  .call(
-                      new MembershipCatalogCommand.DeclareCoordinatorDead(
-                          cluster.first().view.self()));
+              cluster.declareDead(cluster.first());
               hurried.tick();
             });
     assertThat(client.error("CREATE TABLE t AS SELECT k FROM generate_series(1, 9) g (k)"))

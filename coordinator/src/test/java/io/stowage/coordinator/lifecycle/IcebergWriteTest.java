@@ -3,7 +3,6 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.iceberg.IcebergTestCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -129,9 +128,7 @@ class IcebergWriteTest extends IcebergClusterTestBase {
       }
       CompletableFuture<String> reply = first.connect("ann").start(statement);
       frozen.awaitArrival();
-      cluster
-          .catalog()
-          .call(new MembershipCatalogCommand.DeclareCoordinatorDead(first.view.self()));
+      cluster.declareDead(first);
       cluster.first().tick();
       InMemoryTestCluster.eventually(() -> client.lastJob("state, coordinator").equals("done|c0"));
       frozen.close();
@@ -364,11 +361,7 @@ class IcebergWriteTest extends IcebergClusterTestBase {
                   .expireOlderThan(Long.MAX_VALUE)
                   .retainLast(1)
                   .commit();
-              cluster
-                  .catalog()
-                  .call(
-                      new MembershipCatalogCommand.DeclareCoordinatorDead(
-                          cluster.first().view.self()));
+              cluster.declareDead(cluster.first());
               other.tick();
             });
     assertThat(client.run(APPEND)).isEqualTo("INSERT 0 50");
@@ -449,10 +442,7 @@ class IcebergWriteTest extends IcebergClusterTestBase {
           }
           cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
           Object reply = isRecorded ? call.get() : null;
-          cluster
-              .catalog()
-              .call(
-                  new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+          cluster.declareDead(cluster.first());
           other.tick();
           other.connect("ann").run(create);
           InMemoryTestCluster.eventually(() -> lake.tablesIn("db").equals(List.of("t")));
@@ -481,11 +471,7 @@ class IcebergWriteTest extends IcebergClusterTestBase {
           if (request instanceof JobCatalogCommand.StartPublishing
               && asked.incrementAndGet() == question) {
             other.connect("ann").run("DROP TABLE input");
-            cluster
-                .catalog()
-                .call(
-                    new MembershipCatalogCommand.DeclareCoordinatorDead(
-                        cluster.first().view.self()));
+            cluster.declareDead(cluster.first());
             other.tick();
             InMemoryTestCluster.eventually(
                 () ->
@@ -525,10 +511,7 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     AtomicReference<String> rows = new AtomicReference<>();
     onNextCommit(
         commit -> {
-          cluster
-              .catalog()
-              .call(
-                  new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+          cluster.declareDead(cluster.first());
           other.tick();
           other.connect("ann").run(create);
           rows.set(other.connect("ann").run(COUNT));

@@ -214,6 +214,11 @@ public final class InMemoryTestCluster implements AutoCloseable {
             id, catalog.topology().worker(id).orElseThrow().incarnation()));
   }
 
+  /** The coordinator goes on running, as after a pause. */
+  void declareDead(TestCoordinator coordinator) {
+    catalog.call(new MembershipCatalogCommand.DeclareCoordinatorDead(coordinator.view.self()));
+  }
+
   void loseNextPing(WorkerId id) {
     losingNextPing.add(id);
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.MembershipService;
@@ -274,15 +273,11 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
       cluster.first().before(JobCatalogCommand.Commit.class, owner::stay);
       var _ = client.start("SET job_key = 'k'; " + INSERT);
       owner.awaitArrival();
-      cluster
-          .catalog()
-          .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+      cluster.declareDead(cluster.first());
       successor.before(JobCatalogCommand.Commit.class, firstAdoption::stay);
       successor.tick();
       firstAdoption.awaitArrival();
-      cluster
-          .catalog()
-          .call(new MembershipCatalogCommand.DeclareCoordinatorDead(successor.view.self()));
+      cluster.declareDead(successor);
       successor.tick();
       InMemoryTestCluster.eventually(
           () -> cluster.manifest("t").table().statistics().rows() == 2000);
@@ -336,9 +331,7 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
         CompletableFuture.supplyAsync(
             () -> client.run(INSERT + " WHERE k <= $1", limit), Thread::startVirtualThread);
     frozen.awaitArrival();
-    cluster
-        .catalog()
-        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    cluster.declareDead(cluster.first());
     successor.tick();
     SessionTestClient other = successor.connect("ann");
     InMemoryTestCluster.eventually(

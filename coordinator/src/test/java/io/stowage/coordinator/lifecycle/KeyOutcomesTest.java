@@ -3,7 +3,6 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
@@ -332,9 +331,7 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   void aTransactionThatIsLostWithItsCoordinatorLeavesItsKeyFree(String rest) {
     String start = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
     client.run(start);
-    cluster
-        .catalog()
-        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    cluster.declareDead(cluster.first());
     assertThat(client.error(rest)).startsWith("40003");
     assertThat(other.run(start + rest)).isEqualTo("COMMIT");
     assertThat(other.run("SELECT count(*) FROM t WHERE k = 1")).isEqualTo("1");
@@ -349,11 +346,7 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
         .before(
             JobCatalogCommand.Commit.class,
             () -> {
-              cluster
-                  .catalog()
-                  .call(
-                      new MembershipCatalogCommand.DeclareCoordinatorDead(
-                          cluster.first().view.self()));
+              cluster.declareDead(cluster.first());
               successor.tick();
             });
     client.run(KEY);
@@ -596,14 +589,7 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     client.run("CREATE TEMP TABLE stage AS SELECT 1 AS k");
     cluster
         .first()
-        .before(
-            JobCatalogCommand.Submit.class,
-            () ->
-                cluster
-                    .catalog()
-                    .call(
-                        new MembershipCatalogCommand.DeclareCoordinatorDead(
-                            cluster.first().view.self())));
+        .before(JobCatalogCommand.Submit.class, () -> cluster.declareDead(cluster.first()));
     assertThat(client.error(write)).doesNotStartWith("42").contains("declared dead");
   }
 

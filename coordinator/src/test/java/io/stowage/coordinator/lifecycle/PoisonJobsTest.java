@@ -6,7 +6,6 @@ import io.stowage.catalog.job.JobCrashHistory;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
@@ -150,7 +149,7 @@ class PoisonJobsTest {
   /** Has a new coordinator take over from one that is declared dead. */
   private InMemoryTestCluster.TestCoordinator succeed(
       InMemoryTestCluster.TestCoordinator dead, InMemoryTestCluster.CatalogInterceptor tap) {
-    cluster.catalog().call(new MembershipCatalogCommand.DeclareCoordinatorDead(dead.view.self()));
+    cluster.declareDead(dead);
     InMemoryTestCluster.TestCoordinator successor =
         cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
     successor.interceptor = tap;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.client.SchemaListing;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.version.SoftwareRelease;
@@ -320,9 +319,7 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   void temporaryTablesGoWithTheirCoordinatorAndUncoverNothing() {
     client.run("CREATE TABLE t (k INTEGER); CREATE TEMP TABLE t AS SELECT 1 AS k");
 
-    cluster
-        .catalog()
-        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    cluster.declareDead(cluster.first());
 
     assertThat(cluster.catalog().call(new CatalogQuery.CountReplicasByWorker())).isEmpty();
     assertThat(client.error("DROP TABLE t")).startsWith("57P01");

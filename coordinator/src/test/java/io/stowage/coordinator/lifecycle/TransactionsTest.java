@@ -220,9 +220,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
       strings = {"SELECT to_regclass('u')", "SELECT * FROM information_schema.columns", TABLES})
   void aLostTransactionIsNotAnsweredFromWhatIsPublished(String query) {
     client.run("BEGIN; CREATE TABLE u AS SELECT 1");
-    cluster
-        .catalog()
-        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    cluster.declareDead(cluster.first());
     assertThat(client.error(query)).startsWith("40001");
   }
 
@@ -288,11 +286,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
         other.run("TRUNCATE t");
         assertThat(client.error("COMMIT")).startsWith("40001");
       }
-      default ->
-          cluster
-              .catalog()
-              .call(
-                  new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+      default -> cluster.declareDead(cluster.first());
     }
     String verbs =
         "SELECT left(sql_text, 6) FROM system.jobs WHERE id BETWEEN %1$s - 1 AND %1$s + 4 AND state = '%2$s' ORDER BY id";
@@ -422,9 +416,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
   void aTransactionIsNotContinuedAfterItsCoordinatorWasDeclaredDead() {
     Map<WorkerId, Long> before = replicas();
     client.run("BEGIN; CREATE TABLE u AS SELECT 1; SAVEPOINT a");
-    cluster
-        .catalog()
-        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    cluster.declareDead(cluster.first());
     assertThat(replicas().keySet()).isSubsetOf(before.keySet());
 
     assertThat(client.error("INSERT INTO t VALUES (0, 0)")).startsWith("40001");

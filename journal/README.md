@@ -122,6 +122,7 @@ terms. The entries also use these:
 - [Power cuts](power-cuts.md). Durability was checked on separate machines whose power cuts drop unsynced writes.
 - [The long runs](long-runs.md). The simulation, the fault tests, the fuzzers and the planted bugs, on the fixed code.
 - [What the fixes cost](cost-of-fixes.md). The night before and after the fixes of bugs, and an upgrade between the two builds.
+- [Where the documents promised less](weaker-promises.md). Each weaker promise is kept, shown to be impossible, or listed as an open bug.
 - [The outside check](outside-check.md). People who had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
 - [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
 

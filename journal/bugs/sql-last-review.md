@@ -50,7 +50,7 @@ The narrowed `sql-rare-types-differ` was only read. Its three former checks are 
 
 **Open.** `sql-parameter-is-typed-at-each-use` is new. `sql-numeric-refusals-remain` has a new case: a variance that is rounded to more than 38 digits fails, where the release before gave a DOUBLE.
 
-**Seen and left**, without scripts of their own:
+**Seen and left**, and now in [`sql-rare-statements-differ`](sql-rare-statements-differ.md):
 
 - A view of `1.5` cannot be replaced by one of `12.125` (42P16), as in the release before.
 - `DROP TABLE IF EXISTS t, pg_type` drops `t` and passes over `pg_type`, where PostgreSQL refuses the whole statement.

@@ -32,5 +32,21 @@ The other combinations have not been run. For folders, `FolderPublicationTest` c
 The first run in the file system stopped among the CREATEs before its fault, because the held calls took all threads of Iceberg's pool. The script now enlarges that, and CREATE and append were run again.
 
 ## Leads
-- That pool is shared by all locations. A mount that hangs under as many Iceberg writes as the coordinator has cores holds up those to other locations too.
 - Under a very wide truncation an INSERT gives a file the partition that the library computes for one of its rows. Whether other engines then find all its rows was not tried.
+
+## A second review, of this one's fixes
+**Found.** [A silent store holds up Iceberg tables elsewhere](external-silent-store-stalls-iceberg.md), and [a folder that is taken with its `_SUCCESS` is delivered twice](external-consumed-output-published-again.md).
+
+**Further runs of `scripts/publishing-faults`.** Pauses at the 36 steps of an append in a file system: 144 of 144 checks held.
+Two runs in the real S3 server ended before they started a cluster, since no test's report named its jars.
+
+**Only read.** The marked witness, the file's own version, the folder whose files were seen to appear, and the wide truncation. These leads come from that, and were not reproduced:
+- `FilePublication.settle` passes over a failed sync of the folder if the file has moved, and then confirms it.
+- In S3 any failure to list the witness's parts counts as no mark, so a passing one may end a job with "may exist".
+- An owner whom the store refuses discards a witness without looking for its mark. If a paused owner has just published the file and a consumer has taken it, the job may run again.
+- If somebody empties a folder in S3 while its files appear, the COPY is confirmed, and the rest stay there with neither marker.
+
+**Changed tests.** `FilePublicationTest` is as strict as it can be. The confirmations that it no longer requires are of states that a deleted pending file leaves too, and the open script `external-taken-file-in-doubt` requires them.
+`scripts/publishing-faults` still requires every job's rows exactly once. It allows the doubt for each job held after its file was taken and before a mark was seen, so a build that never marked would pass it;
+`aFileThatWasTakenAwayHasBeenPublished` would not. The larger pool changed a limit after a failed run, and that run had shown a real bug, which now has its own script.
+It may stay, since the script holds 25 jobs in one location on purpose, and no fault had been made or checked when it stalled.

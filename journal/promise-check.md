@@ -89,6 +89,8 @@
 | 9451ee1a | 608 | 22 | 7,322 | **Broken**: P48, and so P44, once, by [`outcome-timeout-forgotten-at-takeover`](bugs/outcome-timeout-forgotten-at-takeover.md) |
 | c4d80bf2 | 610 | 18 | 7,990 | Held |
 | e49869de | 609 | 21 | 6,071 | Held |
+| 89ce12ec | 611 | 23 | 5,936 | Held |
+| bf06bcf5 | 612 | 12 | 6,443 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -164,6 +166,8 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 608 | 120 | revoked, intruder, rights, heirs, lent, stops, placement | all coordinators (2), kill, stranger, aimed, pause, flood |
 | 610 | 120 | founded, file.parquet, s3-file.parquet, s3-folder, folder, moments | aimed (2), pause (2), kill, isolate, bad store, all coordinators |
 | 609 | 130 | | |
+| 611 | 60 | orders, days, swap, values, file.parquet | the default, after `--upgrade-from` 9b87dbd5 |
+| 612 | 80 | heavy, pages, days, orders, ledger | garbled blocks |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

@@ -13,4 +13,4 @@ A changed byte can announce a partition of no rows, which its reader skips, or a
 **Test.** `WorkerRpcMethodsTest` tries every value of every byte. Without the fix, two of its cases fail, with messages that decode to something else. In the third case all 565 joins were then right, with 237 changed packets.
 The script stays. It changes the same two bytes, which the checksum has moved by 13 places, and its checks are as before.
 
-**Cost.** Protocol: 26 bytes in each message, in a field that older builds skip. Messages from those builds are not checked. The header of a frame, and the calls to the catalog and to coordinators, are left to TCP and TLS.
+**Cost.** Protocol: 26 bytes in each message, in a field that older builds skip. Messages from those builds are not checked. The header of a frame [is checked apart](job-garbled-call-number-swaps-replies.md). The bodies of calls to the catalog and to coordinators are left to TCP and TLS.

@@ -34,6 +34,14 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
    */
   private static final int IDLE_SILENCES = 180;
 
+  /**
+   * Calls are numbered by the multiples of this, modulo 2^64. So damage to a number, on either way,
+   * gives one that was never used, and not that of another call.
+   */
+  private static final long CALL_STEP = 0x9E3779B97F4A7C15L;
+
+  private static final long INVERSE_OF_CALL_STEP = 0xF1DE83E19937733DL;
+
   private final Channel channel;
   private final RpcFrameWriter writer;
   private final Map<Long, CompletableFuture<byte[]>> unanswered = new HashMap<>();
@@ -79,7 +87,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       byte[] request,
       Optional<Duration> deadline,
       CompletableFuture<byte[]> answer) {
-    long call = ++calls;
+    long call = ++calls * CALL_STEP;
     silences = 0;
     unanswered.put(call, answer);
     EventLoop loop = channel.eventLoop();
@@ -124,6 +132,10 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, RpcFrame frame) {
     unconfirmed = false;
+    if (!hasKnownNumber(frame)) {
+      giveUp("a message was damaged on its way");
+      return;
+    }
     switch (frame.kind()) {
       case RESPONSE -> take(frame).ifPresent(answer -> answer.complete(frame.body()));
       case FAILURE -> {
@@ -134,6 +146,11 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       case HELLO, REQUEST, CANCEL -> giveUp("it does not keep to the protocol");
     }
     closeIfFinished();
+  }
+
+  private boolean hasKnownNumber(RpcFrame frame) {
+    long position = frame.call() * INVERSE_OF_CALL_STEP;
+    return frame.kind() == RpcFrame.Kind.PING ? position == 0 : position > 0 && position <= calls;
   }
 
   private Optional<CompletableFuture<byte[]>> take(RpcFrame frame) {

@@ -39,6 +39,9 @@ final class RpcFrameReader extends LengthFieldBasedFrameDecoder {
     long call = piece.readLong();
     int length = piece.readInt();
     String subject = piece.readString(piece.readUnsignedShort(), StandardCharsets.UTF_8);
+    if (subject.isEmpty() == (kind == RpcFrame.Kind.REQUEST || kind == RpcFrame.Kind.FAILURE)) {
+      throw new CorruptedFrameException("a frame's subject does not fit its kind");
+    }
     if (length == piece.readableBytes()) {
       RpcFrame frame = new RpcFrame(kind, call, subject, new byte[length]);
       piece.readBytes(frame.body());
@@ -58,6 +61,9 @@ final class RpcFrameReader extends LengthFieldBasedFrameDecoder {
     piece.readBytes(frame.body(), filled, bytes);
     filled += bytes;
     if (filled < frame.body().length) {
+      if (bytes != RpcFrameWriter.PIECE_BYTES) {
+        throw new CorruptedFrameException("a frame is shorter than it says");
+      }
       return null;
     }
     unfinished = null;

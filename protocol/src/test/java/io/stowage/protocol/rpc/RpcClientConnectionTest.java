@@ -2,14 +2,19 @@ package io.stowage.protocol.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A connection whose peer never answers. */
+/** A connection whose peer never answers, or whose answer is damaged. */
 class RpcClientConnectionTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final RpcClientConnection connection =
@@ -31,6 +36,55 @@ class RpcClientConnectionTest {
     staySilent(2);
 
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  /** A piece's own length is left out: a wrong one can only look like a silent peer. */
+  @Test
+  void aReplyWithADamagedHeaderFailsItsCallAndAnswersNoOther() {
+    Set<String> outcomes = new TreeSet<>();
+    for (int at = Integer.BYTES; at < 19; at++) {
+      for (int flipped = 1; flipped < 256; flipped++) {
+        outcomes.add(outcomesOfTwoCalls(at, flipped));
+      }
+    }
+
+    assertThat(outcomesOfTwoCalls(0, 0)).isEqualTo("answered, waiting");
+    String lost = SqlState.CONNECTION_FAILURE.code();
+    assertThat(outcomes).containsOnly(lost + ", " + lost);
+  }
+
+  /** Answers the first of two calls, with some bits of one byte flipped. */
+  private static String outcomesOfTwoCalls(int at, int flipped) {
+    var handshake = new VersionHandshake(SoftwareRelease.CURRENT);
+    var client = new EmbeddedChannel();
+    var calls = new RpcClientConnection(client, handshake);
+    var first = new CompletableFuture<byte[]>();
+    var second = new CompletableFuture<byte[]>();
+    calls.ask("echo", new byte[3], Optional.empty(), first);
+    calls.ask("echo", new byte[3], Optional.empty(), second);
+
+    var server = new EmbeddedChannel(new RpcFrameReader());
+    var writer = new RpcFrameWriter(server);
+    server.writeInbound(client.outboundMessages().toArray());
+    client.outboundMessages().clear();
+    writer.send(server.readInbound());
+    RpcFrame request = server.readInbound();
+    writer.send(new RpcFrame(RpcFrame.Kind.RESPONSE, request.call(), "", request.body()));
+    ByteBuf hello = server.readOutbound();
+    ByteBuf reply = server.readOutbound();
+    client.writeInbound(hello, reply.setByte(at, reply.getByte(at) ^ flipped));
+
+    String outcomes = outcomeOf(first) + ", " + outcomeOf(second);
+    client.finishAndReleaseAll();
+    server.finishAndReleaseAll();
+    return outcomes;
+  }
+
+  private static String outcomeOf(CompletableFuture<byte[]> call) {
+    if (call.isCompletedExceptionally()) {
+      return ((StowageException) call.exceptionNow()).state().code();
+    }
+    return call.isDone() ? "answered" : "waiting";
   }
 
   private void staySilent(int periods) {

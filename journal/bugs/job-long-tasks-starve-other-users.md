@@ -1,6 +1,6 @@
 # One user's long tasks kept every other user's jobs from running
 
-**Scripts.** `job-long-tasks-starve-other-users`
+**Scripts.** `job-long-tasks-starve-other-users`, and `job-one-user-starves-others` for the part that is fixed
 
 **How it showed.** [The audit of the weaker promises](../weaker-promises.md) tried an open problem: a job had once occupied every core for 30 s. Beside a query with an endless task on each core, another user's count of 6,000 rows got no core until its timeout.
 
@@ -11,11 +11,11 @@ The script, which had one endless job, then held.
 One user with many endless jobs could still take every place and every extra thread. So a user who has no running job, and has waited for 15 s, gets one of four spare places (`AdmissionQueue.relieveStarvedUsers`).
 A worker likewise has four spare threads for users who have none.
 
-**Attempt.** What is left are five or more users with endless jobs, who take the spares too. A thread for every waiting attempt was rejected: a coordinator admits
+**Attempt.** What is left are five or more users with endless jobs, who take the spares too, and one endless job that claims all memory, behind which other large jobs wait. A thread for every waiting attempt was rejected: a coordinator admits
 up to 128, and each task takes memory that is not charged, so the hang would become a crash. A task that is merely suspended keeps that memory too. So a full fix must stop jobs or tasks that run, and start them again later. That was not built.
 A superuser can cancel them, since system tables and CANCEL JOB do not wait.
 
 **Test.** `TaskSlotPoolTest.anAttemptThatHasWaitedLongRunsBesideOneThatHoldsEverySlot`. `TaskSlotPoolTest.aUserWhoHasWaitedLongRunsBesideOneWhoHoldsEverySlotAndExtraThread`, and `AdmissionQueueTest.aFewUsersWhoHaveWaitedLongRunOneJobEachBesideOneWhoHoldsEveryPlace`.
-The script's twelve endless jobs now belong to twelve users, and it is expected to fail.
+The script's twelve endless jobs now belong to twelve users, and it is expected to fail. It also shows the case of memory.
 
 **Cost.** A worker with long queues runs up to twice as many tasks as it has cores, and four more. A coordinator may run four jobs more than its share. Every stage now names its user, in the field that older builds know for quotas. Each stage of a job that is held up in this way still waits for up to ten seconds.

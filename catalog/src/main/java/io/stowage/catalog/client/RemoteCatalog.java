@@ -140,10 +140,13 @@ public final class RemoteCatalog implements Catalog {
    * checksum has been verified.
    */
   public BackupRetention backUp(Path file) {
-    BackupRetention retention = prepareBackup();
+    BackupRetention retention;
     AtomicLong backup = new AtomicLong();
     Path draft = file.resolveSibling(file.getFileName() + ".part");
     try {
+      // A wrong path must fail before collection is suspended, which cannot safely be taken back.
+      Files.delete(OwnerOnlyFiles.newFile(draft));
+      retention = prepareBackup();
       atLeader(
           SqlState.CONNECTION_FAILURE,
           (member, _) -> {

@@ -484,6 +484,22 @@ class CatalogServerTest {
     }
   }
 
+  @Test
+  void aBackupToAPlaceThatCannotBeWrittenSuspendsNothing() {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      group.catalog.call(
+          new MembershipCatalogCommand.RegisterCoordinator(
+              "old", NodeAddress.loopback(1), "m", "old", new SoftwareRelease("old", 3, 4)));
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      FileId replaced = s.write("t", w(0), w(1));
+      assertThatThrownBy(() -> group.catalog.backUp(root.resolve("missing/backup")))
+          .hasMessageContaining("cannot write the backup");
+      s.write("t", w(0), w(1));
+      var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(replaced));
+      assertThat(group.catalog.call(question).dead()).containsExactly(replaced);
+    }
+  }
+
   private static List<String> names(InProcessCatalogGroup group) {
     return group.catalog.allTables().map(summary -> summary.table().name()).toList();
   }

@@ -431,13 +431,22 @@ final class TransactionWrites {
     }
   }
 
-  /** A temporary table that has missed a write is dropped, since it would give wrong answers. */
+  /** A temporary object that has missed a write is dropped, since it would give wrong answers. */
   private StatementReply skipTemporary(StatementRequest request, StowageException error) {
-    List<String> table = request.statement().writes().stream().toList();
-    if (!table.isEmpty() && error.state() != SqlState.DUPLICATE_TABLE) {
-      var _ = dropFor(request, new SchemaCommand.DropObjects(ObjectKind.TABLE, table, true, true));
+    SqlStatement missed = request.statement();
+    List<String> name = missed.writes().stream().toList();
+    ObjectKind kind = missed instanceof SqlStatement.CreateView ? ObjectKind.VIEW : ObjectKind.TABLE;
+    // A DROP that has failed would only fail again, without end.
+    if (!name.isEmpty() && !isDrop(missed) && error.state() != SqlState.DUPLICATE_TABLE) {
+      var _ = dropFor(request, new SchemaCommand.DropObjects(kind, name, true, true));
     }
     return SkippedWrite.replyTo(request);
+  }
+
+  private static boolean isDrop(SqlStatement statement) {
+    return statement instanceof SqlStatement.DropTable
+        || (statement instanceof SqlStatement.ChangeSchema change
+            && change.command() instanceof SchemaCommand.DropObjects);
   }
 
   /** Such an error is not the first sending's doing, and must not pass for a filled table. */
@@ -475,12 +484,8 @@ final class TransactionWrites {
           case SqlStatement.CreateTableAs create -> create.ifExists() == SqlStatement.IfExists.FAIL;
           default -> false;
         };
-    boolean drops =
-        statement instanceof SqlStatement.DropTable
-            || (statement instanceof SqlStatement.ChangeSchema change
-                && change.command() instanceof SchemaCommand.DropObjects);
     for (String name : statement.changes()) {
-      if (drops && changedTemporaries.getOrDefault(name, false)) {
+      if (isDrop(statement) && changedTemporaries.getOrDefault(name, false)) {
         changedTemporaries.remove(name);
       } else if (ObjectNames.isTemporary(name)) {
         changedTemporaries.putIfAbsent(name, isNew);

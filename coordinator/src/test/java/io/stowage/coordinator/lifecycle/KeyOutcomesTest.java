@@ -633,6 +633,20 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(client.error("TABLE v")).startsWith("42P01");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE TEMP VIEW v AS TABLE source; ALTER TABLE source RENAME TO gone",
+        "CREATE TEMP VIEW w AS TABLE source; DROP VIEW w, v; DROP TABLE source"
+      })
+  void aTemporaryViewThatARepeatCouldNotChangeGivesNoAnswer(String writes) {
+    for (SessionTestClient sender : List.of(other, client)) {
+      sender.run("CREATE TEMP VIEW v AS SELECT 0 AS k");
+      assertThat(sender.run(KEY + "BEGIN; " + writes + "; COMMIT")).isEqualTo("COMMIT");
+    }
+    assertThat(client.error("TABLE v")).startsWith("42P01");
+  }
+
   @Test
   void anotherTransactionUnderAUsedKeyCostsNoTemporaryTable() {
     other.run(KEY + "BEGIN; DROP TABLE source; COMMIT");

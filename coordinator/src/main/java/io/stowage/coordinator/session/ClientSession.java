@@ -76,7 +76,7 @@ public final class ClientSession implements AutoCloseable {
   public ClientSession(UserIdentity user, StatementExecutor executor) {
     this.user = user;
     this.executor = executor;
-    catalogQueries = new PgCatalogQueries(user, settings, executor);
+    catalogQueries = new PgCatalogQueries(user, settings, this::set, executor);
     this.names = new SessionNameResolver(executor);
     this.outcomes = new KeyOutcomes(user, executor, settings);
     this.transaction =
@@ -361,7 +361,7 @@ public final class ClientSession implements AutoCloseable {
   private StatementReply dispatch(
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
     switch (statement) {
-      case SqlStatement.SetSetting set -> transaction.set(set);
+      case SqlStatement.SetSetting set -> set(set);
       case SqlStatement.ResetSetting reset -> {
         if (reset.name().isEmpty() && transaction.isOneJob()) {
           // A key names the whole transaction, though no job may have taken it yet.
@@ -636,5 +636,9 @@ public final class ClientSession implements AutoCloseable {
       entry.end();
       throw e;
     }
+  }
+
+  private void set(SqlStatement.SetSetting setting) {
+    transaction.set(setting);
   }
 }

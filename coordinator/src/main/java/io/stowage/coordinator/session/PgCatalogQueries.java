@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,15 +46,17 @@ import java.util.stream.Stream;
 final class PgCatalogQueries implements CatalogSession {
   private final UserIdentity user;
   private final SessionSettings settings;
+  private final Consumer<SqlStatement.SetSetting> setter;
   private final StatementExecutor executor;
   private SessionDirectory directory = SessionDirectory.NONE;
 
   /** Is told the name and value of each setting that a query reads. */
   private BiConsumer<String, String> onRead = (_, _) -> {};
 
-  PgCatalogQueries(UserIdentity user, SessionSettings settings, StatementExecutor executor) {
+  PgCatalogQueries(UserIdentity user, SessionSettings settings, Consumer<SqlStatement.SetSetting> setter, StatementExecutor executor) {
     this.user = user;
     this.settings = settings;
+    this.setter = setter;
     this.executor = executor;
   }
 
@@ -174,7 +177,7 @@ final class PgCatalogQueries implements CatalogSession {
 
   @Override
   public void set(String name, String value, boolean local) {
-    settings.set(name, value, local);
+    setter.accept(new SqlStatement.SetSetting("", name, value, local));
   }
 
   @Override

@@ -607,4 +607,11 @@ class TransactionsTest extends InMemoryClusterTestBase {
         .startsWith("25001");
     client.run("ROLLBACK; BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM t; COMMIT");
   }
+
+  @Test
+  void aQueryCannotMakeItsTransactionWritable() {
+    client.run("BEGIN READ ONLY; SELECT set_config('default_transaction_read_only', 'off', false)");
+    assertThat(client.error("SELECT set_config('transaction_read_only', 'off', true)"))
+        .startsWith("25001");
+  }
 }

@@ -27,3 +27,26 @@ It covers sessions, keys and transactions.
 
 **Changed tests.** All are as strict. `aSendingThatIsOvertakenKeepsItsWritesToTemporaryTables` demands the right rows at once, where its predecessor accepted 40003 and a second sending. The case that left `aMessageCanReplaceAUser`
 accepted a message that was half published, and its successor demands that nothing is. The two tests of `ViewRacesTest` need CASCADE to reach the same state, and check the same. The 40003 at version 4 was seen on a cluster.
+
+## A review of these fixes, and of the catalog's last ones
+
+**Attacked on real clusters.**
+- *Repeats with temporary objects.* 13 transactions of tables, views, renames and drops were each sent twice.
+- *READ ONLY.* 13 sequences, beside PostgreSQL.
+- *Replaced users.* Eight kinds of statement met a table that the old user had just created. Every COMMIT got 40001 or 2BP01, and the table stayed as it was.
+- *A transaction's copy in listings.* 84 queries of tables, `system.tables` and `system.partitions` beside commits to two tables all agreed.
+- *The backup before finalizing.* It was taken at version 4 of this release. Its tables were replaced and dropped, the upgrade finalized, and a later table's file was deleted within 2 seconds. The restore had every row.
+  After finalizing again, the next backup freed the kept files.
+- *EXECUTE across the upgrade,* alone and in a transaction. Repeats wrote nothing, and other arguments got 22023.
+
+**Only read.** The room for keys' names, whose own test was run. Members with different heaps agree, since the capacity is the leader's and is in each log entry, and a snapshot keeps the uncounted latest keys apart.
+One other user cannot refuse a night whose keys fit in a quarter of the room, but each further user who takes a full share halves that again. Also only read: the warning for a key that names a first write, and an overtaken sending's users.
+
+**Found and fixed.** [A DROP without end](outcome-repeat-drops-view-without-end.md), [`set_config` and READ ONLY](outcome-set-config-lifts-read-only.md), and [a failed backup that stopped all deletion](replica-failed-backup-suspends-collection.md).
+
+**Open.** [A published table that a repeat uncovers](outcome-repeat-uncovers-published-table.md).
+
+**No bug.** With `default_transaction_read_only`, the message `SELECT 1; BEGIN READ WRITE` is accepted, where PostgreSQL refuses it. It does what it would do if each were sent by itself.
+
+**Changed tests.** [`ListingSnapshotTest`](test-listing-session-shared-by-threads.md) is as strict. Its checks and limits are the same, and a trace showed that all of a query's requests come from the reader's thread, so each is still
+followed by a write. The only other request was a report of copies. Without the fix for a transaction's copy, all three of its cases fail. The class passed 20 runs of 20 on a busy machine.

@@ -53,7 +53,11 @@ final class PgCatalogQueries implements CatalogSession {
   /** Is told the name and value of each setting that a query reads. */
   private BiConsumer<String, String> onRead = (_, _) -> {};
 
-  PgCatalogQueries(UserIdentity user, SessionSettings settings, Consumer<SqlStatement.SetSetting> setter, StatementExecutor executor) {
+  PgCatalogQueries(
+      UserIdentity user,
+      SessionSettings settings,
+      Consumer<SqlStatement.SetSetting> setter,
+      StatementExecutor executor) {
     this.user = user;
     this.settings = settings;
     this.setter = setter;

@@ -435,7 +435,8 @@ final class TransactionWrites {
   private StatementReply skipTemporary(StatementRequest request, StowageException error) {
     SqlStatement missed = request.statement();
     List<String> name = missed.writes().stream().toList();
-    ObjectKind kind = missed instanceof SqlStatement.CreateView ? ObjectKind.VIEW : ObjectKind.TABLE;
+    ObjectKind kind =
+        missed instanceof SqlStatement.CreateView ? ObjectKind.VIEW : ObjectKind.TABLE;
     // A DROP that has failed would only fail again, without end.
     if (!name.isEmpty() && !isDrop(missed) && error.state() != SqlState.DUPLICATE_TABLE) {
       var _ = dropFor(request, new SchemaCommand.DropObjects(kind, name, true, true));

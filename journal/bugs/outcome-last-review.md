@@ -50,3 +50,6 @@ One other user cannot refuse a night whose keys fit in a quarter of the room, bu
 
 **Changed tests.** [`ListingSnapshotTest`](test-listing-session-shared-by-threads.md) is as strict. Its checks and limits are the same, and a trace showed that all of a query's requests come from the reader's thread, so each is still
 followed by a write. The only other request was a report of copies. Without the fix for a transaction's copy, all three of its cases fail. The class passed 20 runs of 20 on a busy machine.
+Two more were judged by reading. [The upgrade test's late coordinator](raft-late-rollback-meets-guarded-port.md) must log the same refusal in the same time, so that test is as strict. `JobKeyRoomTest` keeps its bounds and checks,
+under a capacity that gives one user the same room, and has two more cases. The fixes for [renames across the upgrade](raft-transaction-across-upgrade-seems-to-drop.md) and
+[an old member's refusal](raft-old-member-answers-for-catalog.md) were only read, and nothing was found.

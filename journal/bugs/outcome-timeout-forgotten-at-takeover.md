@@ -6,6 +6,8 @@
 
 **Cause.** The timer belongs to the session (`OpenStatements`). `JobRecovery` resumes a job with a new cancellation, and sets no timer.
 
-**Fix.** None yet.
+**Fix.** A job's record keeps its timeout among its settings, and whoever resumes the job sets the timer again. The time starts anew, so that no two clocks are compared. Nobody else has tried to break this yet.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script, which failed before the fix. It stays, since it needs a job that really runs on.
+
+**Cost.** One more entry in the settings of a job that has a timeout. Older coordinators ignore it, and do not write it.

@@ -1,4 +1,3 @@
-# Open: rank 2.
 """Broken promise: a write that another coordinator takes over has lost its `statement_timeout`. It runs for as long as it takes, and may publish long after.
 
 Promise: P44 and P48. The promise check found it in seed 608.

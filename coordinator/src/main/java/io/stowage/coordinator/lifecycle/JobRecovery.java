@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -177,16 +178,14 @@ final class JobRecovery implements AutoCloseable {
             submission.user(),
             "is resumed without its client, after its coordinator or the catalog was lost");
     resuming.acquireUninterruptibly();
+    // The time starts again, so that no two coordinators' clocks are compared.
+    var cancellation = new StatementCancellation();
+    var ended = new CompletableFuture<Boolean>();
+    order.get().jobSettings().timeout().ifPresent(time -> cancellation.cancelAfter(time, ended));
     try {
       JobLifecycle lifecycle =
           new JobLifecycle(
-              context,
-              order.get(),
-              Optional.empty(),
-              jobClient,
-              new StatementCancellation(),
-              now,
-              () -> {});
+              context, order.get(), Optional.empty(), jobClient, cancellation, now, () -> {});
       Future<AttemptOutcome.Final> outcome =
           jobThreads.submit(() -> lifecycle.runWhenAdmitted(queue.readmit(submission.user())));
       if (outcome.get() instanceof AttemptOutcome.Delivering(ResultRowStream unwanted)) {
@@ -198,6 +197,7 @@ final class JobRecovery implements AutoCloseable {
     } catch (InterruptedException | RejectedExecutionException _) {
       throw CatalogUnreachableException.ofShutdown();
     } finally {
+      ended.complete(true);
       resuming.release();
     }
   }

@@ -7,6 +7,7 @@ import io.stowage.model.type.SqlTimeZone;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -24,7 +25,8 @@ public record JobSettings(
     String engine,
     SessionScope scope,
     NameResolution resolution,
-    SqlTimeZone timeZone) {
+    SqlTimeZone timeZone,
+    Optional<Duration> timeout) {
   public static final String NATIVE = "native";
 
   public static JobSettings defaultsFor(UserIdentity user) {
@@ -38,7 +40,8 @@ public record JobSettings(
         NATIVE,
         SessionScope.NONE,
         NameResolution.PUBLIC,
-        SqlTimeZone.UTC);
+        SqlTimeZone.UTC,
+        Optional.empty());
   }
 
   public JobSettings withKey(Optional<String> other) {
@@ -52,7 +55,8 @@ public record JobSettings(
         engine,
         scope,
         resolution,
-        timeZone);
+        timeZone,
+        timeout);
   }
 
   public JobSettings within(SessionScope otherScope, NameResolution otherResolution) {
@@ -66,7 +70,8 @@ public record JobSettings(
         engine,
         otherScope,
         otherResolution,
-        timeZone);
+        timeZone,
+        timeout);
   }
 
   /** Whether the system runs the job for itself, at low priority. */

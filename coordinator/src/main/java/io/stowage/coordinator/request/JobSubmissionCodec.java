@@ -42,6 +42,7 @@ public final class JobSubmissionCodec {
   public static final String ENGINE = "engine";
   private static final String BROADCAST = "broadcast";
   private static final String TIME_ZONE = "time_zone";
+  private static final String TIMEOUT_MILLIS = "statement_timeout";
   private static final String TRANSFORMATIONS = "transformations";
   private static final String SECOND_LAYOUTS = "second_layouts";
 
@@ -123,7 +124,9 @@ public final class JobSubmissionCodec {
             settings.getOrDefault(ENGINE, JobSettings.NATIVE),
             submission.scope().orElse(SessionScope.NONE),
             resolutionIn(settings),
-            SqlTimeZone.ofSetting(settings.getOrDefault(TIME_ZONE, "")));
+            SqlTimeZone.ofSetting(settings.getOrDefault(TIME_ZONE, "")),
+            Optional.ofNullable(settings.get(TIMEOUT_MILLIS))
+                .map(millis -> Duration.ofMillis(Long.parseLong(millis))));
     List<ParameterValue> parameters =
         submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
     // An unsound query must fail in an attempt, where failures are recorded.
@@ -255,6 +258,9 @@ public final class JobSubmissionCodec {
     if (writesOutside) {
       settings.put(JobSubmission.WRITES_OUTSIDE, "true");
     }
+    jobSettings
+        .timeout()
+        .ifPresent(time -> settings.put(TIMEOUT_MILLIS, Long.toString(time.toMillis())));
     NameResolution resolution = jobSettings.resolution();
     if (!resolution.equals(NameResolution.PUBLIC)) {
       settings.put(CURRENT_SCHEMA, resolution.currentSchema().orElse(""));

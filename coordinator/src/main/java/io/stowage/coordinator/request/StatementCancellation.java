@@ -43,6 +43,19 @@ public final class StatementCancellation {
     }
   }
 
+  /** Applies {@code statement_timeout}. Completing {@code ended} with true stops the timer. */
+  public void cancelAfter(Duration time, CompletableFuture<Boolean> ended) {
+    var _ =
+        ended
+            .completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                inTime -> {
+                  if (!inTime) {
+                    cancel("by statement_timeout");
+                  }
+                });
+  }
+
   /**
    * Registers how to free what the statement holds while it waits for its client, who may never
    * read or send again. Freeing may block, so a cancellation runs it on a thread of its own.

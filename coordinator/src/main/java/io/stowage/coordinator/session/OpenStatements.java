@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ final class OpenStatements {
   final class OpenStatement {
     private final StatementCancellation cancellation;
     private final boolean keyed;
-    private final CompletableFuture<Boolean> timer = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private Runnable release = () -> {};
 
     private OpenStatement(StatementCancellation cancellation, boolean keyed) {
@@ -39,15 +38,7 @@ final class OpenStatements {
     }
 
     void limitTo(Duration time) {
-      var _ =
-          timer
-              .completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS)
-              .thenAccept(
-                  expired -> {
-                    if (expired) {
-                      cancellation.cancel("by statement_timeout");
-                    }
-                  });
+      cancellation.cancelAfter(time, ended);
     }
 
     /**
@@ -76,7 +67,7 @@ final class OpenStatements {
     }
 
     void end() {
-      timer.complete(false);
+      ended.complete(true);
       // The latest statement stays known for its id, and must not keep its text or its rows.
       cancellation.forgetStatement();
       synchronized (OpenStatements.this) {

@@ -256,7 +256,8 @@ final class SessionSettings {
         get(SettingDefinition.ENGINE),
         SessionScope.NONE,
         NameResolution.PUBLIC,
-        timeZone());
+        timeZone(),
+        limit(SettingDefinition.TIMEOUT));
   }
 
   String get(SettingDefinition setting) {

@@ -1,4 +1,3 @@
-# Open: rank 2.
 """Hang: while one location's store is silent, Iceberg tables in all other locations can be neither read nor written.
 
 Promise: jobs that do not need what has failed go on.

@@ -193,6 +193,8 @@ public record IcebergCommit(
     boolean merges = mayMergeManifests(transaction.table());
     AppendFiles append =
         (merges ? transaction.newAppend() : transaction.newFastAppend())
+            .scanManifestsWith(ManifestThreads.of(name.location()))
+            .writeManifestsWith(ManifestThreads.of(name.location()), ManifestThreads.PER_LOCATION)
             .set(JOB, job)
             .set(ATTEMPT, attempt())
             .validateWith(
@@ -301,7 +303,8 @@ public record IcebergCommit(
   }
 
   private boolean hasOwnFile(Table table) {
-    try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+    try (CloseableIterable<FileScanTask> tasks =
+        table.newScan().planWith(ManifestThreads.of(name.location())).planFiles()) {
       return StreamSupport.stream(tasks.spliterator(), false)
           .anyMatch(task -> task.file().location().startsWith(filePrefix));
     } catch (IOException e) {

@@ -53,7 +53,8 @@ public final class IcebergSnapshot {
     Table table = snapshot.table();
     this.name = name;
     this.nanos = nanos;
-    this.snapshot = new ManifestPlanningTable(snapshot).newScan();
+    this.snapshot =
+        new ManifestPlanningTable(snapshot).newScan().planWith(ManifestThreads.of(name.location()));
     this.columns =
         new IcebergColumns(
             table,

@@ -28,17 +28,19 @@ Real processes had met only the small S3 server in memory, and Iceberg's steps n
 | Real S3 server | Kill | The 18 of a file | 54 of 54 |
 | Real S3 server | Pause | The 18 of a file and the 48 of a folder | 264 of 264 |
 
-The other combinations have not been run. For folders, `FolderPublicationTest` covers them within one process.
+For the other combinations, see the last section. For folders, `FolderPublicationTest` covers them within one process.
 The first run in the file system stopped among the CREATEs before its fault, because the held calls took all threads of Iceberg's pool. The script now enlarges that, and CREATE and append were run again.
 
 ## Leads
 - Under a very wide truncation an INSERT gives a file the partition that the library computes for one of its rows. Whether other engines then find all its rows was not tried.
 
 ## A second review, of this one's fixes
-**Found.** [A silent store holds up Iceberg tables elsewhere](external-silent-store-stalls-iceberg.md), and [a folder that is taken with its `_SUCCESS` is delivered twice](external-consumed-output-published-again.md).
+**Found.** [A silent store held up Iceberg tables elsewhere](external-silent-store-stalls-iceberg.md), which is fixed, and [a folder that is taken with its `_SUCCESS` is delivered twice](external-consumed-output-published-again.md).
 
 **Further runs of `scripts/publishing-faults`.** Pauses at the 36 steps of an append in a file system: 144 of 144 checks held.
 Two runs in the real S3 server ended before they started a cluster, since no test's report named its jars.
+Kills there at all 64 steps of an append and the first 11 of a CREATE's 64: 275 of 275 checks held, and the run was then stopped for lack of time.
+Still not run: in the real S3 server, kills of a folder and pauses of Iceberg; in a file system, pauses of a folder and of a CREATE.
 
 **Only read.** The marked witness, the file's own version, the folder whose files were seen to appear, and the wide truncation. These leads come from that, and were not reproduced:
 - `FilePublication.settle` passes over a failed sync of the folder if the file has moved, and then confirms it.

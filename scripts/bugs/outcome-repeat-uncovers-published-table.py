@@ -1,17 +1,17 @@
-# Open: rank 2.
-"""Lost data: if a repeat under a job key cannot fill a temporary table because the first sending dropped its source, the session is left without that
-table. If a published table has the same name, the session's later statements then read and write that one, with no error.
+# Open: rank 3.
+"""Lost data: if a repeat under a job key cannot fill a temporary table because the first sending dropped its source, the temporary views of that table go with it.
+If a published table has the name of such a view, the session's later statements then read and write that table, with no error.
 
 Promise: docs/schemas-and-transactions.md, such a table "is dropped so that it gives no wrong answer".
-Cause (confirmed): TransactionWrites.skipTemporary drops the table, and SessionNameResolver then finds the next one on the search path.
-Fix: the session keeps such names, resolves them as temporary until they are created or dropped again, and forgets them if the transaction is rolled back.
+Cause (confirmed): TransactionWrites.skipTemporary keeps only the table's own name temporary.
+Fix: have the DROP say which views it took, and keep their names too.
 """
 from harness import cluster, expect, expect_equal, main
 
 
 def send(c):
     session = c.session()
-    session.run('CREATE TEMP TABLE stage (k int)', "SET job_key = 'k'", 'BEGIN', 'INSERT INTO stage TABLE source', 'DROP TABLE source', 'COMMIT')
+    session.run('CREATE TEMP TABLE base (k int)', 'CREATE TEMP VIEW stage AS TABLE base', "SET job_key = 'k'", 'BEGIN', 'INSERT INTO base TABLE source', 'DROP TABLE source', 'COMMIT')
     return session
 
 

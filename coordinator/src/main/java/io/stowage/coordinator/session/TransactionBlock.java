@@ -74,7 +74,7 @@ final class TransactionBlock {
     this.outcomes = outcomes;
     this.job = job;
     this.workspace = new WorkspaceSlot(executor);
-    this.writes = new TransactionWrites(outcomes, workspace, job);
+    this.writes = new TransactionWrites(outcomes, workspace, names, job);
   }
 
   boolean isOpen() {
@@ -439,7 +439,7 @@ final class TransactionBlock {
     userChanges = new PostponedUserChanges();
     isPartlyPublished = false;
     hasRun = false;
-    writes = new TransactionWrites(outcomes, workspace, job);
+    writes = new TransactionWrites(outcomes, workspace, names, job);
     if (!committed) {
       onRollback.accept(positionAtStart);
     }

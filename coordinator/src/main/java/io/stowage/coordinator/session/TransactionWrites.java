@@ -49,6 +49,7 @@ final class TransactionWrites {
 
   private final KeyOutcomes outcomes;
   private final WorkspaceSlot workspace;
+  private final SessionNameResolver names;
   private final Function<StatementRequest, StatementReply> job;
   private final TransactionChanges changes = new TransactionChanges();
   private final TransactionFingerprint fingerprint = new TransactionFingerprint();
@@ -95,9 +96,11 @@ final class TransactionWrites {
   TransactionWrites(
       KeyOutcomes outcomes,
       WorkspaceSlot workspace,
+      SessionNameResolver names,
       Function<StatementRequest, StatementReply> job) {
     this.outcomes = outcomes;
     this.workspace = workspace;
+    this.names = names;
     this.job = job;
   }
 
@@ -434,11 +437,20 @@ final class TransactionWrites {
   /** A temporary object that has missed a write is dropped, since it would give wrong answers. */
   private StatementReply skipTemporary(StatementRequest request, StowageException error) {
     SqlStatement missed = request.statement();
+    if (missed instanceof SqlStatement.ChangeSchema change
+        && change.command() instanceof SchemaCommand.DropObjects drop
+        && !drop.ifExists()) {
+      // Some of its objects may be those that this repeat could not make.
+      List<String> own = drop.names().stream().filter(ObjectNames::isTemporary).toList();
+      return dropFor(
+          request, new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade()));
+    }
     List<String> name = missed.writes().stream().toList();
     ObjectKind kind =
         missed instanceof SqlStatement.CreateView ? ObjectKind.VIEW : ObjectKind.TABLE;
-    // A DROP that has failed would only fail again, without end.
+    // Any other DROP that has failed would only fail again, without end.
     if (!name.isEmpty() && !isDrop(missed) && error.state() != SqlState.DUPLICATE_TABLE) {
+      name.forEach(names::keepTemporary);
       var _ = dropFor(request, new SchemaCommand.DropObjects(kind, name, true, true));
     }
     return SkippedWrite.replyTo(request);

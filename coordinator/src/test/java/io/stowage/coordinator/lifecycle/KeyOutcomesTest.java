@@ -648,6 +648,22 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aTemporaryTableThatARepeatCouldNotWriteStillHidesAPublishedOne() {
+    other.run("CREATE TABLE stage AS SELECT 77 AS k");
+    for (SessionTestClient sender : List.of(other, client)) {
+      sender.run("CREATE TEMP TABLE stage (k INTEGER)");
+      sender.run(KEY + "BEGIN; INSERT INTO stage TABLE source; DROP TABLE source; COMMIT");
+    }
+    assertThat(client.error("TABLE stage")).startsWith("42P01");
+    assertThat(client.error("DELETE FROM stage")).startsWith("42P01");
+    client.run("DROP TABLE IF EXISTS stage; CREATE TEMP TABLE stage AS SELECT 5 AS k");
+    assertThat(client.run("TABLE stage")).isEqualTo("5");
+    assertThat(client.run("TABLE public.stage")).isEqualTo("77");
+    client.run("DISCARD TEMP");
+    assertThat(client.run("TABLE stage")).isEqualTo("77");
+  }
+
+  @Test
   void anotherTransactionUnderAUsedKeyCostsNoTemporaryTable() {
     other.run(KEY + "BEGIN; DROP TABLE source; COMMIT");
     client.run("CREATE TEMP TABLE stage AS SELECT 0 AS k");

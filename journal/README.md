@@ -140,51 +140,63 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The promise check](promise-check.md) records the runs that look for more.
 
 ### Open, and partly fixed or without a known fix
-- [`external-pending-file-taken`](bugs/external-pending-file-taken.md). Lost data: a COPY to a new single file is confirmed without it if its coordinator dies, and somebody deletes the pending file but spares its witness before the takeover.
 - [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if its client waits for the answer to a failing statement before it sends the key.
-- [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md). Wrong answer: a product is rounded after 10 to 24 places, and powers, variances and the logarithms of numbers with over 16 places have a DOUBLE's 15 to 17 digits.
-- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, and such a CHAR(n) is a VARCHAR(n).
-- [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while no coordinator runs, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
-- [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague reads what others then INSERT under it.
+- [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md). Wrong answer: a product or quotient is rounded after 10 to 24 places, and variances that are not directly rounded or cast, most powers and the logarithms of numbers with over 20 places have a DOUBLE's 15 to 17 digits.
+- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, such a CHAR(n) is a VARCHAR(n), and such a jsonb, or one in an Iceberg table, is a TEXT.
+- [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md). Wrong answer: a value of a plain NUMERIC column loses the zeros that it was written with, so 1.50 becomes the text 1.5.
+- [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
+- [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.
 - [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
+- [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
+- [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 for a user who reads them only through a view, fail with 22003, where the release before rounded them.
+- [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
 - [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
-- [`outcome-drop-user-splits-message`](bugs/outcome-drop-user-splits-message.md). Broken promise: a message that writes, drops a user, creates that user again and grants to it is published in two parts. If the second fails, its client gets 40003.
+- [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md). Broken promise: a COPY to a single file ends with "its output may exist" if the store's answer is lost just as the file appears, and a consumer takes it at once or its location may not read it.
+- [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md). Broken promise: a query that is sent again under its key gets 0A000, and not the rows of its first outcome.
+- [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md). Broken promise: a keyed message or batch of several writes that is sent once to a coordinator of the release before version 5, and once to one of this release, gets 22023 instead of its first outcome. It writes nothing. No fix is possible, since the older release records the key for the first write alone.
+- [`sql-rare-types-differ`](bugs/sql-rare-types-differ.md). Broken promise: `x::numeric` fails with 22003 for a DOUBLE from 1e18 on, if it is computed or if its column also holds numbers below 1.
 
 ### Open, for want of time
-- [`sql-odd-texts-differ`](bugs/sql-odd-texts-differ.md). Wrong answer: casts to "char" and of negative numbers to oid, half a microsecond in an INTERVAL's clock time, MSK and EST5EDT before 1900, and the spaces around a whole json under #> '{}' give other values than in PostgreSQL, and a DATE or TIMESTAMP ignores a word that only looks like a zone.
-- [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a tiny share, a NUMERIC without a scale that needs over 16 places, and a product of stored sums from 1e22 on fail with 22003, where the release before rounded them.
-- [`external-provisional-table-left`](bugs/external-provisional-table-left.md). Broken promise: an Iceberg CREATE TABLE in a JDBC catalog that fails after a takeover can leave a table called `_stowage_...`, with its rows.
-- [`outcome-batch-repeat-taken-for-another`](bugs/outcome-batch-repeat-taken-for-another.md). Broken promise: if the first statement of a keyed batch fails while it is prepared, a true repeat of the batch can get 22023 and not that first error. Nothing is published.
-- [`outcome-overtaken-sending-keeps-temporary-table`](bugs/outcome-overtaken-sending-keeps-temporary-table.md). Broken promise: of two sendings of a keyed transaction that overlap and keep a temporary table, the later gets 40003 once in place of the first outcome.
-- [`sql-sometimes-right-forms-refused`](bugs/sql-sometimes-right-forms-refused.md). Broken promise: the order of jsonb, and a RANGE of days over a TIMESTAMPTZ in a zone whose clocks change, are refused with 0A000 even for the values that the release before got right.
+- [`outcome-repeat-uncovers-published-table`](bugs/outcome-repeat-uncovers-published-table.md). Lost data: if a repeat under a job key cannot fill a temporary table because the first sending dropped its source, the temporary views of that table go with it. If a published table has the name of such a view, the session's later statements then read and write that table, with no error.
+- [`external-consumed-output-published-again`](bugs/external-consumed-output-published-again.md). Wrong answer: a COPY to a folder runs again and delivers its rows twice if its coordinator dies just after the folder is complete, and a consumer takes the files away together with `_SUCCESS`.
+- [`sql-parameter-is-typed-at-each-use`](bugs/sql-parameter-is-typed-at-each-use.md). Wrong answer: a parameter without a declared type that is used both as a TEXT and as a CHAR(n) gets a type at each use, so its trailing spaces count in one place and not in the other.
+- [`job-worker-with-full-heap-lingers`](bugs/job-worker-with-full-heap-lingers.md). Hang: a worker whose heap stays full can collect garbage for minutes. It answers nobody, but does not end, so nothing starts it again.
+- [`outcome-listing-write-loses-every-race`](bugs/outcome-listing-write-loses-every-race.md). Broken promise: a write that reads a long listing of a system table, and also a table that changes many times a second, fails with 40001 after 64 tries.
+- [`sql-rare-statements-differ`](bugs/sql-rare-statements-differ.md). Broken promise: a view of a decimal constant cannot be replaced by one with more digits, grouping sets refuse a huge DOUBLE beside its own cast, and DROP TABLE IF EXISTS passes over a table of pg_catalog in its list.
 
 ### The catalog's log
 - [`raft-candidate-never-stands-again`](bugs/raft-candidate-never-stands-again.md). A candidate that could not write its term never stood again.
 - [`raft-damaged-snapshot-spreads`](bugs/raft-damaged-snapshot-spreads.md). A leader's damaged snapshot destroyed another member's good disk.
 - [`raft-election-races-fence`](bugs/raft-election-races-fence.md). A candidate stopped itself with a false disk error.
 - [`raft-empty-disk-passes-for-intact`](bugs/raft-empty-disk-passes-for-intact.md). A member without a log counted as intact.
+- [`raft-late-rollback-meets-guarded-port`](bugs/raft-late-rollback-meets-guarded-port.md). The upgrade test with the real release before stopped at a guarded port.
 - [`raft-leader-cannot-send-damaged-segment`](bugs/raft-leader-cannot-send-damaged-segment.md). A member never caught up if the leader's copy of an old segment was damaged.
 - [`raft-leader-with-hung-disk-stays-leader`](bugs/raft-leader-with-hung-disk-stays-leader.md). A leader whose disk hung stayed leader.
 - [`raft-leads`](bugs/raft-leads.md). Leads on the catalog's log.
 - [`raft-log-behind-snapshot-never-catches-up`](bugs/raft-log-behind-snapshot-never-catches-up.md). A member whose log ended before its snapshot could take no entry again.
 - [`raft-lost-term-file-blocks-member`](bugs/raft-lost-term-file-blocks-member.md). A member without its term file never started again.
 - [`raft-new-segment-name-not-synced`](bugs/raft-new-segment-name-not-synced.md). Writes were confirmed from a segment whose name was not synced.
+- [`raft-old-member-answers-for-catalog`](bugs/raft-old-member-answers-for-catalog.md). A member that was started with the old release made jobs fail, and left two of them queued for good.
 - [`raft-review`](bugs/raft-review.md). What an independent review of these fixes tried and found.
 - [`raft-right-disk-overwritten-after-rollback`](bugs/raft-right-disk-overwritten-after-rollback.md). Bringing back the right disks after a rollback destroyed their logs.
 - [`raft-rollback-deletes-confirmed-files`](bugs/raft-rollback-deletes-confirmed-files.md). A catalog that had gone back in time answered, and had confirmed files deleted.
 - [`raft-single-member-forgets-silently`](bugs/raft-single-member-forgets-silently.md). A damaged entry silently undid every later write.
 - [`raft-stale-entries-under-snapshot`](bugs/raft-stale-entries-under-snapshot.md). A former leader passed on entries that were never committed.
+- [`raft-transaction-across-upgrade-seems-to-drop`](bugs/raft-transaction-across-upgrade-seems-to-drop.md). A transaction that was open while the upgrade was finalized seemed to drop every table that it had changed.
 - [`raft-unreachable-leader-stays-leader`](bugs/raft-unreachable-leader-stays-leader.md). A leader that nobody could call stayed leader.
 - [`raft-worker-exits-at-stopped-catalog`](bugs/raft-worker-exits-at-stopped-catalog.md). A worker that started while the catalog had stopped itself exited.
 - [`raft-wrong-clock-stops-restored-catalog`](bugs/raft-wrong-clock-stops-restored-catalog.md). One wrong clock could make a later restore look like a rollback.
 
 ### Stored files, repair, drain and backup
+- [`replica-backup-before-upgrade-keeps-no-files`](bugs/replica-backup-before-upgrade-keeps-no-files.md). The backup from before an upgrade kept no files.
 - [`replica-commit-counts-dead-holder`](bugs/replica-commit-counts-dead-holder.md). A job could be done with one of its two copies on a dead worker.
 - [`replica-commit-outgrows-log-entry`](bugs/replica-commit-outgrows-log-entry.md). A change of very many files could not be committed.
 - [`replica-commit-retries-same-spare`](bugs/replica-commit-retries-same-spare.md). A commit that lacked a replica kept asking the same worker.
 - [`replica-copy-deadline-starts-again`](bugs/replica-copy-deadline-starts-again.md). The deadline of a third copy started again when all coordinators restarted.
 - [`replica-drain-ignores-running-writes`](bugs/replica-drain-ignores-running-writes.md). A drain ended while a job was still writing to the worker.
 - [`replica-drain-stuck-on-deletion-vector`](bugs/replica-drain-stuck-on-deletion-vector.md). A drain never ended after another worker was lost.
+- [`replica-dropped-for-dropped-copy`](bugs/replica-dropped-for-dropped-copy.md). Two good copies could each be given up for the other.
+- [`replica-failed-backup-suspends-collection`](bugs/replica-failed-backup-suspends-collection.md). A backup to a wrong path stopped all deletion of files, and did not say so.
 - [`replica-full-disk-stops-repair`](bugs/replica-full-disk-stops-repair.md). Files that belonged on a full disk never got their third copy.
 - [`replica-good-copies-dropped-for-unverified-ones`](bugs/replica-good-copies-dropped-for-unverified-ones.md). Good copies were deleted in favour of damaged ones.
 - [`replica-hung-read-stops-drain`](bugs/replica-hung-read-stops-drain.md). One file whose read hung stopped drains, scrubbing and its whole worker.
@@ -205,6 +217,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`replica-transaction-commits-on-dead-holder`](bugs/replica-transaction-commits-on-dead-holder.md). A transaction's COMMIT counted a copy on a worker that had just died.
 - [`replica-undeletable-file-stops-repair`](bugs/replica-undeletable-file-stops-repair.md). One file that could not be deleted stopped all deleting on its worker.
 - [`replica-unopenable-file-counts-as-copy`](bugs/replica-unopenable-file-counts-as-copy.md). A replica that could not be opened counted as good.
+- [`replica-unreadable-file-keeps-surplus`](bugs/replica-unreadable-file-keeps-surplus.md). A file that no holder could read kept the surplus copies of others from being removed.
+- [`replica-unreadable-file-stops-repair`](bugs/replica-unreadable-file-stops-repair.md). One large file that no holder could read stopped the repair of others.
 - [`replica-worker-with-many-files-cannot-rejoin`](bugs/replica-worker-with-many-files-cannot-rejoin.md). A worker with over 1.3 million files could never join again.
 
 ### Transactions, keys and what a client is told
@@ -212,19 +226,29 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-api-page-after-cancel`](bugs/outcome-api-page-after-cancel.md). After a late cancel, the job API answered a published write's fetch with 55000.
 - [`outcome-api-refusal-hides-outcome`](bugs/outcome-api-refusal-hides-outcome.md). An HTTP job that found no memory was called refused although its key had been committed.
 - [`outcome-batch-half-published`](bugs/outcome-batch-half-published.md). A batch of the extended protocol that failed was left half published.
+- [`outcome-batch-repeat-taken-for-another`](bugs/outcome-batch-repeat-taken-for-another.md). A repeat of a keyed batch is taken for another job if the batch had failed while its first statement was prepared.
 - [`outcome-committed-key-told-failed`](bugs/outcome-committed-key-told-failed.md). A committed transaction got a definite error when it was sent again.
 - [`outcome-compact-fails-after-its-key`](bugs/outcome-compact-fails-after-its-key.md). A keyed COMPACT got a definite error after its key had been committed.
+- [`outcome-copy-differs-at-its-edges`](bugs/outcome-copy-differs-at-its-edges.md). COPY kept a backslash at the very end of its input, and told a missing schema for a missing table.
+- [`outcome-cursor-plan-not-charged`](bugs/outcome-cursor-plan-not-charged.md). An open result was not charged for its plan.
 - [`outcome-cycle-of-views`](bugs/outcome-cycle-of-views.md). Two sessions could commit a cycle of views.
+- [`outcome-drop-user-conflicts-with-itself`](bugs/outcome-drop-user-conflicts-with-itself.md). A transaction that dropped a user failed with 40001, although nobody else had changed anything.
+- [`outcome-drop-user-splits-message`](bugs/outcome-drop-user-splits-message.md). A message that failed at or after a DROP USER left the statements before it published.
 - [`outcome-execute-arguments-and-cursors`](bugs/outcome-execute-arguments-and-cursors.md). EXECUTE converted its arguments by way of text, and cursors outlived a rollback.
 - [`outcome-execute-ignores-settings`](bugs/outcome-execute-ignores-settings.md). A keyed EXECUTE was dropped if its arguments read a setting that had changed.
+- [`outcome-execute-key-across-upgrade`](bugs/outcome-execute-key-across-upgrade.md). An EXECUTE that was repeated after the upgrade was told that it is another job.
 - [`outcome-execute-not-atomic`](bugs/outcome-execute-not-atomic.md). A message that wrote by EXECUTE was not one transaction.
 - [`outcome-execute-of-now-told-other-job`](bugs/outcome-execute-of-now-told-other-job.md). The repeat of `EXECUTE p(now())` was told that it is another job.
 - [`outcome-failed-copy-leaves-key-open`](bugs/outcome-failed-copy-leaves-key-open.md). A transaction was told that it failed, and an earlier sending was then committed.
 - [`outcome-flush-makes-a-batch`](bugs/outcome-flush-makes-a-batch.md). A single statement became a transaction if a Flush or a Close stood before its Sync.
 - [`outcome-http-misleading-outcomes`](bugs/outcome-http-misleading-outcomes.md). The job API answered "done" to statements that do nothing there.
+- [`outcome-hunt`](bugs/outcome-hunt.md). What a new hunt in sessions, keys and transactions tried and found.
 - [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md). A write under a used key was acknowledged and dropped, although it was another write.
 - [`outcome-key-ignores-resolved-names`](bugs/outcome-key-ignores-resolved-names.md). A write under a used key was dropped if the same text meant another table.
+- [`outcome-key-open-across-upgrade`](bugs/outcome-key-open-across-upgrade.md). The repeat of a transaction that was open while the upgrade was finalized was told that it is another job.
+- [`outcome-key-unknown-to-older-coordinator`](bugs/outcome-key-unknown-to-older-coordinator.md). During an upgrade, an older coordinator took the repeat of a transaction for another job.
 - [`outcome-keyed-transaction-split`](bugs/outcome-keyed-transaction-split.md). A job key cut a transaction in two.
+- [`outcome-last-review`](bugs/outcome-last-review.md). What an independent review of the last fixes tried and found.
 - [`outcome-later-review`](bugs/outcome-later-review.md). What an independent review of the later fixes tried and found.
 - [`outcome-leads`](bugs/outcome-leads.md). Leads about outcomes.
 - [`outcome-lost-job-uses-key`](bugs/outcome-lost-job-uses-key.md). A keyed job that could not be finished without its connection used its key up.
@@ -232,14 +256,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-lost-transaction-answers`](bugs/outcome-lost-transaction-answers.md). A lost transaction's queries of the catalogs left out its own tables.
 - [`outcome-modes-ignored`](bugs/outcome-modes-ignored.md). READ ONLY and isolation levels were accepted and ignored, and now() moved within a transaction.
 - [`outcome-new-key-told-committed`](bugs/outcome-new-key-told-committed.md). While a repeat was open, a job under a new key was told that this key "has been committed".
+- [`outcome-new-user-inherits-table`](bugs/outcome-new-user-inherits-table.md). A user who replaced another inherited a table, or lost its grants.
 - [`outcome-older-view-reads-null`](bugs/outcome-older-view-reads-null.md). A view from an older release could still read a lost column as NULL.
+- [`outcome-overtaken-sending-keeps-temporary-table`](bugs/outcome-overtaken-sending-keeps-temporary-table.md). An overtaken sending that kept a temporary table got 40003 once.
 - [`outcome-overtaken-sending-told-unknown`](bugs/outcome-overtaken-sending-told-unknown.md). An overtaken sending got 40003 although it had dropped its staging table.
 - [`outcome-overtaken-sending`](bugs/outcome-overtaken-sending.md). A COMMIT succeeded although its writes to temporary tables were lost.
 - [`outcome-portal-takes-late-snapshot`](bugs/outcome-portal-takes-late-snapshot.md). A cursor that was opened with Bind saw later changes.
+- [`outcome-portals-outlive-their-transaction-state`](bugs/outcome-portals-outlive-their-transaction-state.md). Portals ran in a failed transaction and after a rollback, and READ ONLY could be taken back.
 - [`outcome-published-key-told-failed`](bugs/outcome-published-key-told-failed.md). A published job got a definite error when it was sent again.
 - [`outcome-query-before-key`](bugs/outcome-query-before-key.md). A published message got a definite error from a query that stood before its key.
 - [`outcome-rename-swallows-insert`](bugs/outcome-rename-swallows-insert.md). A confirmed INSERT vanished at the COMMIT of a transaction that renamed its table.
 - [`outcome-repeat-cannot-be-described`](bugs/outcome-repeat-cannot-be-described.md). A repeat whose table was gone never got its first outcome through asyncpg.
+- [`outcome-repeat-drops-view-without-end`](bugs/outcome-repeat-drops-view-without-end.md). A repeat that could not replace a temporary view tried to drop it without end.
+- [`outcome-repeat-leaves-wrong-temporary-table`](bugs/outcome-repeat-leaves-wrong-temporary-table.md). A repeat left a temporary table without the rows that it had confirmed.
+- [`outcome-repeat-skips-temporary-writes`](bugs/outcome-repeat-skips-temporary-writes.md). A repeat confirmed writes to temporary tables that it had not made.
 - [`outcome-repeat-stopped-by-error`](bugs/outcome-repeat-stopped-by-error.md). After an error, a repeat was told that it was another job, or never reached its outcome.
 - [`outcome-repeated-copy-told-failed`](bugs/outcome-repeated-copy-told-failed.md). A published COPY was told that it failed when it was sent again.
 - [`outcome-repeated-job-told-table-missing`](bugs/outcome-repeated-job-told-table-missing.md). A published job with parameters was told that its table was missing when it was sent again.
@@ -249,9 +279,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-rolled-back-transaction-uses-key`](bugs/outcome-rolled-back-transaction-uses-key.md). A pause of its coordinator failed a keyed transaction for good.
 - [`outcome-rolled-back-write-stays-done`](bugs/outcome-rolled-back-write-stays-done.md). system.jobs said `done` of a write that was rolled back.
 - [`outcome-search-path-not-folded`](bugs/outcome-search-path-not-folded.md). `set_config('search_path', 'SALES', false)` did not find the schema `sales`.
+- [`outcome-second-begin-lifts-read-only`](bugs/outcome-second-begin-lifts-read-only.md). A second BEGIN made a read-only transaction writable.
+- [`outcome-set-config-lifts-read-only`](bugs/outcome-set-config-lifts-read-only.md). `set_config` made a read-only transaction writable.
 - [`outcome-settings-outlive-scope`](bugs/outcome-settings-outlive-scope.md). A setting that should have ended stayed in force.
 - [`outcome-stale-prepared-statement`](bugs/outcome-stale-prepared-statement.md). After its table changed, a prepared statement returned values under other names, and stored garbage.
+- [`outcome-system-query-mixes-moments`](bugs/outcome-system-query-mixes-moments.md). A statement that named a system table could see half of a COMMIT in ordinary tables.
 - [`outcome-system-split-fails-transaction`](bugs/outcome-system-split-fails-transaction.md). The system's own split of a range failed a transaction.
+- [`outcome-temporary-view-does-not-stop-drop`](bugs/outcome-temporary-view-does-not-stop-drop.md). Another session's temporary view did not stop a DROP.
+- [`outcome-timeout-forgotten-at-takeover`](bugs/outcome-timeout-forgotten-at-takeover.md). A write that was taken over lost its `statement_timeout`.
+- [`outcome-transaction-copy-behind-listing`](bugs/outcome-transaction-copy-behind-listing.md). In a transaction, a query with a system table could still see half of a COMMIT.
 - [`outcome-twin-failure-told-unknown`](bugs/outcome-twin-failure-told-unknown.md). Of two sendings that failed at the same moment, one was told that the other "is still running".
 - [`outcome-view-loses-folded-column`](bugs/outcome-view-loses-folded-column.md). A column that a view needed could be dropped, and was then read as NULL.
 - [`outcome-view-made-during-column-change`](bugs/outcome-view-made-during-column-change.md). A view that was created during a change of its table's columns read other columns, or none.
@@ -293,6 +329,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-compact-then-rename-keeps-rows`](bugs/job-compact-then-rename-keeps-rows.md). If a transaction compacts a table and then renames or moves it, a stored join of another table keeps the deleted rows on disk.
 - [`job-compact-then-schema-rename-keeps-rows`](bugs/job-compact-then-schema-rename-keeps-rows.md). If a transaction compacted a table and then renamed its schema, a stored join kept the deleted rows on disk.
 - [`job-compact-transaction-pulls-file-back`](bugs/job-compact-transaction-pulls-file-back.md). An open transaction undid the repair that brings a task's files together.
+- [`job-compaction-insists-on-one-worker`](bugs/job-compaction-insists-on-one-worker.md). COMPACT failed or hung while one worker had a fault, although every file had other holders.
 - [`job-compaction-reorders-table`](bugs/job-compaction-reorders-table.md). Compaction changed the order of a table made with ORDER BY.
 - [`job-copy-fails-on-one-broken-link`](bugs/job-copy-fails-on-one-broken-link.md). One broken link failed every large COPY.
 - [`job-copy-waits-for-hung-worker`](bugs/job-copy-waits-for-hung-worker.md). A COPY waited for ever for a worker whose cores were blocked.
@@ -300,12 +337,18 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-false-coordinator-deaths-fail-job`](bugs/job-false-coordinator-deaths-fail-job.md). Coordinators that were wrongly declared dead failed an innocent job.
 - [`job-false-deaths-fail-job`](bugs/job-false-deaths-fail-job.md). Wrong declarations of death failed an innocent job.
 - [`job-files-not-counted`](bugs/job-files-not-counted.md). The limit on a job's files counted partitions.
+- [`job-freezing-job-taken-over-for-ever`](bugs/job-freezing-job-taken-over-for-ever.md). A job that only froze its coordinators was taken over without end.
+- [`job-garbled-call-number-swaps-replies`](bugs/job-garbled-call-number-swaps-replies.md). One changed bit in a reply's header gave a query another job's rows, or made it hang.
+- [`job-garbled-reply-loses-rows`](bugs/job-garbled-reply-loses-rows.md). A garbled reply between workers made a query leave out rows.
 - [`job-hung-disk-hangs-copy`](bugs/job-hung-disk-hangs-copy.md). A COPY never ended if the disk under one of its chunks hung.
 - [`job-hung-disk-hangs-job`](bugs/job-hung-disk-hangs-job.md). A job of one task never ended if its disk hung.
 - [`job-hung-task-keeps-its-core`](bugs/job-hung-task-keeps-its-core.md). A task whose disk hung kept its core after its job had ended.
 - [`job-join-with-empty-input-runs-on`](bugs/job-join-with-empty-input-runs-on.md). A join with an empty input still computed its other one.
 - [`job-leads`](bugs/job-leads.md). Leads on jobs.
 - [`job-link-drops-large-packets`](bugs/job-link-drops-large-packets.md). A link that dropped only large packets stalled a job for three minutes.
+- [`job-many-exchanges-fill-heap`](bugs/job-many-exchanges-fill-heap.md). A join of nine small tables with many partitions filled the heap of every worker.
+- [`job-many-jobs-requests-fill-heap`](bugs/job-many-jobs-requests-fill-heap.md). The exchanges of many small joins together filled every worker's heap.
+- [`job-many-updates-lose-races`](bugs/job-many-updates-lose-races.md). UPDATEs failed with 40001 only because many were sent at once.
 - [`job-merge-real-zero`](bugs/job-merge-real-zero.md). A MERGE on a REAL key overwrote -0 with 0.
 - [`job-node-freezes-without-carriers`](bugs/job-node-freezes-without-carriers.md). A node could freeze for good while it loaded a class.
 - [`job-one-broken-link-fails-writes`](bugs/job-one-broken-link-fails-writes.md). One broken link failed every write with a full exchange.
@@ -316,11 +359,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-result-not-recomputed`](bugs/job-result-not-recomputed.md). A query failed if a worker was lost while its rows were being read.
 - [`job-review`](bugs/job-review.md). What an independent review of these fixes tried and found.
 - [`job-second-layout-reorders-export`](bugs/job-second-layout-reorders-export.md). A second layout changed the order in which an ordered table was exported.
+- [`job-shrunk-capacity-has-no-spare-places`](bugs/job-shrunk-capacity-has-no-spare-places.md). One user's endless jobs still starved the others once a coordinator's capacity had shrunk.
 - [`job-sorted-write-fills-heap`](bugs/job-sorted-write-fills-heap.md). A write of many partitions, sorted by a long text, filled the heap.
 - [`job-stored-join-self-join`](bugs/job-stored-join-self-join.md). A stored join broke a query that reads one of its tables twice.
 - [`job-top-n-fills-heap`](bugs/job-top-n-fills-heap.md). ORDER BY with LIMIT filled the heap if its first rows were long.
 - [`job-unwritable-worker-fails-updates`](bugs/job-unwritable-worker-fails-updates.md). One worker that could not write failed every large UPDATE.
 - [`job-update-of-many-files-fills-heap`](bugs/job-update-of-many-files-fills-heap.md). An UPDATE of a table with thousands of small files fills the heaps of the workers.
+- [`job-watchdog-ends-full-worker`](bugs/job-watchdog-ends-full-worker.md). The watchdog of carriers could end a worker whose heap was full for a moment.
 - [`job-window-string-agg-fills-heap`](bugs/job-window-string-agg-fills-heap.md). string_agg over a window filled the heap.
 - [`job-worker-that-cannot-call-fails-jobs`](bugs/job-worker-that-cannot-call-fails-jobs.md). A worker that could not call the others had the healthy ones given up.
 
@@ -334,6 +379,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-copy-unknown-for-good`](bugs/external-copy-unknown-for-good.md). A short outage of the store left a COPY's key at 40003 for ever.
 - [`external-csv-taken-for-other-format`](bugs/external-csv-taken-for-other-format.md). CSV that started with `PAR1` or a bracket was refused, and a first value lost its U+FEFF.
 - [`external-damaged-footer-kills-coordinator`](bugs/external-damaged-footer-kills-coordinator.md). One wrong byte in a footer's length killed the coordinator.
+- [`external-declared-char-keeps-spaces`](bugs/external-declared-char-keeps-spaces.md). A column of files that was declared CHAR(n) matched no condition, and a NUMERIC showed 16 places.
 - [`external-declared-columns-read-as-null`](bugs/external-declared-columns-read-as-null.md). A declared column was read as NULL although the files had it.
 - [`external-delta-table-read-by-glob`](bugs/external-delta-table-read-by-glob.md). A Delta Lake table was read with its deleted rows when named by a glob or a partition.
 - [`external-dictionary-copied-for-each-row`](bugs/external-dictionary-copied-for-each-row.md). A small Parquet file with a long repeated text filled the heap.
@@ -343,19 +389,26 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-full-disk-spoils-export`](bugs/external-full-disk-spoils-export.md). A COPY that could not write its marker made the earlier output unreadable.
 - [`external-glob-reads-half-published`](bugs/external-glob-reads-half-published.md). A glob read a part of the output of a COPY.
 - [`external-gzip-rest-ignored`](bugs/external-gzip-rest-ignored.md). Damage at the start of a gzip member dropped all later rows.
+- [`external-hunt`](bugs/external-hunt.md). What a new hunt in external files tried and found.
+- [`external-iceberg-append-spoils-partitions`](bugs/external-iceberg-append-spoils-partitions.md). An INSERT into an Iceberg table made other rows vanish, after a column that once partitioned it was dropped.
 - [`external-iceberg-as-of-drops-offset`](bugs/external-iceberg-as-of-drops-offset.md). `as_of` dropped the offset of a time.
+- [`external-iceberg-bucket-name-taken`](bugs/external-iceberg-bucket-name-taken.md). An Iceberg table could not be bucketed by `k` if it had a column `k_bucket`.
 - [`external-iceberg-commit-then-deletes-files`](bugs/external-iceberg-commit-then-deletes-files.md). An Iceberg INSERT deleted the files of its own snapshot.
 - [`external-iceberg-deletes-kill-coordinator`](bugs/external-iceberg-deletes-kill-coordinator.md). Many position delete files filled the heap of the coordinator.
 - [`external-iceberg-equality-deletes`](bugs/external-iceberg-equality-deletes.md). Equality deletes removed the wrong rows for two kinds of key.
 - [`external-iceberg-expired-snapshot-appended-twice`](bugs/external-iceberg-expired-snapshot-appended-twice.md). An Iceberg INSERT was appended twice once its snapshot had been expired.
+- [`external-iceberg-extreme-bound-skips-files`](bugs/external-iceberg-extreme-bound-skips-files.md). A condition with a constant at the end of its type's range skipped all files of an Iceberg table.
 - [`external-iceberg-file-appended-twice`](bugs/external-iceberg-file-appended-twice.md). A data file that an Iceberg table listed twice got the deletes of only one entry.
 - [`external-iceberg-namesake-in-file-without-ids`](bugs/external-iceberg-namesake-in-file-without-ids.md). A new Iceberg column got the values of an older one of its name.
+- [`external-iceberg-old-snapshot-refused`](bugs/external-iceberg-old-snapshot-refused.md). An old Iceberg snapshot could not be read once a partition had the name that another column had then.
 - [`external-iceberg-time-travel-pruning`](bugs/external-iceberg-time-travel-pruning.md). Time travel skipped files by the bounds of another column.
 - [`external-iceberg-uuid-lost`](bugs/external-iceberg-uuid-lost.md). A new Iceberg table stored none of a UUID column.
+- [`external-iceberg-wide-truncation-skips-files`](bugs/external-iceberg-wide-truncation-skips-files.md). Files were skipped in an Iceberg table whose integers are truncated to more than a billion.
 - [`external-import-reads-incomplete-folder`](bugs/external-import-reads-incomplete-folder.md). The client's import read a folder with `_INCOMPLETE`.
 - [`external-import-refuses-carriage-returns`](bugs/external-import-refuses-carriage-returns.md). `stowage import` refused a local CSV file whose lines end with carriage returns.
 - [`external-input-silently-changed`](bugs/external-input-silently-changed.md). Five kinds of input were loaded with other values, rows or columns.
 - [`external-int96-saturates`](bugs/external-int96-saturates.md). An INT96 timestamp out of range was read as another.
+- [`external-last-review`](bugs/external-last-review.md). What an independent review of the last fixes tried and found.
 - [`external-later-review`](bugs/external-later-review.md). What an independent review of the later fixes tried and found.
 - [`external-leads`](bugs/external-leads.md). Leads about external files.
 - [`external-lost-answer-fails-write`](bugs/external-lost-answer-fails-write.md). One lost answer of an S3 store failed a COPY to a folder or an Iceberg write with 58P01.
@@ -364,15 +417,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-other-format-read-as-nulls`](bugs/external-other-format-read-as-nulls.md). A file that was no CSV was read as rows of NULLs, or as none.
 - [`external-output-not-synced`](bugs/external-output-not-synced.md). New folders, and the file of `stowage export`, were not synced.
 - [`external-paused-coordinator-overwrites`](bugs/external-paused-coordinator-overwrites.md). A paused coordinator replaced newer output when it woke.
+- [`external-pending-file-taken`](bugs/external-pending-file-taken.md). A COPY to a single file was confirmed although somebody had deleted its pending file.
 - [`external-planning-ignores-timeout`](bugs/external-planning-ignores-timeout.md). Planning that waited for a silent store could not be cancelled.
 - [`external-planning-many-files`](bugs/external-planning-many-files.md). Planning a folder of thousands of files took far more than 3 seconds.
+- [`external-provisional-table-left`](bugs/external-provisional-table-left.md). An Iceberg CREATE TABLE that failed after a takeover could leave its provisional table in a JDBC catalog.
 - [`external-review`](bugs/external-review.md). What an independent review of these fixes tried and found.
 - [`external-shared-prefixes-fill-heap`](bugs/external-shared-prefixes-fill-heap.md). A page of a few kilobytes decoded to more than the heap.
 - [`external-short-chunk-hangs-workers`](bugs/external-short-chunk-hangs-workers.md). One small damaged Parquet file stopped every worker.
+- [`external-silent-store-stalls-iceberg`](bugs/external-silent-store-stalls-iceberg.md). A silent store held up the Iceberg tables of all other locations.
 - [`external-slow-planning-refuses-import`](bugs/external-slow-planning-refuses-import.md). The limit on the time of planning refused imports, and jobs that were taken over.
 - [`external-store-ignores-conditions`](bugs/external-store-ignores-conditions.md). A store that ignores `If-Match` let a late request delete `_SUCCESS`.
 - [`external-taken-file-published-again`](bugs/external-taken-file-published-again.md). A COPY to a single file runs again if its coordinator dies as the file appears, and another system takes the file away before the takeover.
+- [`external-taken-folder-published-again`](bugs/external-taken-folder-published-again.md). A COPY to a folder ran again if its files were taken or replaced just as they had appeared.
 - [`external-takeover-applies-copy-twice`](bugs/external-takeover-applies-copy-twice.md). A COPY that rewrote what it read was applied twice.
+- [`external-touched-file-confirmed`](bugs/external-touched-file-confirmed.md). A COPY was confirmed with the old file, if somebody had touched that and deleted the pending one.
 - [`external-touched-file-taken-for-output`](bugs/external-touched-file-taken-for-output.md). A COPY was confirmed because somebody had touched the file that it was to replace.
 - [`external-two-clusters-one-folder`](bugs/external-two-clusters-one-folder.md). Two COPYs that no catalog kept apart left a confirmed folder unreadable.
 
@@ -385,6 +443,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-char-is-not-padded`](bugs/sql-char-is-not-padded.md). Trailing spaces counted in a CHAR(n).
 - [`sql-char-loses-padding`](bugs/sql-char-loses-padding.md). A CHAR(n) lost its padding beside other text and in queries of the catalogs, and a plain VARCHAR was compared with it as TEXT.
 - [`sql-computed-column-refused-in-interval`](bugs/sql-computed-column-refused-in-interval.md). A computed DECIMAL column could no longer count days or months.
+- [`sql-computed-value-forgets-its-type`](bugs/sql-computed-value-forgets-its-type.md). A deviation under COALESCE rounded halves down, and max of a CHAR(n) limited later writes.
 - [`sql-create-from-stdin-drops-constraints`](bugs/sql-create-from-stdin-drops-constraints.md). CREATE TABLE FROM STDIN forgot its constraints.
 - [`sql-create-index-search-path`](bugs/sql-create-index-search-path.md). CREATE INDEX failed under a search path.
 - [`sql-ctas-rounds-later-writes`](bugs/sql-ctas-rounds-later-writes.md). A DECIMAL column of CREATE TABLE AS rounded later writes.
@@ -395,34 +454,50 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-default-ignores-its-type`](bugs/sql-default-ignores-its-type.md). The type of a DEFAULT was ignored.
 - [`sql-default-time-zone`](bugs/sql-default-time-zone.md). A DEFAULT ignored a SET TIME ZONE in the same message.
 - [`sql-documented-differences`](bugs/sql-documented-differences.md). Documented differences gave other values without an error.
+- [`sql-drop-of-catalog-table-loses-races`](bugs/sql-drop-of-catalog-table-loses-races.md). DROP TABLE pg_class was tried 64 times, and failed as a lost race.
+- [`sql-drop-subpartition-takes-other-rows`](bugs/sql-drop-subpartition-takes-other-rows.md). DROP SUBPARTITION dropped the rows of another value, or none of a CHAR(n).
+- [`sql-edge-arguments-differ`](bugs/sql-edge-arguments-differ.md). Four forms at the edge gave another value than PostgreSQL.
 - [`sql-execute-ignores-time-zone`](bugs/sql-execute-ignores-time-zone.md). EXECUTE read its arguments in UTC.
 - [`sql-files-round-plain-numeric`](bugs/sql-files-round-plain-numeric.md). Files were still rounded on their way into a NUMERIC without a scale.
 - [`sql-grouping-key-not-recognized`](bugs/sql-grouping-key-not-recognized.md). A key of GROUP BY was not recognized in the select list, so a query was refused or its subtotals were NULL.
+- [`sql-high-power-cast-is-refused`](bugs/sql-high-power-cast-is-refused.md). A high power that became a DOUBLE was refused if it was tiny, or a key of GROUP BY.
+- [`sql-high-power-overflows-before-its-cast`](bugs/sql-high-power-overflows-before-its-cast.md). A high power overflowed although the query wanted a DOUBLE.
 - [`sql-huge-column-takes-spare-places`](bugs/sql-huge-column-takes-spare-places.md). A huge number in any column of a query's tables took the spare places of all its sums.
+- [`sql-hunt`](bugs/sql-hunt.md). What a new hunt in SQL tried and found.
 - [`sql-interval-days-become-hours`](bugs/sql-interval-days-become-hours.md). A day became 24 hours in CASE, aggregates and windows.
 - [`sql-interval-fractions-differ`](bugs/sql-interval-fractions-differ.md). Fractions of an INTERVAL, and elements of a jsonb scalar, differed.
 - [`sql-interval-hours-become-days`](bugs/sql-interval-hours-become-days.md). Hours wrapped at 24.
 - [`sql-interval-literal-misread`](bugs/sql-interval-literal-misread.md). The standard's forms of an INTERVAL were read as seconds.
 - [`sql-jsonb-acts-as-text`](bugs/sql-jsonb-acts-as-text.md). jsonb was compared and joined as text.
+- [`sql-jsonb-with-places-is-no-integer`](bugs/sql-jsonb-with-places-is-no-integer.md). A jsonb number with places could not be cast to an integer.
+- [`sql-last-review`](bugs/sql-last-review.md). What an independent review of the last fixes tried and found.
 - [`sql-later-review`](bugs/sql-later-review.md). What an independent review of the later fixes tried and found.
 - [`sql-leads`](bugs/sql-leads.md). Leads on SQL.
 - [`sql-missing-schema-has-other-code`](bugs/sql-missing-schema-has-other-code.md). DROP and ALTER in a schema that does not exist failed with 42P01, where PostgreSQL gives 3F000.
 - [`sql-month-of-dates-depends-on-zone`](bugs/sql-month-of-dates-depends-on-zone.md). DROP SUBPARTITION of a month of DATEs did nothing in another zone.
 - [`sql-nested-aggregate-internal-error`](bugs/sql-nested-aggregate-internal-error.md). An outer aggregate within another failed with XX000.
+- [`sql-odd-texts-differ`](bugs/sql-odd-texts-differ.md). A few odd texts and casts gave another value than in PostgreSQL.
+- [`sql-operands-keep-their-type`](bugs/sql-operands-keep-their-type.md). USING, NULLIF, lists, arrays and parameters gave a value another type than PostgreSQL does.
 - [`sql-plain-numeric-drops-digits`](bugs/sql-plain-numeric-drops-digits.md). NUMERIC without a scale dropped digits.
+- [`sql-product-of-few-places-vanishes`](bugs/sql-product-of-few-places-vanishes.md). A product of two NUMERICs with few places was rounded to those.
 - [`sql-product-of-root-overflows`](bugs/sql-product-of-root-overflows.md). A product of a root overflowed at 1e15, and a variance could not be stored in a plain NUMERIC.
+- [`sql-product-taken-for-quotient`](bugs/sql-product-taken-for-quotient.md). A stored product with exactly 16 places was rounded like a quotient.
 - [`sql-rare-readings-differ`](bugs/sql-rare-readings-differ.md). Five rare forms gave another value than PostgreSQL.
 - [`sql-real-in-list`](bugs/sql-real-in-list.md). IN with a REAL compared DOUBLEs.
 - [`sql-regex-captures-differ`](bugs/sql-regex-captures-differ.md). Regular expressions captured other text than PostgreSQL's.
 - [`sql-review`](bugs/sql-review.md). What an independent review of these fixes tried and found.
+- [`sql-rounded-variance-has-wrong-digits`](bugs/sql-rounded-variance-has-wrong-digits.md). A variance that was rounded or cast had only a DOUBLE's digits.
 - [`sql-schema-of-column-ignored`](bugs/sql-schema-of-column-ignored.md). The schema in a column's name was ignored, so a DELETE removed the wrong rows.
 - [`sql-second-review`](bugs/sql-second-review.md). What a second independent review of SQL's values tried and found.
 - [`sql-six-digit-date-misread`](bugs/sql-six-digit-date-misread.md). '240115' was a day of the year 2401.
 - [`sql-small-wrong-values`](bugs/sql-small-wrong-values.md). Ten rare forms gave wrong values.
+- [`sql-sometimes-right-forms-refused`](bugs/sql-sometimes-right-forms-refused.md). Forms that were right for some values were refused for all.
 - [`sql-spare-places-overflow`](bugs/sql-spare-places-overflow.md). The spare places of CREATE TABLE AS made later jobs overflow.
 - [`sql-spare-places-refuse`](bugs/sql-spare-places-refuse.md). CREATE TABLE AS refused a computed DECIMAL of more than 22 whole digits, and round(sum(x::numeric), 12) a tiny DOUBLE.
+- [`sql-stored-jsonb-is-text`](bugs/sql-stored-jsonb-is-text.md). A jsonb that CREATE TABLE AS stored was compared as its text.
 - [`sql-subpartition-wide-literal`](bugs/sql-subpartition-wide-literal.md). A large constant broke the pruning of subpartitions.
 - [`sql-subpartitions-under-search-path`](bugs/sql-subpartitions-under-search-path.md). SUBPARTITIONED BY failed under a search path.
+- [`sql-table-hides-pg-catalog`](bugs/sql-table-hides-pg-catalog.md). A user's table hid the table of pg_catalog that had its name.
 - [`sql-text-read-another-way`](bugs/sql-text-read-another-way.md). Some spellings were read in another way than PostgreSQL reads them.
 - [`sql-tiny-term-fails-its-sum`](bugs/sql-tiny-term-fails-its-sum.md). One tiny row made a sum of products or quotients fail.
 - [`sql-to-char-garbles-patterns`](bugs/sql-to-char-garbles-patterns.md). to_char misread the keywords that it did not know.
@@ -431,36 +506,49 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-using-keeps-narrow-integer`](bugs/sql-using-keeps-narrow-integer.md). USING merged an INTEGER and a BIGINT into an INTEGER.
 - [`sql-using-keeps-narrow-type`](bugs/sql-using-keeps-narrow-type.md). A column merged by USING kept one side's type.
 - [`sql-uuid-to-text-fails`](bugs/sql-uuid-to-text-fails.md). A cast of a UUID to text failed after a join.
+- [`sql-view-cannot-be-replaced-after-growth`](bugs/sql-view-cannot-be-replaced-after-growth.md). CREATE OR REPLACE VIEW failed once the table had grown.
 - [`sql-view-confuses-moved-tables`](bugs/sql-view-confuses-moved-tables.md). A view gave wrong rows after one of two tables of the same name had been moved.
+- [`sql-wide-literal-widens-real`](bugs/sql-wide-literal-widens-real.md). A number such as 3.4e38 made a REAL a DOUBLE.
+- [`sql-zones-ut-and-zulu-are-refused`](bugs/sql-zones-ut-and-zulu-are-refused.md). A timestamp could not end in UT or ZULU.
 
 ### Rights and secrets
 - [`access-added-coordinator-unguarded`](bugs/access-added-coordinator-unguarded.md). Nobody guarded the ports of a coordinator that was added to a running cluster.
 - [`access-bounds-leak-to-other-user`](bugs/access-bounds-leak-to-other-user.md). A new range table took over the bounds of another user's table.
 - [`access-bounds-sampled-before-filter`](bugs/access-bounds-sampled-before-filter.md). A new table's bounds were keys of rows that its query had left out.
 - [`access-catalog-user-in-errors`](bugs/access-catalog-user-in-errors.md). The error of a failed login to an Iceberg catalog named catalog_user.
+- [`access-comment-hides-user-statement`](bugs/access-comment-hides-user-statement.md). A comment after CREATE or ALTER kept a mistyped password in system.jobs.
 - [`access-commit-after-revoke`](bugs/access-commit-after-revoke.md). COMMIT published writes after their user had lost the right to them.
 - [`access-dropped-user-still-reads`](bugs/access-dropped-user-still-reads.md). A dropped user's session still read pg_stat_activity and its cursors.
 - [`access-export-after-revoke`](bugs/access-export-after-revoke.md). A COPY to a URL was published after its user had lost the right.
 - [`access-files-of-commands`](bugs/access-files-of-commands.md). An export followed another account's link, and the shell's history was open to all.
 - [`access-files-open-to-all`](bugs/access-files-open-to-all.md). Every account of the machine could read a node's folder and a backup.
+- [`access-folder-named-like-marker`](bugs/access-folder-named-like-marker.md). A user could keep anybody's COPY from ever ending, with a folder called _SUCCESS.
+- [`access-given-schema-exchanged`](bugs/access-given-schema-exchanged.md). A user could still exchange a superuser's table that was older than her right to its schema.
 - [`access-granted-table-carries-bounds`](bugs/access-granted-table-carries-bounds.md). A GRANT on a range table gave away the bounds that it took from another.
 - [`access-grantee-loses-layout`](bugs/access-grantee-loses-layout.md). A grantee lost pruning and reuse on a copy, though she could read its source.
 - [`access-guesses-at-many-names`](bugs/access-guesses-at-many-names.md). Guesses at many user names kept everybody at that address from logging in.
 - [`access-http-login-lockout`](bugs/access-http-login-lockout.md). A client without a password kept other addresses from logging in over HTTP.
+- [`access-hunt`](bugs/access-hunt.md). What a new hunt in rights and security tried and found.
 - [`access-insert-into-taken-name`](bugs/access-insert-into-taken-name.md). After CREATE TABLE IF NOT EXISTS, a job inserted into the table of a user who had taken the name first.
 - [`access-key-password-salt`](bugs/access-key-password-salt.md). A key's fingerprint of a password was salted without the cluster's identity.
 - [`access-keys-in-job-text`](bugs/access-keys-in-job-text.md). A statement that failed kept a location's credentials in system.jobs.
+- [`access-last-review`](bugs/access-last-review.md). What an independent review of the last fixes tried and found.
 - [`access-later-review`](bugs/access-later-review.md). What an independent review of the later fixes tried and found.
 - [`access-leads`](bugs/access-leads.md). The leads about rights.
+- [`access-long-name-from-file`](bugs/access-long-name-from-file.md). A file's header got round the limit on names.
 - [`access-loopback-session-relayed`](bugs/access-loopback-session-relayed.md). Without TLS, a process on a stopped coordinator's port took over a session.
 - [`access-name-planted-in-search-path`](bugs/access-name-planted-in-search-path.md). A user's table took the place of one that came later in another's search path.
 - [`access-names-can-be-squatted`](bugs/access-names-can-be-squatted.md). A user who took a name first received others' rows and queries.
+- [`access-only-coordinator-unguarded`](bugs/access-only-coordinator-unguarded.md). While the only coordinator was down, a process on its port could ask for passwords.
 - [`access-password-guessing`](bugs/access-password-guessing.md). Passwords could be guessed at the SQL port without pause or trace.
 - [`access-plain-command-relayed`](bugs/access-plain-command-relayed.md). Without TLS, another account could take over the session of stowage sql.
+- [`access-plans-of-temporary-tables`](bugs/access-plans-of-temporary-tables.md). A reader of all jobs and all tables saw plans over other users' temporary tables.
 - [`access-quota-through-transactions`](bugs/access-quota-through-transactions.md). Transactions let a user publish any multiple of max_stored_bytes.
 - [`access-refused-grant-holds-table`](bugs/access-refused-grant-holds-table.md). A GRANT that was refused held on to another user's table.
 - [`access-review`](bugs/access-review.md). What an independent review of these fixes tried and found.
+- [`access-simulation-tests-hang`](bugs/access-simulation-tests-hang.md). A simulation's test could hang for good after another in the same JVM.
 - [`access-stored-join-lends-bounds`](bugs/access-stored-join-lends-bounds.md). The reader of a view copied a closed table's keys from a stored join.
+- [`access-superuser-fills-exchanged-table`](bugs/access-superuser-fills-exchanged-table.md). A superuser's INSERT filled a user's table that he took for his own.
 - [`access-symlink-race`](bugs/access-symlink-race.md). A folder that was swapped for a link led outside a location.
 - [`access-taken-name-reloaded`](bugs/access-taken-name-reloaded.md). A user who took a name first still received what a superuser loaded under it.
 - [`access-taken-name-still-replaced`](bugs/access-taken-name-still-replaced.md). CREATE OR REPLACE still filled a table whose name a user had taken first.
@@ -468,6 +556,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-tls-command-relayed`](bugs/access-tls-command-relayed.md). With TLS on, a local process could still take over the session of stowage sql.
 - [`access-unnamed-keys-in-job-text`](bugs/access-unnamed-keys-in-job-text.md). A key without a name in a query of files stayed in system.jobs.
 - [`access-url-from-parts-refused`](bugs/access-url-from-parts-refused.md). A URL whose scheme was a string of its own no longer parsed.
+- [`access-view-maximum-in-column-type`](bugs/access-view-maximum-in-column-type.md). The reader of a view could find a hidden row's value from the type of a column.
 - [`access-view-rows`](bugs/access-view-rows.md). The reader of a view could spell out the rows that it leaves out.
 - [`access-view-statistics-steer-plan`](bugs/access-view-statistics-steer-plan.md). The reader of a view could find a hidden row's value from the plans that she got.
 - [`access-view-stored-values`](bugs/access-view-stored-values.md). Values of a table reached the reader of a view in plans and range bounds.
@@ -484,6 +573,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`limits-health-port-fills-heap`](bugs/limits-health-port-fills-heap.md). Long request heads at the health port killed a small node.
 - [`limits-http-chunks-hold-memory`](bugs/limits-http-chunks-hold-memory.md). Unfinished HTTP requests used up the coordinator's network buffers.
 - [`limits-http-unread-replies`](bugs/limits-http-unread-replies.md). One HTTP connection that never read killed the coordinator.
+- [`limits-keys-with-names-fill-catalog`](bugs/limits-keys-with-names-fill-catalog.md). Keys that keep names could fill the catalog's heap.
 - [`limits-large-answer-kills-catalog`](bugs/limits-large-answer-kills-catalog.md). One query of tables with large definitions killed the catalog's leader.
 - [`limits-large-answers-at-once`](bugs/limits-large-answers-at-once.md). Many queries at once of tables whose definitions have tens of megabytes fill the heap of a small catalog's leader.
 - [`limits-large-request-at-full-catalog`](bugs/limits-large-request-at-full-catalog.md). A nearly full catalog died of a large statement that it would have refused.
@@ -511,12 +601,18 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Others
 - [`build-clean-races-with-launcher`](bugs/build-clean-races-with-launcher.md). `./mvnw clean verify` raced with the build of `./stowage`.
+- [`catalog-hunt`](bugs/catalog-hunt.md). What a new hunt in the catalog tried and found.
+- [`catalog-last-review`](bugs/catalog-last-review.md). What an independent review of the last fixes tried and found.
+- [`functions-hunt`](bugs/functions-hunt.md). What a new hunt in functions tried and found.
 - [`second-review`](bugs/second-review.md). What a second review of the later fixes tried and found.
+- [`storage-hunt`](bugs/storage-hunt.md). What a new hunt in storage tried and found.
+- [`storage-last-review`](bugs/storage-last-review.md). What an independent review of the last fixes tried and found.
 - [`storage-later-review`](bugs/storage-later-review.md). What an independent review of the later fixes tried and found.
 - [`storage-second-review`](bugs/storage-second-review.md). What a second independent review of the catalog's log, stored files and jobs tried and found.
 - [`storage-third-review`](bugs/storage-third-review.md). What an independent review of the later fixes tried and found.
 - [`test-clusters-chose-one-port`](bugs/test-clusters-chose-one-port.md). Two clusters with `--port 0` chose the same port.
 - [`test-first-login-timed-out`](bugs/test-first-login-timed-out.md). A benchmark could not log in to its new cluster in time.
+- [`test-listing-session-shared-by-threads`](bugs/test-listing-session-shared-by-threads.md). `ListingSnapshotTest` used one session from two threads, and failed now and then.
 - [`test-network-faults-got-40001`](bugs/test-network-faults-got-40001.md). `NetworkFaultsTest` once saw a keyed transaction get 40001.
 - [`test-simulated-client-skips-settling`](bugs/test-simulated-client-skips-settling.md). The simulation's clients did not settle their errors as the gateway does.
 - [`test-simulation-not-repeatable`](bugs/test-simulation-not-repeatable.md). A simulated seed could take another course in another JVM.

@@ -9,8 +9,10 @@ Every run is listed, also those that failed or were cut short. All shared a mach
 | The same | 0425153e | Stopped for want of time after 4,826 seeds, which all passed. A seed [takes another course now](bugs/test-simulation-not-repeatable.md). |
 | `bench faults --seed 2` | 3c88b055 | Kept every promise: 31,046 jobs under 201 faults of 17 kinds |
 | `bench hostile --episodes 132 --seed 7 --time-cancels` | 3c88b055 | No problem: 478 hostile statements beside 960 right jobs |
-| `scripts/planted-bugs` | be4e31f9 | **26 of 29 caught.** Two races on real clusters were missed, and [now have checks that provoke them](fault-testing.md#planted-bugs). `simulation-begin-ignores-layout-version` was missed by 100 seeds; its check now has 400, which caught it at 3c88b055. |
+| `scripts/planted-bugs` | be4e31f9 | **26 of 29 caught.** Two races on real clusters were missed, and [now have checks that provoke them](fault-testing.md#planted-bugs). `simulation-begin-ignores-layout-version` was missed by 100 seeds; 400 caught it at 3c88b055, but that was judged less strict, and it [now has a test that provokes its race](testing-second-layouts.md#can-it-fail). |
 | `scripts/fuzz-sql 3000 30000 8`, at a low priority | d4b1a58a | Stopped for want of time, and **would have failed**: of the first 20,000 queries, 5 took over 3 s of wall time to plan. The load may explain that, but they were not examined. No answer was wrong. |
 | `scripts/fuzz-sql 3000 2000 2` and `3045 300 1`, to examine three of those five | 1bc94d07 | The longest planning took 1.1 s, so those three were slow for want of a processor. The other two were not printed. |
+| `scripts/simulate 200000 6000` | 1bc94d07 | All passed |
+| `scripts/fuzz 1000 20000`, `fuzz-second-layouts 1000 4000`, `fuzz-stored-joins 1000 4000` and `fuzz-ordered-tables 1000 1000` | b69750eb | All passed |
 
-Still to be run, on the final code: 10,000 seeds and 100,000 queries to their ends, and the long runs of the layout fuzzers.
+Still to be run, on the final code: 10,000 seeds, 100,000 queries, the layout fuzzers, the long `bench faults`, `bench hostile`, and all planted bugs.

@@ -94,6 +94,7 @@
 | 74bf83e5 | 613 | 22 | 4,223 | Held |
 | e1a2d8f3 | 614 | 10 | 10,053 | Held |
 | 2881d981 | 615 | 8 | 2,360 | Held |
+| e4e5ae61 | 701 | 19 | 7,615 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -174,6 +175,7 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 613 | 110 | | |
 | 614 | 70 | sessions, churn, names, moments, lent, heirs, founded, file.parquet | aimed (3), pause, kill, lost replies, damage |
 | 615 | 40 | stops, ledger, founded | all coordinators (2), kill |
+| 701 | 100 | ledger, sessions, iceberg, folder, orders, swap, slow, stops, lent | |
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.

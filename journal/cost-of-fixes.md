@@ -6,7 +6,7 @@ Each [entry about a bug](README.md#bugs) names its own cost, and [docs/upgrades.
 
     ./stowage bench night --scale 1 --jobs 120 --seed 421 --contestants aware
 
-Both builds ran in turn, three times each, on 32 quiet cores. A run has three rounds of under three seconds, so single rounds differ by a tenth. Every answer was right.
+Both builds ran in turn, three times each, on 32 cores that ran nothing else. A run has three rounds of under three seconds, so single rounds differ by a tenth. Every answer was right.
 
 | Build | Jobs an hour, each run's median round | Worst round | Exchanges MB, round 1 | Copies MB, round 1 |
 |---|---|---|---|---|
@@ -14,8 +14,10 @@ Both builds ran in turn, three times each, on 32 quiet cores. A run has three ro
 | 3a6e0e2f | 169,948; 174,643; 170,178 | 162,004 | 124.9 | 308.7 |
 | 9b87dbd5, on a later occasion | 187,946; 176,544; 184,343 | 169,906 | 122.6 | 290.2 |
 | 6291b34d, in turn with that | 173,176; 159,881; 168,043 | 150,116 | 124.9 | 308.7 |
+| 9b87dbd5, on a third occasion | 172,515; 180,290; 148,255 | 138,046 | 122.6 | 290.2 |
+| e4e5ae61, in turn with that | 171,842; 147,921; 150,448 | 136,654 | 124.9 | 308.7 |
 
-The median fell by 6% at first, which is within the spread of the old runs, and by 9% with the later fixes, which is not. We have not looked for the cause. Copies of outputs grew by 6 to 8% in every round, probably because computed DECIMAL columns are wider.
+The median fell by 6% at first, which is within the spread of the old runs, and by 9% with the later fixes, which is not. On the third occasion it was 13% lower, but the machine was noisy, and the two builds' ranges overlap. We have not looked for the cause. Copies of outputs grew by 6 to 8% in every round, probably because computed DECIMAL columns are wider.
 
 ## The plans of TPC-H and TPC-DS
 At 6291b34d, `bench tpch --scale 0.1 --layout-budget 0 --workers 4` shuffled exactly the bytes that it did at 9b87dbd5, and all 110 answers were right.

@@ -14,5 +14,6 @@ Every run is listed, also those that failed or were cut short. All shared a mach
 | `scripts/fuzz-sql 3000 2000 2` and `3045 300 1`, to examine three of those five | 1bc94d07 | The longest planning took 1.1 s, so those three were slow for want of a processor. The other two were not printed. |
 | `scripts/simulate 200000 6000` | 1bc94d07 | All passed |
 | `scripts/fuzz 1000 20000`, `fuzz-second-layouts 1000 4000`, `fuzz-stored-joins 1000 4000` and `fuzz-ordered-tables 1000 1000` | b69750eb | All passed |
+| `scripts/fuzz-sql 5000 30000 4` | b69750eb | Passed. The longest planning took 2.4 s. |
 
 Still to be run, on the final code: 10,000 seeds, 100,000 queries, the layout fuzzers, the long `bench faults`, `bench hostile`, and all planted bugs.

@@ -5,6 +5,8 @@ For each, the stronger promise must be **kept**, be shown **impossible**, or be 
 [the open problems](README.md#open-problems) that break a promise. This audit was made by somebody who wrote none of the system. It rests on the entries that it links to,
 on [the promise check](promise-check.md), and on trying what neither settled.
 
+[The README](../README.md#known-issues) lists every open bug, also those that were found after this audit.
+
 ## W1 to W15
 | | The stronger promise | Verdict |
 |---|---|---|

@@ -13,7 +13,7 @@ A repeat's DROP of several temporary objects passes over those that it could not
 - *It held* for other search paths (with `pg_temp` first, last or not named, and changed afterwards), prepared statements, a temporary table that was made again and rolled back, a DROP of several tables,
   a skipped CREATE TABLE AS, and later TRUNCATE, INSERT, UPDATE and DROP.
 - **It broke, and data is lost, if the table is renamed.** The repeat of `BEGIN; CREATE TEMP TABLE base AS TABLE source; DROP TABLE source; ALTER TABLE base RENAME TO stage; COMMIT` skips the RENAME,
-  and `skipTemporary` keeps only `base` temporary. `TABLE stage` then read the published table, and `DELETE FROM stage` emptied it. The same happened after a skipped INSERT. The new name must be kept too.
+  and `skipTemporary` keeps only `base` temporary. `TABLE stage` then read the published table, and `DELETE FROM stage` emptied it. The same happened after a skipped INSERT. The new name is now kept too, and the test has that case. That last change has had no review.
 - *The name stays temporary for too long:* also after the client has dropped that table itself, or has rolled the repeat back and then dropped it. After a repeat that makes and drops a temporary `n`, `CREATE TABLE IF NOT EXISTS n` succeeds
   and `INSERT INTO n` gets 42P01, where the first sending's session works. That is an error and never a wrong answer.
 - *Narrowing the script lost no strictness for this bug.* The test demands 42P01 where the script took any error, and reads the published table after the DELETE too. It sends the transaction as one message, in memory, and does not read the

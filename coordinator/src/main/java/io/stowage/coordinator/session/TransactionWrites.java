@@ -445,6 +445,10 @@ final class TransactionWrites {
       return dropFor(
           request, new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade()));
     }
+    if (missed instanceof SqlStatement.ChangeSchema change
+        && change.command() instanceof SchemaCommand.RenameObject rename) {
+      names.keepTemporary(rename.newName());
+    }
     List<String> name = missed.writes().stream().toList();
     ObjectKind kind =
         missed instanceof SqlStatement.CreateView ? ObjectKind.VIEW : ObjectKind.TABLE;

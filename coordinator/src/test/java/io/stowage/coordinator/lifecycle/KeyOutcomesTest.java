@@ -647,12 +647,16 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(client.error("TABLE v")).startsWith("42P01");
   }
 
-  @Test
-  void aTemporaryTableThatARepeatCouldNotWriteStillHidesAPublishedOne() {
+  @ParameterizedTest
+  @CsvSource({"stage, ''", "base, ALTER TABLE base RENAME TO stage;"})
+  void aTemporaryTableThatARepeatCouldNotWriteStillHidesAPublishedOne(String name, String last) {
     other.run("CREATE TABLE stage AS SELECT 77 AS k");
     for (SessionTestClient sender : List.of(other, client)) {
-      sender.run("CREATE TEMP TABLE stage (k INTEGER)");
-      sender.run(KEY + "BEGIN; INSERT INTO stage TABLE source; DROP TABLE source; COMMIT");
+      sender.run("CREATE TEMP TABLE %s (k INTEGER)".formatted(name));
+      sender.run(
+          KEY
+              + "BEGIN; INSERT INTO %s TABLE source; DROP TABLE source; %sCOMMIT"
+                  .formatted(name, last));
     }
     assertThat(client.error("TABLE stage")).startsWith("42P01");
     assertThat(client.error("DELETE FROM stage")).startsWith("42P01");

@@ -6,6 +6,6 @@
 
 **Cause.** The view was dropped as a table. That failed, and counted as another missed write, which was answered by the same DROP.
 
-**Fix.** A view is dropped as a view, and a DROP that fails is not followed by another.
+**Fix.** A view is dropped as a view, and a DROP that fails is not followed by another. [A placeholder](outcome-repeat-uncovers-published-table.md) has since taken the place of that DROP.
 
 **Test.** `KeyOutcomesTest.aTemporaryViewThatARepeatCouldNotChangeGivesNoAnswer`. Its second case passed before too.

@@ -6,7 +6,7 @@
 
 **Cause.** The write cannot run, since the first sending dropped its source. It is acknowledged, or else no driver would reach the COMMIT.
 
-**Fix.** It is still acknowledged, but the transaction drops that table and the views on it, so reading them is an error and no wrong answer. If the transaction turns out to be no repeat, it is rolled back and the table stays.
+**Fix.** It is still acknowledged, but the transaction replaces that table by [a placeholder](outcome-repeat-uncovers-published-table.md), so reading it or a view on it is an error and no wrong answer. At first the table was dropped. If the transaction turns out to be no repeat, it is rolled back and the table stays.
 
 **Test.** `KeyOutcomesTest`: `aTemporaryTableThatARepeatCouldNotWriteGivesNoAnswer`, and `anotherTransactionUnderAUsedKeyCostsNoTemporaryTable`, which passed before too.
 

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.model.table.View;
+import io.stowage.coordinator.statement.MissedWritePlaceholder;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
@@ -69,13 +71,18 @@ record SchemaStatementRunner(
     snapshot.requireClusterVersion(
         SoftwareRelease.SCHEMAS_VERSION, CommandTag.of(request.statement(), 0).command());
     return request.statement() instanceof SqlStatement.CreateView create
-        ? new SchemaCommand.CreateView(
-            request
-                .jobSettings()
-                .timeZone()
-                .apply(() -> new ViewDefinitionBinder(snapshot.binder()).bind(create)),
-            create.orReplace())
+        ? new SchemaCommand.CreateView(bind(create, snapshot), create.orReplace())
         : ((SqlStatement.ChangeSchema) request.statement()).command();
+  }
+
+  private View bind(SqlStatement.CreateView create, PlanningSnapshot snapshot) {
+    return MissedWritePlaceholder.viewOf(create, snapshot.tables())
+        .orElseGet(
+            () ->
+                request
+                    .jobSettings()
+                    .timeZone()
+                    .apply(() -> new ViewDefinitionBinder(snapshot.binder()).bind(create)));
   }
 
   /**

@@ -498,12 +498,16 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
-  /** A repeat skips its writes, whose schemas the first sending may have dropped. */
+  /**
+   * A repeat skips its writes, whose schemas the first sending may have dropped. One with a disputed
+   * name may be a write to a temporary table, and so cannot be skipped in silence.
+   */
   private SessionNameResolver.ResolvedStatement resolveUnlessSkipped(SqlStatement statement) {
     try {
       return resolve(statement);
     } catch (StowageException e) {
       if (e.state().leavesOutcomeUnknown()
+          || e.state() == SqlState.INSUFFICIENT_PRIVILEGE
           || statement.changes().isEmpty()
           || !transaction.isRepeat()) {
         throw e;

@@ -11,12 +11,10 @@ import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Gives a statement's unqualified names their meaning under the session's search path, and keeps
@@ -30,7 +28,6 @@ final class SessionNameResolver {
 
   private final StatementExecutor executor;
   private final WorkspaceSlot temporaryTables;
-  private final Set<String> keptTemporary = new HashSet<>();
 
   SessionNameResolver(StatementExecutor executor) {
     this.executor = executor;
@@ -52,16 +49,7 @@ final class SessionNameResolver {
     return new ResolvedStatement(resolved, settings.within(scope(transaction), resolution));
   }
 
-  /**
-   * A temporary table is being dropped without the client's knowledge, so its name must not come to
-   * mean a published table.
-   */
-  void keepTemporary(String name) {
-    keptTemporary.add(ObjectNames.localName(name));
-  }
-
   void dropTemporaryTables() {
-    keptTemporary.clear();
     temporaryTables.close();
   }
 
@@ -104,11 +92,6 @@ final class SessionNameResolver {
                 names,
                 statement.fills().filter(names::contains));
     Map<String, String> schemas = new HashMap<>(found.schemas());
-    if (searchPath.indexOf(ObjectNames.TEMPORARY_SCHEMA) <= 0) {
-      names.stream()
-          .filter(keptTemporary::contains)
-          .forEach(name -> schemas.put(name, ObjectNames.TEMPORARY_SCHEMA));
-    }
     schemas
         .entrySet()
         .removeIf(

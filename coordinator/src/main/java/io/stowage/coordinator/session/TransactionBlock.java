@@ -74,7 +74,7 @@ final class TransactionBlock {
     this.outcomes = outcomes;
     this.job = job;
     this.workspace = new WorkspaceSlot(executor);
-    this.writes = new TransactionWrites(outcomes, workspace, names, job);
+    this.writes = new TransactionWrites(outcomes, workspace, job);
   }
 
   boolean isOpen() {
@@ -439,7 +439,7 @@ final class TransactionBlock {
     userChanges = new PostponedUserChanges();
     isPartlyPublished = false;
     hasRun = false;
-    writes = new TransactionWrites(outcomes, workspace, names, job);
+    writes = new TransactionWrites(outcomes, workspace, job);
     if (!committed) {
       onRollback.accept(positionAtStart);
     }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.coordinator.statement.MissedWritePlaceholder;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
@@ -49,7 +50,6 @@ final class TransactionWrites {
 
   private final KeyOutcomes outcomes;
   private final WorkspaceSlot workspace;
-  private final SessionNameResolver names;
   private final Function<StatementRequest, StatementReply> job;
   private final TransactionChanges changes = new TransactionChanges();
   private final TransactionFingerprint fingerprint = new TransactionFingerprint();
@@ -96,11 +96,9 @@ final class TransactionWrites {
   TransactionWrites(
       KeyOutcomes outcomes,
       WorkspaceSlot workspace,
-      SessionNameResolver names,
       Function<StatementRequest, StatementReply> job) {
     this.outcomes = outcomes;
     this.workspace = workspace;
-    this.names = names;
     this.job = job;
   }
 
@@ -417,47 +415,56 @@ final class TransactionWrites {
       return skip(request);
     }
     try {
-      workspace.open();
-      watchKeyIf(isTemporary);
-      hasOtherWrites |= !isTemporary;
-      StatementReply reply = changes.runPrivately(() -> job.apply(enlisted(request)));
-      noteTemporaryChanges(request.statement());
-      return reply;
+      return writePrivately(request, isTemporary);
     } catch (StowageException e) {
       // What an earlier sending has committed, perhaps just now, may have made this statement fail.
-      if (e.state().leavesOutcomeUnknown()
-          || (first.isEmpty() && !becomesRepeat())
-          || (isTemporary && isInterruption(e))) {
+      if (e.state().leavesOutcomeUnknown() || (first.isEmpty() && !becomesRepeat())) {
         throw e;
       }
-      return isTemporary ? skipTemporary(request, e) : skip(request);
+      if (isTemporary && e.state() != SqlState.DUPLICATE_TABLE) {
+        leavePlaceholder(request);
+      }
+      if (isTemporary && isInterruption(e)) {
+        throw e;
+      }
+      return skip(request);
     }
   }
 
-  /** A temporary object that has missed a write is dropped, since it would give wrong answers. */
-  private StatementReply skipTemporary(StatementRequest request, StowageException error) {
-    SqlStatement missed = request.statement();
-    if (missed instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.DropObjects drop
-        && !drop.ifExists()) {
-      // Some of its objects may be those that this repeat could not make.
-      List<String> own = drop.names().stream().filter(ObjectNames::isTemporary).toList();
-      return dropFor(
-          request, new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade()));
+  private StatementReply writePrivately(StatementRequest request, boolean isTemporary) {
+    workspace.open();
+    watchKeyIf(isTemporary);
+    hasOtherWrites |= !isTemporary;
+    StatementReply reply = changes.runPrivately(() -> job.apply(enlisted(request)));
+    noteTemporaryChanges(request.statement());
+    return reply;
+  }
+
+  /** Leaves one under the temporary name that a statement would have written, had it run. */
+  private void leavePlaceholder(StatementRequest missed) {
+    Optional<SqlStatement> creation =
+        switch (missed.statement()) {
+          case SqlStatement.ChangeSchema(String _, SchemaCommand.RenameObject rename) ->
+              Optional.of(
+                  MissedWritePlaceholder.creation(
+                      rename.newName(), rename.kind() == ObjectKind.VIEW));
+          case SqlStatement.ChangeSchema _, SqlStatement.DropTable _ -> Optional.empty();
+          case SqlStatement other ->
+              other
+                  .writes()
+                  .map(
+                      name ->
+                          MissedWritePlaceholder.creation(
+                              name, other instanceof SqlStatement.CreateView));
+        };
+    try {
+      creation.ifPresent(statement -> writePrivately(inPlaceOf(missed, statement), true));
+    } catch (StowageException e) {
+      // An object of the other kind has the name, so the statement could not have changed it.
+      if (e.state() != SqlState.WRONG_OBJECT_TYPE) {
+        throw e;
+      }
     }
-    if (missed instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.RenameObject rename) {
-      names.keepTemporary(rename.newName());
-    }
-    List<String> name = missed.writes().stream().toList();
-    ObjectKind kind =
-        missed instanceof SqlStatement.CreateView ? ObjectKind.VIEW : ObjectKind.TABLE;
-    // Any other DROP that has failed would only fail again, without end.
-    if (!name.isEmpty() && !isDrop(missed) && error.state() != SqlState.DUPLICATE_TABLE) {
-      name.forEach(names::keepTemporary);
-      var _ = dropFor(request, new SchemaCommand.DropObjects(kind, name, true, true));
-    }
-    return SkippedWrite.replyTo(request);
   }
 
   private static boolean isDrop(SqlStatement statement) {
@@ -471,26 +478,21 @@ final class TransactionWrites {
     return error.state().code().matches("(53|57|58|XX)...");
   }
 
-  /** A DROP of published and temporary objects together still drops the latter. */
+  /** A DROP still drops those of its temporary objects that the session has. */
   private StatementReply skip(StatementRequest request) {
     if (request.statement() instanceof SqlStatement.ChangeSchema change
         && change.command() instanceof SchemaCommand.DropObjects drop) {
       List<String> own = drop.names().stream().filter(ObjectNames::isTemporary).toList();
-      if (!own.isEmpty() && own.size() < drop.names().size()) {
-        return dropFor(
-            request, new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade()));
+      var rest = new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade());
+      if (!own.isEmpty() && !rest.equals(drop)) {
+        return writeOrSkip(inPlaceOf(request, new SqlStatement.ChangeSchema(change.text(), rest)));
       }
     }
     return SkippedWrite.replyTo(request);
   }
 
-  private StatementReply dropFor(StatementRequest request, SchemaCommand.DropObjects drop) {
-    return writeOrSkip(
-        new StatementRequest(
-            request.jobSettings(),
-            new SqlStatement.ChangeSchema(request.statement().text(), drop),
-            List.of(),
-            Duration.ZERO));
+  private static StatementRequest inPlaceOf(StatementRequest request, SqlStatement statement) {
+    return new StatementRequest(request.jobSettings(), statement, List.of(), Duration.ZERO);
   }
 
   /** A staging table that has been created and dropped again leaves nothing to keep. */

@@ -82,6 +82,7 @@ public record PlanningSnapshot(
     List<RequiredPrivilege> needs = RequiredPrivileges.of(statement);
     ReadTablesReply read =
         needs.isEmpty() ? ReadTablesReply.NOTHING : catalog.call(new ReadTables(user, needs));
+    MissedWritePlaceholder.rejectUse(statement, read);
     TableLookup stored = TableLookup.of(read.tables());
     Optional<ClaimedTarget> claimed = ClaimedTarget.of(statement, read);
     ClusterTopology topology = topologies.apply(read.topologyVersion());

@@ -667,6 +667,78 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(client.run("TABLE stage")).isEqualTo("77");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TEMP VIEW stage AS TABLE base | INSERT INTO base TABLE source |
+          CREATE TEMP VIEW v AS SELECT 1 FROM base; CREATE TEMP VIEW stage AS TABLE v | INSERT INTO base TABLE source |
+          CREATE TEMP VIEW v AS TABLE base | INSERT INTO base TABLE source; ALTER VIEW v RENAME TO stage |
+          CREATE TEMP VIEW v AS SELECT 1::INTEGER AS k; CREATE TEMP VIEW stage AS TABLE v | CREATE OR REPLACE TEMP VIEW v AS SELECT 2::INTEGER AS k FROM source |
+          SELECT 1 | INSERT INTO base TABLE source; CREATE TEMP VIEW stage AS TABLE base |
+          SELECT 1 | INSERT INTO base TABLE source; CREATE TEMP TABLE stage AS TABLE base |
+          SELECT 1 | INSERT INTO base TABLE source; ALTER TABLE IF EXISTS base RENAME TO stage |
+          SELECT 1 | INSERT INTO base TABLE source | ALTER TABLE IF EXISTS base RENAME TO stage
+          SELECT 1 | CREATE TEMP TABLE stage AS TABLE source | CREATE TEMP TABLE IF NOT EXISTS stage (k INTEGER)
+          SELECT 1 | CREATE TEMP TABLE stage AS TABLE source; CREATE TEMP TABLE IF NOT EXISTS stage (k INTEGER) |
+          SELECT 1 | CREATE TEMP TABLE stage AS TABLE source | BEGIN; DROP TABLE stage; ROLLBACK
+          """)
+  void noNameThatWouldHaveBeenTemporaryReachesAPublishedTable(
+      String before, String writes, String after) {
+    other.run("CREATE TABLE stage AS SELECT 77 AS k");
+    for (SessionTestClient sender : List.of(other, client)) {
+      sender.run("CREATE TEMP TABLE base (k INTEGER); " + before);
+      sender.run(KEY + "BEGIN; " + writes + "; ALTER TABLE source RENAME TO gone; COMMIT");
+      sender.run(after == null ? "SELECT 1" : after);
+    }
+    assertThat(other.run("TABLE stage")).isNotEmpty().isNotEqualTo("77");
+    assertThat(client.error("TABLE stage")).startsWith("42P01").contains("sent again");
+    assertThat(client.error("DELETE FROM stage")).startsWith("42");
+    assertThat(client.run("TABLE public.stage")).isEqualTo("77");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TEMP TABLE n AS TABLE source; DROP TABLE n | CREATE TABLE IF NOT EXISTS n AS SELECT 5
+          CREATE TEMP VIEW n AS TABLE source; DROP VIEW n   | CREATE TABLE n AS SELECT 5
+          CREATE TEMP TABLE n AS TABLE source | DROP TABLE n; CREATE TABLE n AS SELECT 5
+          CREATE TEMP TABLE n AS TABLE source | ALTER TABLE n RENAME TO m; CREATE TABLE n AS SELECT 5
+          CREATE TEMP TABLE n AS TABLE source | CREATE OR REPLACE TEMP TABLE n AS SELECT 5
+          CREATE TEMP VIEW n AS TABLE source  | CREATE OR REPLACE TEMP VIEW n AS SELECT 5
+          """)
+  void whatARepeatCouldNotWriteIsDroppedRenamedAndReplacedAsUsual(String writes, String after) {
+    String work = KEY + "BEGIN; " + writes + "; ALTER TABLE source RENAME TO gone; COMMIT";
+    other.run(work);
+    client.run(work);
+    assertThat(client.run("SELECT count(*) FROM information_schema.columns")).isNotEmpty();
+    assertThat(client.run(after + "; TABLE n")).isEqualTo("5");
+  }
+
+  @Test
+  void aRepeatThatIsRolledBackKeepsNoNameTemporary() {
+    other.run("CREATE TABLE stage AS SELECT 77 AS k");
+    String work = KEY + "BEGIN; CREATE TEMP TABLE stage AS TABLE source; DROP TABLE source; ";
+    other.run(work + "COMMIT");
+    assertThat(client.run(work + "ROLLBACK; TABLE stage")).isEqualTo("77");
+  }
+
+  @Test
+  void aTemporaryTableWhoseCreationIsCancelledInARepeatHidesAPublishedOne() {
+    other.run("CREATE TABLE stage AS SELECT 77 AS k");
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
+    String create = "CREATE TEMP TABLE stage AS TABLE source; ";
+    other.run(start + create + "COMMIT");
+    client.run(start);
+    cluster.first().before(JobCatalogCommand.Submit.class, () -> client.session().cancel());
+    assertThat(client.error(create)).startsWith("40003").contains("has been committed", "57014");
+    assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
+    assertThat(client.error("DELETE FROM stage")).startsWith("42P01");
+  }
+
   @Test
   void anotherTransactionUnderAUsedKeyCostsNoTemporaryTable() {
     other.run(KEY + "BEGIN; DROP TABLE source; COMMIT");

@@ -1,13 +1,14 @@
-# A write that reads a long listing and a busy table fails with 40001
+# A write that read a long listing and a busy table failed with 40001
 
 **Scripts.** `outcome-listing-write-loses-every-race`
 
-**How it showed.** With 2,000 tables, an INSERT that read all of `system.tables` and a table with 50 appends a second lost 64 races in 12 s. At 5 appends a second it lost at most 10.
-Appends to its own target cost nothing, and a query that writes nothing does not race with appends.
+**How it showed.** With 2,000 tables, an INSERT that read all of `system.tables` and a table with 50 appends a second lost 64 races in 12 s.
 
-**Cause.** [The fix for mixed moments](outcome-system-query-mixes-moments.md) has Begin verify that the table is unchanged since before the listing. The wrong answer that it replaced was worse, so it stays.
+**Cause.** [The fix for mixed moments](outcome-system-query-mixes-moments.md) had Begin verify that the table was unchanged since before the listing, which is read while the job is planned.
 
-**Fix.** None, and none was built. Reading only the files that the listing's snapshot had would make `inputs` in `system.jobs` name another version than was read, and would not help after a DELETE.
-The right fix pins the tables first, takes the snapshot in the same step, and lets a later Begin keep those pins. Snapshots are not in the log, so that is a change of protocol.
+**Fix.** The first plan of such a job only says what Begin must pin. The leader is asked to take a snapshot of the listings in the very step that applies that Begin, and the job is planned again from that snapshot.
+The second plan runs if it needs just what was verified and pinned. Otherwise, or if the leader has changed, the job starts again. Appends and deletions no longer matter.
 
-**Test.** The script, which is expected to fail.
+**Test.** `ListingSnapshotTest`: `aWriteThatReadsAListingDoesNotRaceWithAppends` commits after every request that the writer makes, and `aWriteSeesOneMomentWhateverFollowsItsBegin` repeats the Begin and loses the snapshot.
+
+**Cost.** A write that reads both a listing and an ordinary table is planned twice. Cluster version 5 adds the query `OpenListingSnapshotAtBegin`. Nothing changes in the log.

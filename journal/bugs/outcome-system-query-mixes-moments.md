@@ -7,10 +7,10 @@ A transaction that had appended to a table missed, in such a query, the rows tha
 
 **Cause.** Such a query is no job, so no Begin pins its inputs together or catches the transaction's copies up. It asked for each table's files by itself. A write read its listings while it was planned, and its rows at Begin.
 
-**Fix.** A query takes its tables' files from the snapshot of its listings, and checks that its views are unchanged. In a transaction it first sends `CatchUp`, which [was not enough](outcome-transaction-copy-behind-listing.md). A write that has read a listing has Begin verify that its inputs
-have the rows that they had before that listing, and is otherwise planned again. `system.jobs`, `system.nodes` and the tables of activity have no versions, and are still read as they are just then.
+**Fix.** A query takes its tables' files from the snapshot of its listings, and checks that its views are unchanged. In a transaction it first sends `CatchUp`, which [was not enough](outcome-transaction-copy-behind-listing.md). A write that has read a listing is planned again with the listings
+of the moment of its Begin. `system.jobs`, `system.nodes` and the tables of activity have no versions, and are still read as they are just then.
 
 **Test.** `ListingSnapshotTest`: `ordinaryTablesBesideSystemTablesAreReadAtTheSameMoment` commits after every request that the reader makes, and `aTransactionThatHasAppendedSeesWhatOthersHaveAppendedSince`.
 
-**Cost.** A query of `system.jobs` and an ordinary table now takes a snapshot too, and in a transaction that has written, a query of system tables makes one log entry. A write that reads both a listing and a table
-which changes faster than it can be planned fails with 40001 after 64 tries, which is [open](outcome-listing-write-loses-every-race.md). Cluster version 5 adds the command `CatchUp`, and snapshots answer for pages of files. Before that, all is as it was.
+**Cost.** A query of `system.jobs` and an ordinary table now takes a snapshot too, and in a transaction that has written, a query of system tables makes one log entry. At first a write that read both a listing and a busy table
+[lost every race](outcome-listing-write-loses-every-race.md). Cluster version 5 adds the command `CatchUp`, and snapshots answer for pages of files. Before that, all is as it was.

@@ -17,7 +17,7 @@ import java.util.function.Function;
  * twice or not at all. Changes never make a reader start again; only a lost snapshot does. For one
  * thread.
  */
-public final class SnapshotCatalog implements Catalog {
+public final class SnapshotCatalog implements Catalog, AutoCloseable {
   private static final int MOST_ATTEMPTS = 10;
 
   private final Catalog catalog;
@@ -53,6 +53,22 @@ public final class SnapshotCatalog implements Catalog {
     }
   }
 
+  /**
+   * Answers as of the moment at which the job with this token next begins. Until then, and if the
+   * leader changes, the snapshot counts as {@linkplain #isLost lost}.
+   */
+  public static SnapshotCatalog atBegin(Catalog catalog, UserIdentity user, String token) {
+    var frozen = new SnapshotCatalog(catalog, user);
+    frozen.snapshot =
+        OptionalLong.of(catalog.call(new CatalogQuery.OpenListingSnapshotAtBegin(token)));
+    return frozen;
+  }
+
+  /** Whether a call has failed because the leader does not have the snapshot. */
+  public boolean isLost() {
+    return lost;
+  }
+
   /** Whether more than the user's own rights has been read from a snapshot through this catalog. */
   public static boolean hasListed(Catalog catalog) {
     return catalog instanceof SnapshotCatalog frozen && frozen.hasListed;
@@ -81,7 +97,8 @@ public final class SnapshotCatalog implements Catalog {
   }
 
   /** After a call that may have gone unanswered, it is not worth waiting as long again. */
-  private void close() {
+  @Override
+  public void close() {
     if (failed) {
       return;
     }
@@ -90,5 +107,6 @@ public final class SnapshotCatalog implements Catalog {
     } catch (StowageException _) {
       // The member forgets it by itself.
     }
+    snapshot = OptionalLong.empty();
   }
 }

@@ -163,6 +163,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record OpenListingSnapshot(UserIdentity user) implements CatalogQuery<Long> {}
 
+  /**
+   * Likewise for the user and session of the job with this token, but the snapshot is taken when
+   * that job next begins, in the step that pins its inputs. It needs cluster version 5.
+   */
+  record OpenListingSnapshotAtBegin(String token) implements CatalogQuery<Long> {}
+
   /** Frees its memory. Answers whether the leader still had it. It needs cluster version 5. */
   record CloseListingSnapshot(long id) implements CatalogQuery<Boolean> {}
 

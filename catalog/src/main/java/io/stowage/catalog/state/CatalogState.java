@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -205,6 +206,28 @@ public final class CatalogState {
     }
   }
 
+  private Object applyToJobs(JobCatalogCommand<?> command, CatalogTime now) {
+    long before = sequence.last();
+    Object reply = jobs.apply(command, now);
+    // A Begin that is sent again opens no attempt, and its inputs were pinned at an earlier moment.
+    if (!jobs.liveAttempts().tailMap(before + 1).isEmpty()) {
+      if (command instanceof JobCatalogCommand.Submit submit) {
+        noteBegun(submit.submission());
+      } else if (command instanceof JobCatalogCommand.Begin begin) {
+        noteBegun(jobStore.get(begin.job()).submission());
+      }
+    }
+    return reply;
+  }
+
+  private void noteBegun(JobSubmission job) {
+    snapshots.noteBegun(
+        job.token(),
+        () ->
+            snapshot(
+                workspaces.namespaceOf(job.scope().orElse(SessionScope.NONE)), job.principal()));
+  }
+
   private int applyToReplicas(ReplicaCatalogCommand command) {
     int affected = replicas.apply(command);
     if (command instanceof ReplicaCatalogCommand.PinBackup(long backup) && affected > 0) {
@@ -238,7 +261,7 @@ public final class CatalogState {
 
     Object reply =
         switch ((CatalogCommand<?>) command) {
-          case JobCatalogCommand<?> job -> jobs.apply(job, now);
+          case JobCatalogCommand<?> job -> applyToJobs(job, now);
           case MembershipCatalogCommand<?> node -> applyToNodes(node, now.millis());
           case ReplicaCatalogCommand copy -> applyToReplicas(copy);
           case WorkspaceCommand workspace -> workspaces.apply(workspace);
@@ -431,6 +454,8 @@ public final class CatalogState {
       case CatalogQuery.ReadVisibility(UserIdentity user) -> ready(reader.visibilityFor(user));
       case CatalogQuery.OpenListingSnapshot(UserIdentity user) ->
           ready(snapshots.add(snapshot(names, user)));
+      case CatalogQuery.OpenListingSnapshotAtBegin(String token) ->
+          ready(snapshots.awaitBegin(token));
       case CatalogQuery.CloseListingSnapshot(long id) -> ready(snapshots.remove(id));
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
@@ -29,6 +31,7 @@ import io.stowage.protocol.engine.ExecutionEngine;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -156,25 +159,18 @@ final class JobLifecycle {
       }
       poisonDetector.noteIsolation();
     }
+    var identity = new JobIdentity(jobClient.token(), jobClient.hasBegun());
+    Function<Catalog, PlannedStatement> planner =
+        lookups ->
+            cancellation.polled(
+                () ->
+                    context.prepare(
+                        request, lookups, input, identity, now, settings, metrics, reader));
     PlannedStatement planned;
     LargePlanRecorder recorder =
         new LargePlanRecorder(jobClient, request.jobSettings().key().isPresent());
     try {
-      planned =
-          cancellation.polled(
-              () ->
-                  recorder.during(
-                      () ->
-                          context.prepare(
-                              request,
-                              metrics.excludedFromPlanningTime(
-                                  context.catalogFor(request.jobSettings())),
-                              input,
-                              new JobIdentity(jobClient.token(), jobClient.hasBegun()),
-                              now,
-                              settings,
-                              metrics,
-                              reader)));
+      planned = recorder.during(() -> planner.apply(lookups()));
     } catch (WorkersUnavailableException e) {
       // Record the job before it waits for workers: its key may have an outcome already.
       return new AttemptOutcome.Recorded(jobClient.submit().orElseThrow(() -> e));
@@ -196,13 +192,54 @@ final class JobLifecycle {
         metrics.queueing(
             () -> monitor.waiting(memory::describeWait, () -> cancellation.during(memory::await)));
       }
-      return begin(planned);
+      return planned.isProvisional()
+          ? beginAndPlanAgain(planned, planner)
+          : begin(planned, begun -> run(planned, begun));
     }
   }
 
-  private AttemptOutcome begin(PlannedStatement planned) {
+  private Catalog lookups() {
+    return metrics.excludedFromPlanningTime(context.catalogFor(request.jobSettings()));
+  }
+
+  /**
+   * The rows of system tables are part of a plan, but must be of the moment at which Begin pins the
+   * other inputs. The second plan may run if Begin has verified and pinned just what it needs.
+   */
+  private AttemptOutcome beginAndPlanAgain(
+      PlannedStatement provisional, Function<Catalog, PlannedStatement> planner) {
+    try (SnapshotCatalog listings =
+        SnapshotCatalog.atBegin(lookups(), request.jobSettings().user(), jobClient.token())) {
+      return begin(
+          provisional,
+          begun ->
+              planFrom(listings, planner)
+                  .filter(planned -> planned.readWriteSet().equals(provisional.readWriteSet()))
+                  .map(planned -> run(planned, begun))
+                  .orElseGet(
+                      () -> new AttemptOutcome.StalePlan(List.copyOf(begun.inputs().keySet()))));
+    }
+  }
+
+  /** Frees the snapshot before the plan runs. Empty if the catalog has lost it. */
+  private static Optional<PlannedStatement> planFrom(
+      SnapshotCatalog listings, Function<Catalog, PlannedStatement> planner) {
+    try {
+      return Optional.of(planner.apply(listings));
+    } catch (StowageException e) {
+      if (listings.isLost()) {
+        return Optional.empty();
+      }
+      throw e;
+    } finally {
+      listings.close();
+    }
+  }
+
+  private AttemptOutcome begin(
+      PlannedStatement planned, Function<BeginReply.Begun, AttemptOutcome> then) {
     return switch (jobClient.begin(planned.readWriteSet())) {
-      case BeginReply.Begun begun -> run(planned, begun);
+      case BeginReply.Begun begun -> then.apply(begun);
       case BeginReply.Stale(List<String> tables) -> new AttemptOutcome.StalePlan(tables);
       case BeginReply.Superseded(JobRecord job) -> new AttemptOutcome.Recorded(job);
     };

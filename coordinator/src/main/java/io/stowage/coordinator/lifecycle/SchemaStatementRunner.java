@@ -1,7 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.model.table.View;
-import io.stowage.coordinator.statement.MissedWritePlaceholder;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
@@ -16,10 +14,12 @@ import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.coordinator.statement.MissedWritePlaceholder;
 import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.View;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.version.SoftwareRelease;

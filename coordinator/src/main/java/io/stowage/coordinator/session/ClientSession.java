@@ -499,8 +499,8 @@ public final class ClientSession implements AutoCloseable {
   }
 
   /**
-   * A repeat skips its writes, whose schemas the first sending may have dropped. One with a disputed
-   * name may be a write to a temporary table, and so cannot be skipped in silence.
+   * A repeat skips its writes, whose schemas the first sending may have dropped. One with a
+   * disputed name may be a write to a temporary table, and so cannot be skipped in silence.
    */
   private SessionNameResolver.ResolvedStatement resolveUnlessSkipped(SqlStatement statement) {
     try {

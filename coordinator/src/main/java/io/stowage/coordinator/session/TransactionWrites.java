@@ -1,6 +1,5 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.coordinator.statement.MissedWritePlaceholder;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.ResultRowStream;
@@ -9,6 +8,7 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.MissedWritePlaceholder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;

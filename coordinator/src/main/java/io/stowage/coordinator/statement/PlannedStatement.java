@@ -1,12 +1,9 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.JobReadWriteSet;
-import io.stowage.model.table.TableLookup;
-import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * A statement that has been planned against one state of the catalog.
@@ -29,26 +26,24 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate
     return new PlannedStatement(readWriteSet.through(views), memoryEstimate, body);
   }
 
-  /** The same, with Begin verifying that its inputs still have the rows that they have here. */
-  PlannedStatement assumingRowsOf(TableLookup tables) {
-    List<TableVersionAssumption> exact =
-        readWriteSet.assumptions().stream()
-            .map(
-                input ->
-                    new TableVersionAssumption(
-                        input.table(),
-                        input.layoutVersion(),
-                        tables
-                            .find(input.table())
-                            .map(table -> OptionalLong.of(table.dataVersion()))
-                            .orElse(input.dataVersion()),
-                        input.secondLayouts()))
-            .toList();
-    return new PlannedStatement(
-        new JobReadWriteSet(
-            exact, readWriteSet.target(), readWriteSet.purpose(), readWriteSet.views()),
-        memoryEstimate,
-        body);
+  /**
+   * Whether it only says what Begin must pin, and is to be planned again with the system tables as
+   * they are at that moment.
+   */
+  public boolean isProvisional() {
+    return body instanceof Provisional;
+  }
+
+  /** The same without its body, which holds the rows of system tables. */
+  PlannedStatement provisional() {
+    return new PlannedStatement(readWriteSet, memoryEstimate, new Provisional());
+  }
+
+  private record Provisional() implements Body {
+    @Override
+    public AttemptResult run(AttemptContext attemptContext) {
+      throw new IllegalStateException("a provisional plan cannot run");
+    }
   }
 
   /** A statement that reads no table, and whose result is known already. */

@@ -75,8 +75,8 @@ public final class StatementPlanner {
   public PlannedStatement plan(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     PlannedStatement planned = planStatement(request, input, job);
-    // Rows that are the same before the listing and at Begin are those of the listing's moment.
-    return hasListed ? planned.assumingRowsOf(snapshot.tables()) : planned;
+    boolean readsTables = !planned.readWriteSet().assumptions().isEmpty();
+    return hasListed && readsTables ? planned.provisional() : planned;
   }
 
   private PlannedStatement planStatement(
@@ -177,7 +177,7 @@ public final class StatementPlanner {
   private LogicalQuery withSystemRows(LogicalQuery query, Catalog frozen) {
     var sources = new SystemTableSources(frozen, workload, snapshot.cluster(), activity);
     LogicalQuery inlined = SystemTableScanInliner.inline(query, sources, snapshot.user(), reader);
-    // A caller that brings its own snapshot takes the other tables from that too.
+    // A caller that brings its own snapshot reads the other tables as of that moment too.
     hasListed |= !frozen.equals(catalog) && SnapshotCatalog.hasListed(frozen);
     return inlined;
   }

@@ -3,10 +3,12 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.model.access.BuiltInUsers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,55 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT count(*), max(row_count) FROM s1000.t, system.tables"))
         .isEqualTo("3|3");
     assertThat(client.run("COMMIT; SELECT count(*) FROM s1000.t")).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; INSERT INTO b VALUES (1); DELETE FROM audit; %s; COMMIT"})
+  void aWriteThatReadsAListingDoesNotRaceWithAppends(String form) {
+    other.run("CREATE TABLE a AS SELECT 1 AS k; CREATE TABLE b AS TABLE a");
+    other.run("CREATE TABLE audit (n BIGINT)");
+    appendToBothAfterRequests(Integer.MAX_VALUE);
+    client.run(
+        form.formatted(
+            "INSERT INTO audit SELECT row_count - (SELECT count(*) FROM b) FROM system.tables WHERE name = 'b'"));
+    assertThat(client.run("TABLE audit")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, INSERT INTO a VALUES (1)",
+    "true, INSERT INTO a VALUES (1)",
+    "false, DELETE FROM a",
+    "false, CREATE OR REPLACE TABLE a AS SELECT 'x' AS other UNION ALL SELECT 'y'"
+  })
+  void aWriteSeesOneMomentWhateverFollowsItsBegin(boolean losesSnapshot, String change) {
+    other.run("CREATE TABLE a AS SELECT 1 AS k");
+    Thread writer = Thread.currentThread();
+    List<Long> awaited = new ArrayList<>();
+    AtomicBoolean hasBegun = new AtomicBoolean();
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof CatalogQuery.OpenListingSnapshotAtBegin) {
+            awaited.add((Long) reply);
+          } else if (request instanceof JobCatalogCommand.Submit
+              && Thread.currentThread().equals(writer)
+              && !hasBegun.getAndSet(true)) {
+            other.run(change);
+            if (losesSnapshot) {
+              cluster.first().call(new CatalogQuery.CloseListingSnapshot(awaited.getLast()));
+            }
+            // As if the first answer had been lost.
+            return call.get();
+          }
+          return reply;
+        };
+    client.run(
+        "CREATE TABLE c AS SELECT row_count - (SELECT count(*) FROM a) FROM system.tables WHERE name = 'a'");
+    assertThat(hasBegun).isTrue();
+    assertThat(client.run("TABLE c")).isEqualTo("0");
+    assertThat(cluster.first().call(new CatalogQuery.CloseListingSnapshot(awaited.getLast())))
+        .isFalse();
   }
 
   /** Only this thread's requests count, since a session must not be used by two threads at once. */

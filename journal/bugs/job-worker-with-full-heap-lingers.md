@@ -7,6 +7,11 @@ Four workers had done the same in seed 401, but only what had filled their heaps
 
 **Cause.** A worker ends only if an Error ends one of its threads. Most threads catch it, and `WorkerNodeRunner.uncaught` logs before it halts. In seed 607 it was still logging, which needs memory.
 
-**Fix.** None yet.
+**Fix.** `FullHeapWatchdog`, in every node, allocates nothing and halts the node after 24 s in which all of this held in every round of 2 s: collections took 80% of the time, less than a tenth of the heap was allocated,
+and the heap was never seen below 85%. No round counts for more than 8 s, so a pause of the process is not enough. The JVM's own limit on collecting only throws one more OutOfMemoryError, and the serial collector has none.
+A first form read the heap's use in the deciding thread. That takes the heap's lock, which is not fair: the thread waited for up to a minute, and the script failed. So a second thread reads it, and can only veto.
+Under G1, which coordinators and catalog members use, the halt itself can wait while the collections go on. With their flags, JVMs that were filled in this way ended after 13 and 40 s, at their first OutOfMemoryError.
 
-**Test.** The script, which is expected to fail.
+**Test.** `FullHeapWatchdogTest` fills a JVM of its own with each of the workers' two collectors, and checks the decision on given figures. The script stays, since only it shows that a real node starts the watchdog.
+
+**Cost.** Two threads in each node. A worker that might have got an OutOfMemoryError after minutes of collecting, and lost only a task, now exits. A node that is kept from running by nothing but `System.gc()` for 24 s may exit too.

@@ -1,11 +1,10 @@
-# Open: rank 2, by a race.
 """Hang: a worker whose heap stays full can collect garbage for minutes. It answers nobody, but does not end, so nothing starts it again.
 
 Promise: P48 and P49, and docs/guarantees.md: "Should a worker's heap fill all the same, the task fails and is tried elsewhere."
 Shown: in the promise check's seed 607, coordinators of the release before filled an upgraded worker's heap with requests. Here an agent does what they did:
 its threads add small objects for as long as there is room, and survive each OutOfMemoryError.
 Cause: a worker ends only if an Error ends one of its threads, and WorkerNodeRunner.uncaught has first logged it. Most threads catch the error, and logging needs memory.
-Fix: end a worker that has done nearly nothing but collect garbage for half a minute, from a thread that allocates nothing.
+Fix: end a worker that has done nearly nothing but collect garbage for a while, from a thread that allocates nothing (FullHeapWatchdog).
 """
 import os
 import subprocess

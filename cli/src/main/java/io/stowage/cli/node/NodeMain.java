@@ -29,6 +29,7 @@ public final class NodeMain {
   public static void main(String[] args) throws IOException, InterruptedException {
     LogManager.getLogManager().readConfiguration(new ByteArrayInputStream(LOGGING.getBytes(UTF_8)));
     CarrierThreadWatchdog.start();
+    FullHeapWatchdog.start();
     NodeLaunchSpec node = NodeLaunchSpec.fromArguments(List.of(args));
     var _ = OwnerOnlyFiles.folder(node.data());
     try {

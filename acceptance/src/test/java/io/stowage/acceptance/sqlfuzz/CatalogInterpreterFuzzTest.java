@@ -30,11 +30,6 @@ class CatalogInterpreterFuzzTest {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
   private static final int QUERIES_PER_SEED = 100;
 
-  /**
-   * A query of the catalogs does not pad its results, so this type is left to the fuzzer of jobs.
-   */
-  private static final String PADDED = "char(3)";
-
   @Test
   void randomQueriesMeanWhatTheyMeanInPostgreSql() throws Exception {
     List<String> failures = new ArrayList<>();
@@ -64,14 +59,7 @@ class CatalogInterpreterFuzzTest {
       List<String> failures)
       throws SQLException {
     List<TinyRandomTable> tables =
-        Stream.of("t1", "t2", "t3")
-            .map(
-                name ->
-                    Stream.generate(() -> new TinyRandomTable(name, choices))
-                        .filter(table -> !table.plainDefinition().getFirst().contains(PADDED))
-                        .findFirst()
-                        .orElseThrow())
-            .toList();
+        Stream.of("t1", "t2", "t3").map(name -> new TinyRandomTable(name, choices)).toList();
     StringJoiner with = new StringJoiner(", ", "WITH catalog AS (TABLE pg_am), ", " ");
     for (TinyRandomTable table : tables) {
       postgres.define(table.plainDefinition());
@@ -80,13 +68,7 @@ class CatalogInterpreterFuzzTest {
     int answered = 0;
     for (int number = 0; number < QUERIES_PER_SEED; number++) {
       RandomSqlQuery query =
-          Stream.generate(
-                  () ->
-                      RandomSqlQuery.draw(
-                          choices.fork(), QueryFeatureProfile.draw(choices), tables))
-              .filter(drawn -> !drawn.sql().contains(PADDED))
-              .findFirst()
-              .orElseThrow();
+          RandomSqlQuery.draw(choices.fork(), QueryFeatureProfile.draw(choices), tables);
       QueryAnswer expected = postgres.ask(query.sql());
       QueryAnswer actual = stowage.run(with + "SELECT * FROM (" + query.sql() + ") q").answer();
       boolean refused =
@@ -114,7 +96,7 @@ class CatalogInterpreterFuzzTest {
         String size =
             type.equals("numeric") && columns.getPrecision(i) > 0
                 ? "(%d,%d)".formatted(columns.getPrecision(i), columns.getScale(i))
-                : "";
+                : type.equals("bpchar") ? "(%d)".formatted(columns.getPrecision(i)) : "";
         query.add("NULL::" + type + size + " AS " + columns.getColumnName(i));
       }
       StringBuilder rows = new StringBuilder(query.toString());

@@ -138,8 +138,10 @@ final class ExternalFileLister {
 
   /** The start of a path up to a name that keeps its folder from being read, if it has one. */
   private static Optional<String> markerIn(String path) {
-    return Stream.concat(
-            Stream.of(FolderMarkers.INCOMPLETE), FolderMarkers.TABLE_LOGS.keySet().stream())
+    if (ExternalUrls.nameOf(path).equals(FolderMarkers.INCOMPLETE)) {
+      return Optional.of(path);
+    }
+    return FolderMarkers.TABLE_LOGS.keySet().stream()
         .filter(marker -> ("/" + path + "/").contains("/" + marker + "/"))
         .findFirst()
         .map(marker -> path.substring(0, ("/" + path + "/").indexOf("/" + marker + "/")) + marker);

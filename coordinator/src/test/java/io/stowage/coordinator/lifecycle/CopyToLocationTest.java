@@ -125,6 +125,16 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void noFolderCanMakeAnothersOutputSeemIncomplete() {
+    run(EXPORT);
+    for (String name : List.of("_INCOMPLETE", "_INCOMPLETE/below", "_INCOMPLETE/one.csv")) {
+      assertThat(error("COPY t TO '@/out/%s'".formatted(name))).startsWith("22023");
+    }
+    assertThat(run(SUMMARY)).isEqualTo(ALL_OF_T);
+    assertThat(run(OVERWRITE)).startsWith("COPY");
+  }
+
+  @Test
   void aFailedJobLeavesTheFolderAsItWas() throws IOException {
     run(EXPORT);
     List<String> before = namesIn("out");

@@ -108,6 +108,17 @@ class S3LocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aFolderIsNotTakenForTheMarkerOfItsName() {
+    makeT("PARTITIONED BY HASH (k)");
+    run("COPY t TO 's3://bucket/lake/out'");
+    run("COPY t TO 's3://bucket/lake/_INCOMPLETE'");
+    String read = SUMMARY + "read_parquet('s3://bucket/lake')";
+    assertThat(run(read)).isEqualTo("1000|500500");
+    upload("lake/out/_INCOMPLETE", new byte[] {'x'});
+    assertThat(error(read)).startsWith("55000");
+  }
+
+  @Test
   void nothingIsVisibleBeforeTheJobHasSucceeded() {
     makeT("PARTITIONED BY HASH (k)");
     assertThat(error("COPY (SELECT 1 / (k - 500) FROM t) TO 's3://bucket/lake/out'"))

@@ -15,6 +15,9 @@ public final class ExternalUrls {
   /** The file that shows that a folder's output is complete. */
   public static final String SUCCESS_MARKER = "_SUCCESS";
 
+  /** The file that is in a folder while a COPY makes its files appear. */
+  public static final String INCOMPLETE_MARKER = "_INCOMPLETE";
+
   private static final String FILE = "file://";
   private static final String S3 = "s3://";
   private static final Pattern FILE_URL = Pattern.compile("(?s)(?:file:(?://)?+)?(/.*)");

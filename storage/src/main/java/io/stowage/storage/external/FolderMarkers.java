@@ -12,9 +12,7 @@ import java.util.regex.Pattern;
 
 /** The hidden names which say that the files beside and below them must not be read as they are. */
 public final class FolderMarkers {
-  /** Is in a folder while a COPY makes its files appear. */
-  public static final String INCOMPLETE = "_INCOMPLETE";
-
+  public static final String INCOMPLETE = ExternalUrls.INCOMPLETE_MARKER;
   public static final String SUCCESS = ExternalUrls.SUCCESS_MARKER;
 
   /**

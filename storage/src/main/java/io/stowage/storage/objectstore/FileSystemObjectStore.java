@@ -143,7 +143,7 @@ final class FileSystemObjectStore implements ObjectStore {
 
   /**
    * No file can replace a folder, and a pending file must be deleted in one step. So a folder with
-   * such a name would keep a COPY into the one above it from ever ending.
+   * such a name would keep a COPY into the one above it from ever ending, or from starting.
    */
   private void requireOrdinaryFolders(String url) {
     for (String folder = folderOf(url);
@@ -151,6 +151,7 @@ final class FileSystemObjectStore implements ObjectStore {
         folder = folderOf(folder)) {
       String name = ExternalUrls.nameOf(folder);
       if (name.equals(ExternalUrls.SUCCESS_MARKER)
+          || name.equals(ExternalUrls.INCOMPLETE_MARKER)
           || (name.startsWith(".") && name.endsWith(PENDING))) {
         throw new StowageException(
             SqlState.INVALID_PARAMETER_VALUE,

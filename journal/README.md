@@ -26,7 +26,7 @@ terms. The entries also use these:
 
 ### Optimizer
 - [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
-- [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work and never reads a clock.
+- [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work. A clock only ends the rare search that takes too long all the same.
 - [Partitioning an output for its readers](output-keys.md). An exchange that a write needs anyway routes by the keys that readers of such tables have wanted.
 - [Choosing between logical plans](transformation-rules.md). Rules propose equivalent plans as groups of their own, and the naive plan is that of the plan chosen.
 - [Second layouts in the search](second-layout-search.md). Each layout is a memo group of its own, and one that lags is united with the rows it lacks, which alone move.
@@ -104,7 +104,7 @@ terms. The entries also use these:
 
 ### Clients
 - [PostgreSQL's catalogs](pg-catalog.md). A small interpreter on the coordinator answers clients' queries of `pg_catalog`, with the parser and kernels of jobs.
-- [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with virtual threads and blocking sockets.
+- [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with a thread for each session and blocking sockets.
 - [The console and the job API](console.md). HTTP jobs are ordinary sessions, and the console only sends them SQL, so rights and limits are decided in one place.
 - [Seeing what a job does](job-visibility.md). Every operator of every job is timed, and plans and progress stay in the coordinators' memory and out of the catalog.
 - [Users and rights](users-and-rights.md). The catalog checks rights within the three calls that a job already makes.
@@ -123,6 +123,7 @@ terms. The entries also use these:
 - [The long runs](long-runs.md). The simulation, the fault tests, the fuzzers and the planted bugs, on the fixed code.
 - [What the fixes cost](cost-of-fixes.md). The night before and after the fixes of bugs, and an upgrade between the two builds.
 - [Where the documents promised less](weaker-promises.md). Each weaker promise is kept, shown to be impossible, or listed as an open bug.
+- [The final audit](final-audit.md). The promises and the changed tests were compared with those from before the fixes, and the documents with the code.
 - [The outside check](outside-check.md). People who had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
 - [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
 
@@ -625,7 +626,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `JobCommandProcessor` (575 lines) and `ExpressionAstBuilder` (495) should be split, and `Draft`, `Uninterrupted`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `JobCommandProcessor` (775 lines) and `ExpressionAstBuilder` (536) should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's recorded run ended as failed, because of the five timeouts below. Four of them remain.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
@@ -663,7 +664,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Changing rows
 - A change [empties every second layout that holds one of its rows](deletion-vectors.md#second-layouts), so a table that changes daily has its layouts built again daily.
-- Any two changes of one table conflict, even of different rows, and the loser runs again. Beyond 64 at once, some may fail with 40001.
+- Any two changes of one table conflict, even of different rows, and the loser runs again.
 - RETURNING, and TRUNCATE of several tables, are refused. A scattered change reads every page of the columns that it needs.
 - Only subpartitions prove that a DELETE takes a whole file. A range partition's file is read first, and then dropped.
 - [The night after 30 days of MERGEs](../docs/performance.md#daily-merges) was no slower in one run of 2,000 jobs, but it was warmer and had a quieter machine than the night before. It sorts 26% more rows.
@@ -686,7 +687,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
   or skips one input of a join because the other is empty, which we do [only for stages that have not started](bugs/job-join-with-empty-input-runs-on.md).
 - A transformation is chosen from estimates and never undone. [It can raise the naive bound](transformation-rules.md#the-naive-twin), and under `blind`
   [it makes TPC-H 18 move 70% more](transformation-rules.md#what-did-not-pay).
-- Planning is bounded by counting work, and the bounds are calibrated, not proved. Very large plans get a greedy first pass that costs 23 to 32% more.
+- Planning is bounded by counting work, and the bounds are calibrated, not proved. Where they fail, [a clock](bugs/limits-planning-has-no-bound.md) ends it. Very large plans get a greedy first pass that costs 23 to 32% more.
 - `x IN (...)::int` and `USING (...) AS j` are syntax errors.
 
 ### Clients
@@ -696,7 +697,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Transactions and views
 - Two transactions that update different rows of one table conflict, and so do one that deletes and a concurrent INSERT. A long transaction can lose every race.
-- An idle transaction keeps its tables' old files for as long as its session lives. REPEATABLE READ and SERIALIZABLE are refused.
+- An idle transaction keeps its tables' old files for as long as its session lives, unless that has set `idle_in_transaction_session_timeout`. REPEATABLE READ and SERIALIZABLE are refused.
 - ROLLBACK TO cannot undo a write. `system.jobs` does not say which transaction a job belonged to.
 - `advise` does not resolve views or search paths.
 - The cost of a transaction was not measured. dbt itself was not run.
@@ -712,7 +713,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Iceberg
 - [Verified files are not remembered](iceberg-buckets.md#what-is-left), so no file is skipped for its bucket, and a table that lies costs every job an attempt.
 - Tables can only be read, created and appended to. [The other limits](../docs/iceberg.md#limits).
-- Not tested: OAuth2 logins, any REST catalog but Iceberg's own test server,  tables of very many files, and writes under `bench faults`.
+- Not tested: OAuth2 logins, any REST catalog but Iceberg's own test server, tables of very many files, and writes under `bench faults`.
   A JDBC catalog in PostgreSQL was tried only by hand.
 
 ### Subpartitions, ranges and types
@@ -729,7 +730,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - A full scan of 600,000 rows of `system.jobs` takes 13 to 17 s, and workers of 1 GB refuse it for more than one short column.
 - Stored bytes are checked against a user's limit only at commit. A worker that cannot write still shows as `up`.
 - On a full and lossy link, `system.nodes` once showed a healthy catalog member as `down`.
-- Cancelling a write to a million range partitions took 2.4 s to free the cluster.
+- Cancelling a write to a million range partitions once took 2.4 s to free the cluster. [It was not reproduced](weaker-promises.md#the-open-problems), since such a table is now refused.
 
 ### Security and upgrades
 - All nodes share one certificate, and every machine has the authority's key.
@@ -737,4 +738,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 
 ### Tests
-- The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
+- The test command took about seven and a half minutes on 32 cores, and [47 on 2](test-time.md), before it ran [the reproductions of bugs](../scripts/bugs/README.md). With those it takes 17 to 25 on 32 cores,
+  against an aim of 12.

@@ -124,8 +124,8 @@ benchmark was run several times, this is its best.
 LIKE was about 7% slower in most runs. The sorts and the write were run once, and may be as much slower.
 
 ## What is left
-- Each statement's parsed form is bounded, to about a quarter of the coordinator's heap. The sum over sessions is bounded only by the bytes of
-  their texts, so several statements of very many tokens at the same moment could still fill it.
+- Each statement's parsed form is bounded, to about a quarter of the coordinator's heap. The sum over sessions
+  [is now bounded too](bugs/limits-planning-kills-coordinator.md).
 - A client that stops reading keeps one page on the coordinator, which for the widest rows is 16 MB.
 - The limit on a row assumes that workers are alike. A table written by large workers may have rows that small ones refuse.
 - Parsing and sending a statement of many megabytes come before its timeout starts.

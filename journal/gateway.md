@@ -1,6 +1,6 @@
 # The PostgreSQL protocol
 
-**In short.** We implement the server's half ourselves, with virtual threads and blocking sockets.
+**In short.** We implement the server's half ourselves, with a thread for each session and blocking sockets.
 
 **Problem.** Analysts have psql, JDBC and psycopg2, and no maintained Java library serves their protocol. So we wrote the server's
 half, and took SCRAM's cryptography from `scram-common`, the library that pgJDBC itself uses. Only one design was built. The choices
@@ -10,6 +10,7 @@ below were reasoned and then tested; the alternatives were not measured.
 A virtual thread for each connection, with blocking sockets. A session's calls block anyway, so Netty would have needed the same
 thread and a hand-over besides. Back-pressure then takes no code: a client that does not read blocks the write, and the next page
 is not fetched. `PostgresWireProtocolTest` reads nothing of an endless result and sees the fetching stop.
+A session now [moves to a platform thread](bugs/limits-coordinator-frozen.md) once it has logged in, since a virtual one is never preempted.
 
 A blocked thread cannot see its client go, and a job may run for an hour. So a second virtual thread reads ahead into a bounded
 `ClientMessageQueue`, and closes the session at the end of the stream. A client that has sent more than 256 KB ahead of a running statement is

@@ -68,7 +68,7 @@ No run gave a wrong answer or lost a confirmed write.
 5. **Cured: the launcher kept stale generated sources.** Since ff3e6a2 it builds from nothing.
 6. **Limited: a correlated NOT IN still doubles the plan at every level.** Nested 8 and 9 deep it was planned for 4.3 and 6.0 s.
    At 13 it was refused, but after 36 s, and a `statement_timeout` of 25 s did not end that. More than 7 levels are now refused,
-   in about a second. That is no cure: the queries are valid, and two of them used to run. Planning as a whole still has no clock.
+   in about a second. That is no cure: the queries are valid, and two of them used to run. Planning as a whole had no clock [until later](bugs/limits-planning-has-no-bound.md).
 7. **Mostly cured: each EXISTS with two inequalities, used as a value, doubled the outer plan.** Nine in a select list were planned for
    3.6 s, ten outlasted that timeout on 60 rows, and twelve were refused. The second reading of the outer rows is now shared, so the plan
    grows with the square of their number. Twelve are planned in 1.5 s, and 25 random queries of the kind agree with PostgreSQL.

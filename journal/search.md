@@ -1,7 +1,7 @@
 # The search
 
-**In short.** Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work and never
-reads a clock.
+**In short.** Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work. A clock
+[was added later](bugs/limits-planning-has-no-bound.md), for the rare search that takes too long all the same.
 
 The problem: join order, algorithm, routing and order all depend on each other, and a job of 60 operators must be planned in
 well under 3 s. Calcite's top-down planner was measured beforehand at over 30 s for six tables, so the memo is our own.

@@ -80,6 +80,6 @@ TPC-H's sorted rows had risen to about 250% of 9615486's. Its queries sort only 
 - Joins of three tables, outer joins, and joins of a table with itself are not stored. The query's keys must be exactly the stored ones.
 - A hot key other than NULL cannot be omitted, so no stored join is proposed on one that the statistics show. One that they do not show is found only after the build.
 - The size of a many-to-many join is estimated from distinct counts and heavy values, and no limit stops a build that turns out far larger. It is dropped afterwards.
-- A stale stored join that a user added keeps its files until it is refreshed or dropped, even after its partner has been dropped.
+- A stale stored join that a user added keeps its files until it is refreshed or dropped, or a COMPACT empties it, even after its partner has been dropped.
 - The advisor's prediction for a stored join was compared with a measurement only in `StoredJoinTest`, where it is within 10%. [Its other predictions](choosing-layouts.md#the-advisor) were on the freight night.
 - `bench faults` builds no stored join.

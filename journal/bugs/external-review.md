@@ -13,7 +13,7 @@ and the names in `/proc` are [the fix for swapped links](access-symlink-race.md)
 ## Changed tests
 The three of `CopyToLocationTest` and the two of `IcebergWriteTest` expected 40003 or a second run, and now require a definite outcome with the same rows, which is stricter. What they no longer
 cover is the old rule below cluster version 5; `UnrecordedPublicationTest` has that now. The input of `TextCopyInputSplitterTest` mixed two line endings, which PostgreSQL refuses too.
-The helper of `S3LocationTest` still requires that its conditional write succeeds, by the call that replaced `putIfAbsent`.
+`S3LocationTest.upload` still requires that its conditional write succeeds, by the call that replaced `putIfAbsent`.
 
 ## Attacks
 | Attack | Result |

@@ -23,7 +23,7 @@ The review's test passes with that fix. It was not added, since `noReplicaIsGive
   That was reproduced later, and [is fixed](replica-dropped-for-dropped-copy.md).
 - *Writes of replicas, hung tasks, and the wait for a stopped catalog.* Nothing was found. The limit of 64 covers syncs too, so a disk that is merely very slow can refuse a chunk after a minute.
 
-**Changed tests.** All were read, and none is weaker. `raft-worker-exits-at-stopped-catalog` keeps its check and has two more. The helpers of `RepairAroundFaultsTest` and `ReplicationTest` were only taken out of existing code,
+**Changed tests.** All were read, and none is weaker. `raft-worker-exits-at-stopped-catalog` keeps its check and has two more. The shared methods of `RepairAroundFaultsTest` and `ReplicationTest` were only taken out of existing code,
 `LimitedSpaceFileSystem` fails the same writes, and `TaskPlacementTest` only shares a method.
 
 **The promise check's importer** is judged as strictly. It passes over EIO only from writing its own input, before anything is sent or recorded, and every import that is sent is judged as before.

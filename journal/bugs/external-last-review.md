@@ -35,7 +35,7 @@ The first run in the file system stopped among the CREATEs before its fault, bec
 - Under a very wide truncation an INSERT gives a file the partition that the library computes for one of its rows. Whether other engines then find all its rows was not tried.
 
 ## A second review, of this one's fixes
-**Found.** [A silent store held up Iceberg tables elsewhere](external-silent-store-stalls-iceberg.md), which is fixed, and [a folder that is taken with its `_SUCCESS` is delivered twice](external-consumed-output-published-again.md).
+**Found.** [A silent store held up Iceberg tables elsewhere](external-silent-store-stalls-iceberg.md), which is fixed, and [a folder that was taken with its `_SUCCESS` was delivered twice](external-consumed-output-published-again.md), which is too.
 
 **Further runs of `scripts/publishing-faults`.** Pauses at the 36 steps of an append in a file system: 144 of 144 checks held.
 Two runs in the real S3 server ended before they started a cluster, since no test's report named its jars.

@@ -13,6 +13,11 @@ public sealed interface Publication {
 
   long rows();
 
+  /** What the catalog keeps once the output has been seen to appear. Only a folder's differs. */
+  default Publication onceAppeared() {
+    return this;
+  }
+
   /**
    * A COPY to one file.
    *
@@ -35,9 +40,15 @@ public sealed interface Publication {
    * A COPY to a folder.
    *
    * @param id is in the names of its files and in its markers
+   * @param appeared whether all its files were seen to appear, after which it is never undone
    */
-  record Folder(String location, String url, long rows, String id, int files)
-      implements Publication {}
+  record Folder(String location, String url, long rows, String id, int files, boolean appeared)
+      implements Publication {
+    @Override
+    public Publication onceAppeared() {
+      return new Folder(location, url, rows, id, files, true);
+    }
+  }
 
   /**
    * A commit to an Iceberg table.

@@ -106,7 +106,7 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    * Lets an attempt publish outside the cluster. It is fenced as Commit is, and checks the user's
    * rights. From then on nobody but the job's owner can end the job, which that one does, or begins
    * again, only when it knows what became of the publication. Sent again, also by a new owner, it
-   * changes nothing and so shows who owns the job now.
+   * shows who owns the job now, and changes nothing but to record {@link Publication#onceAppeared}.
    *
    * <p>Replies with the job. That has no publication yet if another job is publishing at the URL.
    */

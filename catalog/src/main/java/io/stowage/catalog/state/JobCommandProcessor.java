@@ -583,9 +583,15 @@ final class JobCommandProcessor {
   private JobRecord startPublishing(JobCatalogCommand.StartPublishing command) {
     JobRecord job = jobStore.get(command.job());
     Publication publication = command.publication();
-    if (job.publication().isEmpty()
-        && job.owner().equals(command.owner())
-        && job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {
+    if (job.ended() || !job.owner().equals(command.owner())) {
+      return job;
+    }
+    if (job.publication().isPresent()) {
+      Publication recorded = job.publication().get();
+      if (!publication.equals(recorded) && publication.equals(recorded.onceAppeared())) {
+        jobStore.update(job.publishing(publication));
+      }
+    } else if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {
       CatalogUser user = accessControl.requireUser(job.submission().principal());
       UsableLocation.requireWritable(
           accessControl.locations().usableBy(user), publication.location(), publication.url());

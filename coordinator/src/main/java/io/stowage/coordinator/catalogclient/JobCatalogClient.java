@@ -152,6 +152,12 @@ public final class JobCatalogClient {
             new JobCatalogCommand.StartPublishing(id.orElseThrow(), owner, attempt, publication));
   }
 
+  /** The catalog learns of it with the next {@link #askToPublish}. */
+  public void noteOutputAppeared() {
+    JobCatalogCommand.StartPublishing started = unsettled.orElseThrow();
+    intendToPublish(started.attempt(), started.publication().onceAppeared());
+  }
+
   public void noteNothingPublished() {
     unsettled = Optional.empty();
   }

@@ -106,7 +106,8 @@ public final class CopyToSink implements ExternalSink {
   }
 
   private Publication.Folder ofFolder() {
-    return new Publication.Folder(target.location().name(), copy.url(), rows(), id, files.size());
+    return new Publication.Folder(
+        target.location().name(), copy.url(), rows(), id, files.size(), false);
   }
 
   private long rows() {
@@ -122,10 +123,10 @@ public final class CopyToSink implements ExternalSink {
   }
 
   @Override
-  public StartedPublication.Outcome publish(Runnable requireOwner) {
+  public StartedPublication.Outcome publish(Runnable requireOwner, Runnable noteAppeared) {
     return copy.isSingleFile()
         ? ofFile().publish(requireOwner)
-        : new FolderPublication(ofFolder(), store, job, requireOwner)
+        : new FolderPublication(ofFolder(), store, job, requireOwner, noteAppeared)
             .publish(files, copy.overwrite());
   }
 

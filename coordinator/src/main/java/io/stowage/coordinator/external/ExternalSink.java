@@ -23,8 +23,9 @@ public interface ExternalSink {
    * StartedPublication.Outcome#INTERRUPTED}, the job runs again.
    *
    * @param requireOwner throws if the job has been taken over or has ended
+   * @param noteAppeared has the next {@code requireOwner} record {@link Publication#onceAppeared}
    */
-  StartedPublication.Outcome publish(Runnable requireOwner);
+  StartedPublication.Outcome publish(Runnable requireOwner, Runnable noteAppeared);
 
   /** Frees what was prepared, when it is certain that nobody will publish it. */
   void abandon();

@@ -31,6 +31,10 @@ import java.util.stream.Collectors;
  * confirms that the job is still this coordinator's, and only then is the change made. A new owner
  * starts by discarding all that was prepared, so the old one either is refused by the catalog or
  * holds nothing that the store would accept.
+ *
+ * <p>A consumer that has seen {@code _SUCCESS} may take everything away, which leaves the folder as
+ * it was before the first step. So the catalog records that all files have appeared when it
+ * confirms the owner for that marker.
  */
 final class FolderPublication implements StartedPublication {
   /** What the folder was before, as the third line of {@code _INCOMPLETE} says. */
@@ -45,14 +49,20 @@ final class FolderPublication implements StartedPublication {
   private final CopyFolder folder;
   private final String job;
   private final Runnable requireOwner;
+  private final Runnable noteAppeared;
 
   FolderPublication(
-      Publication.Folder publication, ObjectStore store, String job, Runnable requireOwner) {
+      Publication.Folder publication,
+      ObjectStore store,
+      String job,
+      Runnable requireOwner,
+      Runnable noteAppeared) {
     this.publication = publication;
     this.store = store;
     this.folder = new CopyFolder(store, publication.url());
     this.job = job;
     this.requireOwner = requireOwner;
+    this.noteAppeared = noteAppeared;
   }
 
   Outcome publish(List<WrittenObject> files, boolean overwrite) {
@@ -90,6 +100,7 @@ final class FolderPublication implements StartedPublication {
     deleteSuccess.ifPresent(Runnable::run);
     ConcurrentFileActions.forEach(
         files, file -> store.publishUnderOwnName(file.url(), file.token()));
+    noteAppeared.run();
     return finishOrUndo(true);
   }
 
@@ -117,8 +128,9 @@ final class FolderPublication implements StartedPublication {
               publication.url(),
               0,
               claim.id(),
-              Integer.parseInt(claim.line(4)));
-      var _ = new FolderPublication(other, store, claim.job(), requireOwner).settle();
+              Integer.parseInt(claim.line(4)),
+              false);
+      var _ = new FolderPublication(other, store, claim.job(), requireOwner, () -> {}).settle();
     }
   }
 
@@ -127,7 +139,7 @@ final class FolderPublication implements StartedPublication {
     store.discardPending(folder.partPrefix(publication.id()));
     store.discardPending(folder.urlOf(INCOMPLETE));
     store.discardPending(folder.urlOf(SUCCESS));
-    return finishOrUndo(false);
+    return finishOrUndo(publication.appeared());
   }
 
   /**
@@ -156,6 +168,7 @@ final class FolderPublication implements StartedPublication {
     }
     // With neither marker, somebody has deleted ours.
     if (claim.isPresent() || (isWhole && incomplete.isEmpty() && success.isEmpty())) {
+      noteAppeared.run();
       String token = folder.prepareMarker(SUCCESS, publication.id(), job);
       Runnable release = confirmedRelease(claim);
       ConcurrentFileActions.forEach(partsByOwn.getOrDefault(false, List.of()), store::delete);

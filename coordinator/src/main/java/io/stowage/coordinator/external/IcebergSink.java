@@ -85,7 +85,7 @@ public final class IcebergSink implements ExternalSink {
   }
 
   @Override
-  public StartedPublication.Outcome publish(Runnable requireOwner) {
+  public StartedPublication.Outcome publish(Runnable requireOwner, Runnable noteAppeared) {
     Publication publication = prepared.orElseThrow();
     Location location = write.name().location();
     return publication instanceof Publication.IcebergRename rename

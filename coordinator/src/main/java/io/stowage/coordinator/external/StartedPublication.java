@@ -35,13 +35,18 @@ public interface StartedPublication {
    *
    * @param job a text that all attempts of the job share
    * @param requireOwner throws if the job has been taken over or has ended
+   * @param noteAppeared has the next {@code requireOwner} record {@link Publication#onceAppeared}
    */
   static StartedPublication of(
-      Publication publication, Location location, String job, Runnable requireOwner) {
+      Publication publication,
+      Location location,
+      String job,
+      Runnable requireOwner,
+      Runnable noteAppeared) {
     return switch (publication) {
       case Publication.SingleFile file -> new FilePublication(file, ObjectStore.of(location));
       case Publication.Folder folder ->
-          new FolderPublication(folder, ObjectStore.of(location), job, requireOwner);
+          new FolderPublication(folder, ObjectStore.of(location), job, requireOwner, noteAppeared);
       case Publication.IcebergSnapshot snapshot ->
           new IcebergPublication(snapshot, location, job, requireOwner);
       case Publication.IcebergRename rename ->

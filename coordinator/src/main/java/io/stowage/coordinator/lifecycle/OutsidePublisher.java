@@ -75,7 +75,7 @@ final class OutsidePublisher {
       }
       Outcome outcome;
       try {
-        outcome = sink.publish(this::requireOwner);
+        outcome = sink.publish(this::requireOwner, jobClient::noteOutputAppeared);
         if (outcome.equals(Outcome.INTERRUPTED)) {
           jobClient.noteNothingPublished();
           return new AttemptOutcome.WriteConflict("its output did not appear");
@@ -244,7 +244,14 @@ final class OutsidePublisher {
         .map(UsableLocation::location)
         .filter(it -> it.name().equals(publication.location()) && it.contains(publication.url()))
         .findAny()
-        .map(it -> StartedPublication.of(publication, it, jobClient.token(), this::requireOwner));
+        .map(
+            it ->
+                StartedPublication.of(
+                    publication,
+                    it,
+                    jobClient.token(),
+                    this::requireOwner,
+                    jobClient::noteOutputAppeared));
   }
 
   private JobRecord end(Outcome outcome, JobMetrics metrics) {

@@ -50,6 +50,9 @@ class FolderPublicationTest {
   private CopyFolder folder;
   private int folders;
 
+  /** The publications of which the catalog knows that their files have appeared. */
+  private final Set<String> recordedAsAppeared = new HashSet<>();
+
   @BeforeEach
   void openStore(@TempDir Path root) throws Exception {
     server = new S3TestServer(root.resolve("s3"));
@@ -134,6 +137,32 @@ class FolderPublicationTest {
         .containsExactly(SUCCESS + " " + LATER, partOf(LATER, 0), partOf(LATER, 1));
   }
 
+  /** The first owner dies at each step, or the second does, and the consumer spares no marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyIsNeverUndoneOnceAConsumerHasSeenItsSuccess(boolean settles) {
+    int consumed = 0;
+    boolean completed = false;
+    for (int step = 0; !completed && step < 1000; step++) {
+      useNewFolder();
+      if (settles) {
+        dieWith(STOPPED, 2);
+      }
+      Coordinator dying = new Coordinator(step, Coordinator::die);
+      completed =
+          dying.completes(
+              () -> settles ? dying.publication(STOPPED).settle() : dying.publish(STOPPED));
+      if (contents().contains(SUCCESS + " " + STOPPED)) {
+        consumed++;
+        Stream.concat(folder.files().stream(), Stream.of(SUCCESS, INCOMPLETE))
+            .forEach(name -> store.delete(folder.urlOf(name)));
+        assertThat(new Coordinator().publication(STOPPED).settle()).isEqualTo(Outcome.PUBLISHED);
+        assertThat(contents()).isEmpty();
+      }
+    }
+    assertThat(consumed).isGreaterThan(1);
+  }
+
   @Test
   void aLateDeletionSparesALaterFile() {
     String url = folder.urlOf(SUCCESS);
@@ -185,6 +214,7 @@ class FolderPublicationTest {
 
   private void useNewFolder() {
     folder = new CopyFolder(store, location.url() + "/out" + folders++);
+    recordedAsAppeared.clear();
     assertThat(new Coordinator().publish(OLD)).isEqualTo(Outcome.PUBLISHED);
   }
 
@@ -258,15 +288,21 @@ class FolderPublicationTest {
                   getClass().getClassLoader(),
                   new Class<?>[] {ObjectStore.class},
                   (_, method, arguments) -> request(method, arguments));
+      AtomicBoolean noted = new AtomicBoolean();
       return new FolderPublication(
-          new Publication.Folder(location.name(), folder.url(), 2, id, 2),
+          new Publication.Folder(
+              location.name(), folder.url(), 2, id, 2, recordedAsAppeared.contains(id)),
           stepwise,
           "job " + id,
           () -> {
             if (!owner) {
               throw new IllegalStateException("fenced");
             }
-          });
+            if (noted.get()) {
+              recordedAsAppeared.add(id);
+            }
+          },
+          () -> noted.set(true));
     }
 
     private synchronized Object request(Method method, Object[] arguments) throws Throwable {

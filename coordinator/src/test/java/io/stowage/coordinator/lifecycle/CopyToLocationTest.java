@@ -270,6 +270,17 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void norIsAFolderThatWasTakenWithItsSuccessMarker() throws IOException {
+    takeOverOncePublished(
+        () ->
+            assertThat(lake.resolve("out").toFile().renameTo(lake.resolve("taken").toFile()))
+                .isTrue());
+    assertThat(run(EXPORT)).isEqualTo("COPY 1000");
+    assertThat(client.lastJob("state, retries")).isEqualTo("done|0");
+    assertThat(namesIn("")).containsExactly("taken");
+  }
+
+  @Test
   void aFileWhosePendingFileWasDeletedIsNotConfirmed() throws IOException {
     cluster.first().before(JobCatalogCommand.StartPublishing.class, this::deleteThePendingRows);
     assertThat(error("COPY t TO '@/one.csv'")).startsWith("58P01");

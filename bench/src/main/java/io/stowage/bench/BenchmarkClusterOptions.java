@@ -48,6 +48,9 @@ final class BenchmarkClusterOptions {
           "Loads the tables into the running cluster, waits for all their copies, and ends.")
   boolean loadOnly;
 
+  // Capped links show what a slow network does, such as the collapse at 100 Mbit/s that loopback
+  // hid. They are off because they need root and slow the run. Turn them on after a change to
+  // exchanges, copies or heartbeats. See journal/measuring-the-network.md.
   @Option(
       names = "--link-mbit",
       paramLabel = "N",
@@ -55,6 +58,9 @@ final class BenchmarkClusterOptions {
           "The speed of each worker's link. With --url this only states it. The temporary cluster's links are capped at it, in both directions, during the timed jobs and their copies; that needs root on Linux.")
   @Nullable Double linkMbit;
 
+  // On, heartbeats and the catalog queue behind the data; it gains no speed. It is off because real
+  // machines have a link each. Turn it on to test the harsher case. See
+  // journal/measuring-the-network.md.
   @Option(
       names = "--shared-link",
       description = "All nodes of the temporary cluster share one link of --link-mbit.")

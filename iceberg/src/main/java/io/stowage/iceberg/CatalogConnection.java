@@ -75,6 +75,9 @@ final class CatalogConnection implements AutoCloseable {
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.max-retries", "2");
+    // On, the REST catalog would get a report of each scan and commit, which gains Stowage nothing
+    // and was not measured. It is off because each report is one more request. Turn it on only if a
+    // catalog's operator needs them. journal/iceberg-catalogs.md describes these catalogs.
     properties.put("rest-metrics-reporting-enabled", "false");
     RESTSessionCatalog rest =
         new RESTSessionCatalog(

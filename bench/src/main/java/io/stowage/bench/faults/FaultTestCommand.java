@@ -81,6 +81,9 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "Clients that each run a freight night.")
   int analysts = 3;
 
+  // On, this or --upgrade-from adds the steps of an upgrade and a rollback to the faults, 37 in the
+  // recorded run. They are off because those steps lengthen the run. Turn one on before a release,
+  // and after a change to what is stored or sent. See journal/fault-testing.md.
   @Option(
       names = "--upgrade",
       description =

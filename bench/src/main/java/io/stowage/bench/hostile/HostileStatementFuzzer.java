@@ -114,6 +114,9 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       description = "Workers, of two cores and 300 MB each.")
   int workers = 3;
 
+  // On, it measures how soon a cancelled statement frees the cluster, which was 21 to 514 ms. It is
+  // off because it lengthens the run. Turn it on after a change to cancellation or to an operator's
+  // loops. See journal/bounded-memory.md.
   @Option(
       names = "--time-cancels",
       description =

@@ -32,9 +32,14 @@ final class RatisSettings {
 
     // Commands are idempotent by themselves, and their replies are large.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
-    // Recording the commit index would cost a second sync for each command.
+    // On, a member that restarts would know its commit index without a leader; that gain was not
+    // measured. It is off because it costs a second sync for each command. Turn it on only if
+    // members must apply their logs before they rejoin. journal/rejoin.md describes how they start.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-    // Otherwise Ratis takes two batches with the same first index for the same batch.
+    // On, a batch that is sent again would not be appended twice; that gain was not measured. It is
+    // off because Ratis takes two batches with the same first index for the same batch. Turn it on
+    // only with a Ratis that tells them apart. It was turned off with the fix in
+    // journal/bugs/raft-stale-entries-under-snapshot.md.
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
         properties, SizeInBytes.valueOf(MAX_BATCH_BYTES));
@@ -48,6 +53,9 @@ final class RatisSettings {
     // back the purge.
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
+    // On, a clean stop would leave less log to replay; that gain was not measured. It is off
+    // because the state machine decides when to take a snapshot, and a large one takes 3 to 9 s.
+    // Turn it on only if replay makes restarts too slow. See journal/publish.md.
     RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Log.setPurgeGap(properties, 1);

@@ -107,6 +107,10 @@ public final class ClusterUpCommand extends CliSubcommand {
           "The first coordinator's SQL port; the others follow it. Default: 0, which picks free ones.")
   int port;
 
+  // On, it encrypts a local cluster as one on many machines always is. It is off because loopback
+  // traffic stays on the machine, while TLS costs about 4% of the workers' processor time, and each
+  // process half a second at its start. Turn it on to rehearse certificates or their rotation, or
+  // to measure what real machines pay. See journal/tls.md.
   @Option(
       names = "--tls",
       negatable = true,

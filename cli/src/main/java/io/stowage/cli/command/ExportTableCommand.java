@@ -32,6 +32,9 @@ public final class ExportTableCommand extends CliSubcommand {
           "Under a location, an empty folder that the workers fill. Elsewhere, the folder to write TABLE.parquet to.")
   String folder;
 
+  // On, it lets an export be repeated into one folder; there is no gain to measure. It is off
+  // because it deletes the earlier export. Turn it on when nobody needs that any more. See
+  // journal/external-output.md.
   @Option(
       names = "--overwrite",
       description = "Under a location, replaces an earlier export in the folder.")

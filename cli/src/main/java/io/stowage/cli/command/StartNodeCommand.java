@@ -121,9 +121,16 @@ public final class StartNodeCommand extends CliSubcommand {
           "Your own key and chain for clients, as PEM. Default: one from the cluster's authority.")
   @Nullable Path sqlCertificate;
 
+  // On, it admits remote clients that cannot use TLS; what that saves was not measured. It is off
+  // because their statements and rows, and the passwords of HTTP logins, would cross the network in
+  // clear text. Turn it on only for such a client, on a network that you trust. See journal/tls.md.
   @Option(names = "--sql-tls-optional", description = "Also take clients that do not use TLS.")
   boolean sqlTlsOptional;
 
+  // A port gives health checks, metrics, the console and the job API; neither gain nor cost was
+  // measured. There is none by default because it tells anyone the node's health and metrics, and
+  // is a second place to log in. Give one wherever the cluster is monitored, as deploy/stowage.conf
+  // does. See journal/console.md.
   @Option(
       names = "--http",
       paramLabel = "[HOST:]PORT",

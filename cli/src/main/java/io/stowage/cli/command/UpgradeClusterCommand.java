@@ -20,6 +20,9 @@ public final class UpgradeClusterCommand extends CliSubcommand {
           "Raise the cluster's version, once every node runs the new release. There is no way back.")
   boolean finalizing;
 
+  // On, it lets an upgrade finish without a node that is down; there is no gain to measure. It is
+  // off because that node is then refused until it has the new release, and finalizing cannot be
+  // undone. Turn it on when the node is gone for good. See journal/versions.md.
   @Option(
       names = "--ignore-down",
       description = "Finalize even if nodes that are down have not been upgraded.")

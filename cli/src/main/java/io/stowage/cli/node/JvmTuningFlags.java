@@ -14,6 +14,10 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
    */
   private static final int CORES_OF_A_BUSY_COORDINATOR = 8;
 
+  // The optimizing compiler plans hard jobs in 21 ms against 234. It is off for members and small
+  // nodes because it costs more than it saves there: 20.0 CPU seconds against 11.0 for a follower.
+  // Turn it on for a large cluster, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See
+  // journal/warm-up.md and journal/control-plane.md.
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
   /**
@@ -79,7 +83,10 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
   private List<String> compilers() {
     return switch (role) {
       case CATALOG -> QUICK_COMPILER_ONLY;
-      // The profiles in its cache would keep each method with the quick compiler.
+      // AOTReplayTraining warms a node up from its cache's profiles, without which a worker cost 6%
+      // more; a coordinator's gain was not measured. It is off because those profiles would keep
+      // each method with the quick compiler. Turn it on if coordinators are ever trained with both.
+      // See journal/warm-up.md.
       case COORDINATOR ->
           cores < CORES_OF_A_BUSY_COORDINATOR
               ? QUICK_COMPILER_ONLY
@@ -107,6 +114,9 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
   }
 
   private List<String> forThroughput() {
+    // Adaptive sizes would fit the generations to the load. They are off because they gained
+    // nothing: the collector's share was 6.8 against 4.0, and the peak 1,897 MB against 946. Turn
+    // them on only if other jobs are measured to gain. See journal/warm-up.md.
     List<String> heap =
         List.of(
             "-Xms" + budget.heap(), "-XX:-UseAdaptiveSizePolicy", "-XX:+UseTransparentHugePages");

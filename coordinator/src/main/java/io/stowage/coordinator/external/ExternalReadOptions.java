@@ -64,6 +64,10 @@ record ExternalReadOptions(
     return Set.copyOf(namesIn(call, "exclude", new HashMap<>()));
   }
 
+  // On, slow_planning reads files that would be refused as too slow to open; it makes nothing
+  // faster. It is off because planning must end within 3 s, and 3,000 files behind 50 ms each took
+  // 15 s. Turn it on if the query is refused and its columns cannot be declared. See
+  // journal/bugs/external-planning-many-files.md and external-slow-planning-refuses-import.md.
   static boolean allowsSlowPlanning(ExternalTableName call) {
     return call.option(ExternalTableName.SLOW_PLANNING).isPresent()
         && truth(call, ExternalTableName.SLOW_PLANNING);

@@ -27,9 +27,15 @@ record SettingDefinition(
     String expected) {
   private static final Pattern TIME = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|)");
 
+  // The planners blind and naive gain no speed, and are there to compare with: in the demo, blind
+  // shuffled 50.7 MB where aware shuffled 14.1. Choose one to measure what the layouts save, or to
+  // check an answer by another plan. See journal/baseline.md.
   static final SettingDefinition PLANNER = oneOf("planner", "aware", "blind", "naive");
   static final SettingDefinition BROADCAST = flag("broadcast", "on");
   static final SettingDefinition SECOND_LAYOUTS = flag("second_layouts", "on");
+  // "always" applies the rules also where they do not pay, as on tiny tables: it reached even the
+  // rarest rule in 167 of 4,000 fuzzed jobs. It is off because it ignores costs, so turn it on only
+  // in tests. See journal/transformation-rules.md.
   static final SettingDefinition TRANSFORMATIONS = oneOf("transformations", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition SEARCH_PATH = free("search_path", "public");
@@ -41,10 +47,16 @@ record SettingDefinition(
           true,
           SettingDefinition::timeZone,
           "the name of a zone");
+  // A timeout ends a runaway statement, and freed the cluster within 21 to 514 ms. It is off, as in
+  // PostgreSQL, because a batch job may rightly run for hours. Set it where you know how long a
+  // statement may take. See journal/bounded-memory.md.
   static final SettingDefinition TIMEOUT =
       new SettingDefinition(
           "statement_timeout", "0", false, SettingDefinition::milliseconds, "a time such as 30s");
 
+  // This timeout frees the old files that a forgotten transaction keeps; how much was not measured.
+  // It is off, as in PostgreSQL, because it ends the connection and loses the transaction's work.
+  // Set it for interactive clients. See journal/bugs/outcome-modes-ignored.md.
   static final SettingDefinition IDLE_TIMEOUT =
       new SettingDefinition(
           "idle_in_transaction_session_timeout",
@@ -54,6 +66,9 @@ record SettingDefinition(
           "a time such as 30s");
   static final SettingDefinition ISOLATION = isolation("transaction_isolation");
   static final SettingDefinition DEFAULT_ISOLATION = isolation("default_transaction_isolation");
+  // On, these two refuse writes, in one transaction or in all of a session's; no gain in speed was
+  // measured. They are off, as in PostgreSQL, because jobs write. Turn them on to guard a session
+  // that should only read. See journal/bugs/outcome-modes-ignored.md.
   static final SettingDefinition READ_ONLY = flag("transaction_read_only", "off");
   static final SettingDefinition DEFAULT_READ_ONLY = flag("default_transaction_read_only", "off");
 
@@ -92,6 +107,8 @@ record SettingDefinition(
           SEARCH_PATH,
           free("client_min_messages", "notice"),
           fixed("bytea_output", "hex", "hex"),
+          // These two are off and gain nothing when on, so there is never a reason to set them.
+          // They are accepted because clients send them. No journal entry covers them.
           free("lock_timeout", "0"),
           flag("jit", "off"),
           IDLE_TIMEOUT,

@@ -24,6 +24,9 @@ final class CopyOptionsParser {
   private boolean header;
   private boolean forceQuoteAll;
   private boolean toLocation;
+  // On, OVERWRITE lets a COPY be repeated into one place; there is no gain to measure. It is off
+  // because it deletes the earlier output. Turn it on when nobody needs that any more. See
+  // journal/external-output.md.
   private boolean overwrite;
   private String compression = "";
 

@@ -46,12 +46,19 @@ public final class S3Clients {
                     .connectionTimeout(CONNECT_TIME)
                     .socketTimeout(LONGEST_SILENCE))
             .region(Region.of(location.option(Location.REGION).orElse("us-east-1")))
+            // Path style reaches stores that have no host name for each bucket; there is no gain to
+            // measure. It is off without an endpoint because Amazon prefers host names. Turn it on
+            // there for a bucket whose name fits no certificate. journal/external-output.md
+            // describes locations.
             .forcePathStyle(
                 location
                     .option(Location.PATH_STYLE)
                     .map(Boolean::parseBoolean)
                     .orElse(endpoint.isPresent()))
-            // Many compatible stores know neither chunked signing nor the newer checksums.
+            // Chunked signing and the newer checksums would let the store check each upload as it
+            // streams; that gain was not measured. They are off because many compatible stores know
+            // neither. Turn them on only once every supported store does. No journal entry covers
+            // them.
             .serviceConfiguration(settings -> settings.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);

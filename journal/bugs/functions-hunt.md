@@ -14,7 +14,12 @@ Nothing ended in XX000. WITH RECURSIVE, WITH TIES, RETURNING, ON CONFLICT and `i
 
 **Left.**
 
-- Some statements that PostgreSQL refuses get their natural value: `min` of UUID and BYTEA, the hour of a DATE, `regexp_like` with the flag `g`, JSON with `\u0000` or half a surrogate in a part that is not
-  read as text, INTERVALs of more than 2^31 months, `generate_series` in a CASE, and a frame that reaches beyond the range of timestamps.
+- Some statements that PostgreSQL refuses get a value. Each was tried again, and only that of [`generate_series` in a CASE](sql-series-in-a-choice-multiplies-rows.md) misled; it is refused now. The others are cleared:
+  - `min` and `max` of UUID and BYTEA go by the order of ORDER BY.
+  - The hour of a DATE is 0, as `date_part` gives it in PostgreSQL too.
+  - `regexp_like` with the flag `g` is true if there is any match, which the flag cannot change.
+  - JSON with `\u0000` or half a surrogate gives its other parts, and that part still escaped. Reading that part as text fails, and such a key is not taken for another.
+  - A product of more than 2^31 months keeps its true length and does not wrap round. Adding it to a timestamp fails.
+  - A frame that reaches beyond the range of timestamps has all the rows on that side.
 - [Trailing zeros](sql-trailing-zeros-differ.md) also differ in a series of DECIMALs, and [the last digits of a quotient](sql-last-digits-differ.md) can move a row across the edge of a RANGE.
 - PostgreSQL 15 is itself at fault in `corr` of numbers such as 1e100, where it overflows to 0.

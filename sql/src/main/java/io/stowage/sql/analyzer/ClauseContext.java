@@ -31,6 +31,11 @@ record ClauseContext(
     return new ClauseContext(name, aggregation, windows, series, selectList);
   }
 
+  /** The context of what CASE and COALESCE choose from. A series would multiply every row. */
+  ClauseContext withinChoice() {
+    return new ClauseContext(name, aggregation, windows, Optional.empty(), outputs);
+  }
+
   /** The context of the arguments and the window definition of a window function. */
   ClauseContext withinWindow() {
     return new ClauseContext(

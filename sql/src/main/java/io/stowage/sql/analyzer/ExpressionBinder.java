@@ -82,7 +82,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.AnyOfArray any -> new PredicateBinder(this).anyOfArray(any);
       case ExpressionSyntax.ArrayOfQuery _, ExpressionSyntax.Subscript _ ->
           throw token.unsupported("an array outside ANY and ALL");
-      case ExpressionSyntax.Case choice -> caseExpression(choice);
+      case ExpressionSyntax.Case choice -> in(scope.clause().withinChoice()).caseExpression(choice);
       case ExpressionSyntax.Between between -> between(between);
       case ExpressionSyntax.Comparison comparison ->
           new PredicateBinder(this).comparison(comparison);

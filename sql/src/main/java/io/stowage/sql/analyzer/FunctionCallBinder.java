@@ -73,7 +73,8 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
     if (name.equals(GROUPING)) {
       return grouping();
     }
-    List<BoundExpression> arguments = arguments(expressions);
+    List<BoundExpression> arguments =
+        arguments(name.equals("coalesce") ? expressions.in(clause().withinChoice()) : expressions);
     if (isSeries) {
       return clause()
           .series()

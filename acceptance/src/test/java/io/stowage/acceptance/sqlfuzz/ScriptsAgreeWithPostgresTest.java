@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,6 +133,15 @@ class ScriptsAgreeWithPostgresTest {
     try (Connection ours = connect(BINARY);
         PreparedStatement query = ours.prepareStatement("SELECT 'ab'::char(4) = " + operand)) {
       assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("bpchar");
+    }
+  }
+
+  /** PostgreSQL finds no type for this parameter. */
+  @Test
+  void isNullLeavesAParameterToItsLaterUses() throws Exception {
+    try (Connection ours = connect(TEXT)) {
+      outcome(ours, "PREPARE optional AS SELECT $1 IS NULL OR 'ab'::char(4) = $1");
+      assertThat(outcome(ours, "EXECUTE optional('ab  ')")).endsWith("[t]");
     }
   }
 

@@ -259,7 +259,7 @@ final class PreparedSqlStatement {
       return new ParameterValue.Typed(
           new Literal(ValueTextFormat.parseExactly(fitting, text.get()), fitting));
     }
-    if (declared.get().base() == PgBaseType.TEXT) {
+    if (declared.get().base() == PgBaseType.TEXT || declared.get().base() == PgBaseType.NAME) {
       return new ParameterValue.Text(text.get());
     }
     if (declared.get().base() == PgBaseType.BPCHAR) {

@@ -98,6 +98,7 @@ final class SelectBinder {
     select
         .where()
         .ifPresent(where -> plan.filter(binder(scope.clause()).condition(where).conjuncts()));
+    int beforeKeys = readings.count();
     select
         .groupBy()
         .ifPresent(
@@ -114,8 +115,9 @@ final class SelectBinder {
             _ -> Optional.empty());
     int beforeOutputs = readings.count();
     List<BoundExpression> outputs = list.bind(binder(selectList));
-    // PostgreSQL reads the select list before WHERE.
+    // PostgreSQL reads the select list before WHERE, and GROUP BY after HAVING and ORDER BY.
     readings.reorder(beforeWhere, beforeOutputs);
+    int beforeHaving = readings.count();
     Function<SqlToken, Optional<BoundExpression>> byName =
         name -> list.named(name, outputs::get).map(outputs::get);
     ClauseContext havingClause =
@@ -128,6 +130,7 @@ final class SelectBinder {
         e -> list.referredToBy(e, outputs::get).map(outputs::get).orElseGet(() -> keys.bind(e));
     List<BoundExpression> sortKeys =
         query.orderBy().stream().map(OrderByItem::key).map(key).toList();
+    readings.reorder(beforeHaving - (beforeOutputs - beforeKeys), beforeHaving);
     List<BoundExpression> distinctOn = select.distinctOn().stream().map(key).toList();
     if (!distinctOn.isEmpty() && !sortKeys.isEmpty()) {
       // PostgreSQL would make its rows only after it has kept the first row of each key.

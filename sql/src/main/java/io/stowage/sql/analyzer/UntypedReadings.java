@@ -1,6 +1,7 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.type.DataType;
+import java.util.Set;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -25,6 +26,9 @@ import java.util.function.Consumer;
 public final class UntypedReadings {
   private record Reading(int parameter, PgType type) {}
 
+  private static final Set<PgBaseType> TEXTS =
+      Set.of(PgBaseType.TEXT, PgBaseType.VARCHAR, PgBaseType.BPCHAR, PgBaseType.NAME);
+
   private final boolean notesInstants;
 
   /** In the order in which PostgreSQL would have made them. */
@@ -45,24 +49,36 @@ public final class UntypedReadings {
 
   /** The type that each parameter was first read as. */
   public Map<Integer, PgType> firstTypes() {
+    Map<Integer, PgType> first = firstReadings();
+    first.replaceAll((_, type) -> type.base() == PgBaseType.UNKNOWN ? PgBaseType.TEXT.type() : type);
+    return first;
+  }
+
+  private Map<Integer, PgType> firstReadings() {
     Map<Integer, PgType> first = new HashMap<>();
     readings.forEach(reading -> first.putIfAbsent(reading.parameter(), reading.type()));
     return first;
   }
 
-  /** The same, for those whose value that type changes, and that were later read as another. */
-  public Map<Integer, DataType> firstTypesThatWereLeft() {
-    Map<Integer, PgType> first = firstTypes();
-    Map<Integer, DataType> left = new HashMap<>();
+  /** The first types that change a parameter's value, where it was later read as another. */
+  public Map<Integer, PgType> firstTypesThatWereLeft() {
+    Map<Integer, PgType> first = firstReadings();
+    Map<Integer, PgType> left = new HashMap<>();
     for (Reading reading : readings) {
       PgType type = first.getOrDefault(reading.parameter(), reading.type());
-      if (!type.isArray()
-          && !type.dataType().equals(DataType.TEXT)
-          && type.base() != reading.type().base()) {
-        left.put(reading.parameter(), type.dataType());
+      if (!type.isArray() && differs(type.base(), reading.type().base())) {
+        left.put(reading.parameter(), type);
       }
     }
     return left;
+  }
+
+  /** The types of text differ in their trailing spaces, but convert alike to other types. */
+  private static boolean differs(PgBaseType first, PgBaseType later) {
+    return first != later
+        && (TEXTS.contains(first)
+            ? TEXTS.contains(later)
+            : !first.type().dataType().equals(DataType.TEXT));
   }
 
   /**

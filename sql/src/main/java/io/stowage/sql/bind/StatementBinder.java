@@ -116,13 +116,11 @@ public record StatementBinder(
               : term(parameter));
     }
     LogicalQuery eachAnew = plan(statement, terms, readings);
-    Map<Integer, DataType> first = readings.firstTypesThatWereLeft();
+    Map<Integer, PgType> first = readings.firstTypesThatWereLeft();
     if (first.isEmpty()) {
       return eachAnew;
     }
-    first.forEach(
-        (index, type) ->
-            terms.set(index, BoundExpression.of(TypeCoercion.typedLike(terms.get(index), type))));
+    first.forEach((index, type) -> terms.set(index, settled(terms.get(index), type)));
     try {
       return plan(statement, terms);
     } catch (StowageException e) {
@@ -132,6 +130,17 @@ public record StatementBinder(
       }
       throw e;
     }
+  }
+
+  private static BoundExpression settled(BoundExpression parameter, PgType type) {
+    return BoundExpression.of(TypeCoercion.typedLike(parameter, type.dataType()))
+        .with(
+            switch (type.base()) {
+              case BPCHAR -> TypeDetail.Padded.ANY_LENGTH;
+              case VARCHAR -> TypeDetail.Simple.VARCHAR;
+              case NAME -> TypeDetail.Simple.NAME;
+              default -> TypeDetail.Simple.NONE;
+            });
   }
 
   /**
@@ -188,6 +197,14 @@ public record StatementBinder(
   /** For each value in a line of a COPY, the position of its field in the table. */
   public List<Integer> positions(SqlStatement.CopyIn copy) {
     return positions(tables.get(copy.table()), copy.columns());
+  }
+
+  /** What the types of a query's columns say beyond those of its plan. */
+  List<TypeDetail> details(LazilyParsedQuery query) {
+    var environment = new BindingEnvironment(tables, List.of(), now, user);
+    return AnalyzedQuery.of(query.syntax(), environment, List.of()).fields().stream()
+        .map(BoundExpression::detail)
+        .toList();
   }
 
   /** The plan as it is before normalization. */

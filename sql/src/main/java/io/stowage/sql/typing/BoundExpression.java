@@ -1,5 +1,6 @@
 package io.stowage.sql.typing;
 
+import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -110,6 +111,13 @@ public sealed interface BoundExpression {
 
   default TypeDetail detail() {
     return TypeDetail.Simple.NONE;
+  }
+
+  /** Tells a parameter of a type that its {@link DataType} does not show. */
+  default void describeAs(PgBaseType type) {
+    if (this instanceof Untyped untyped) {
+      untyped.onTyped().ifPresent(listener -> listener.accept(type.type()));
+    }
   }
 
   default BoundExpression with(TypeDetail other) {

@@ -23,6 +23,10 @@ public final class CatalogTypeCasts {
 
   /** An explicit cast to any type but an array. */
   public static BoundExpression cast(BoundExpression term, PgType type) {
+    if (type.is(PgBaseType.NAME)) {
+      term.describeAs(PgBaseType.NAME);
+      return TypeCoercion.cast(term, type.castTarget()).with(TypeDetail.Simple.NAME);
+    }
     BoundExpression cast =
         type.is(PgBaseType.CHAR)
             ? singleByte(term)

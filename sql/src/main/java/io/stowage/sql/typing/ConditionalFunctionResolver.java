@@ -1,5 +1,6 @@
 package io.stowage.sql.typing;
 
+import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -68,6 +69,8 @@ public final class ConditionalFunctionResolver {
   }
 
   private static Expr presence(BoundExpression term) {
+    // This use settles no type, so $1 IS NULL OR code = $1 still compares CHARs.
+    term.describeAs(PgBaseType.UNKNOWN);
     return term instanceof BoundExpression.Interval interval ? interval.micros() : term.value();
   }
 

@@ -47,19 +47,23 @@ public final class PaddedText {
    * spaces.
    */
   static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
-    describeBeside(term, other.detail());
+    if (other.detail() instanceof TypeDetail.Padded) {
+      term.describeAs(PgBaseType.BPCHAR);
+    }
     return holdsSpaces(term) || (adapts(term) && other.detail() instanceof TypeDetail.Padded)
         ? BoundExpression.of(trimmed(term))
         : term;
   }
 
   /**
-   * Describes a parameter beside a CHAR as one. A driver may declare it as it was described, and as
-   * a TEXT it would compare otherwise.
+   * Describes a parameter that becomes a CHAR or a VARCHAR as one. Its later uses have that type, and
+   * a driver may declare it so. As a TEXT it would compare otherwise.
    */
-  static void describeBeside(BoundExpression term, TypeDetail other) {
-    if (term instanceof BoundExpression.Untyped untyped && other instanceof TypeDetail.Padded) {
-      untyped.onTyped().ifPresent(listener -> listener.accept(PgBaseType.BPCHAR.type()));
+  static void describeAs(BoundExpression term, TypeDetail detail) {
+    if (detail instanceof TypeDetail.Padded) {
+      term.describeAs(PgBaseType.BPCHAR);
+    } else if (detail == TypeDetail.Simple.VARCHAR) {
+      term.describeAs(PgBaseType.VARCHAR);
     }
   }
 

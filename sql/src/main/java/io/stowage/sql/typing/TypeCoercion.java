@@ -46,6 +46,7 @@ public final class TypeCoercion {
     if (name.bare()) {
       return OpenScaleDecimals.cast(term);
     }
+    PaddedText.describeAs(term, TypeDetail.of(name));
     if (name.padded() && name.length().isEmpty()) {
       return new BoundExpression.Typed(PaddedText.held(term, name.length()), TypeDetail.of(name));
     }
@@ -91,7 +92,7 @@ public final class TypeCoercion {
     List<BoundExpression> terms = written.stream().map(besideReals(written)).toList();
     DataType type = common(terms);
     TypeDetail detail = TypeDetail.common(terms, type);
-    terms.forEach(term -> PaddedText.describeBeside(term, detail));
+    terms.forEach(term -> PaddedText.describeAs(term, detail));
     if (terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL)
         && new FunctionArguments("", terms).areNumeric()) {
       return terms.stream().map(TypeCoercion::besideWideLiteral).toList();

@@ -43,6 +43,8 @@ public sealed interface TypeDetail {
     QUOTIENT,
     /** Its trailing spaces count, except against a CHAR(n). */
     VARCHAR,
+    /** A {@code name}, which is a TEXT that the other types of text give way to. */
+    NAME,
     /** A {@code "char"}, whose INTEGER is its code. */
     SINGLE_BYTE,
     /** An {@code oid}, which equals the INTEGER with the same bits. */
@@ -170,6 +172,9 @@ public sealed interface TypeDetail {
     }
     if (details.contains(Simple.OID) && type.isInteger()) {
       return Simple.OID;
+    }
+    if (details.contains(Simple.NAME)) {
+      return Simple.NAME;
     }
     if (type.equals(DataType.TEXT)) {
       // Of CHAR, VARCHAR and TEXT, the first wins.

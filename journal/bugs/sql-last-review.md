@@ -48,9 +48,9 @@ The narrowed `sql-rare-types-differ` was only read. Its three former checks are 
 - Caused by the fixes: [a high power that is tiny or a key](sql-high-power-cast-is-refused.md), and [a parameter in COALESCE beside a CHAR](sql-parameter-is-typed-at-each-use.md).
 - Older: [the zones UT and ZULU](sql-zones-ut-and-zulu-are-refused.md), and [a jsonb with places as an integer](sql-jsonb-with-places-is-no-integer.md).
 
-**Open.** `sql-parameter-is-typed-at-each-use` is new. `sql-numeric-refusals-remain` has a new case: a variance that is rounded to more than 38 digits fails, where the release before gave a DOUBLE.
+**Open.** `sql-parameter-is-typed-at-each-use` was new, and has been fixed since. `sql-numeric-refusals-remain` has a new case: a variance that is rounded to more than 38 digits fails, where the release before gave a DOUBLE.
 
-**Seen and left**, and now in [`sql-rare-statements-differ`](sql-rare-statements-differ.md):
+**Seen**, and [fixed since](sql-rare-statements-differ.md):
 
 - A view of `1.5` cannot be replaced by one of `12.125` (42P16), as in the release before.
 - `DROP TABLE IF EXISTS t, pg_type` drops `t` and passes over `pg_type`, where PostgreSQL refuses the whole statement.

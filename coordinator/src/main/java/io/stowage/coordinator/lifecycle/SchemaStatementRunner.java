@@ -24,6 +24,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ViewDefinitionBinder;
+import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,6 +71,10 @@ record SchemaStatementRunner(
         context.snapshot(request.statement(), request.jobSettings(), Instant.now());
     snapshot.requireClusterVersion(
         SoftwareRelease.SCHEMAS_VERSION, CommandTag.of(request.statement(), 0).command());
+    if (request.statement()
+        instanceof SqlStatement.ChangeSchema(_, SchemaCommand.DropObjects drop)) {
+      drop.names().stream().filter(PgCatalogDatabase::hasRelation).forEach(this::requireStored);
+    }
     return request.statement() instanceof SqlStatement.CreateView create
         ? new SchemaCommand.CreateView(bind(create, snapshot), create.orReplace())
         : ((SqlStatement.ChangeSchema) request.statement()).command();
@@ -83,6 +88,12 @@ record SchemaStatementRunner(
                     .jobSettings()
                     .timeZone()
                     .apply(() -> new ViewDefinitionBinder(snapshot.binder()).bind(create)));
+  }
+
+  /** The catalog knows no table of pg_catalog, and so would pass over one with IF EXISTS. */
+  private void requireStored(String name) {
+    var alone = new SqlStatement.DropTable(request.statement().text(), name, true, false);
+    context.snapshot(alone, request.jobSettings(), Instant.now()).requireStored(name);
   }
 
   /**

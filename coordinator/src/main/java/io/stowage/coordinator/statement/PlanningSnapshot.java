@@ -159,6 +159,17 @@ public record PlanningSnapshot(
     }
   }
 
+  /**
+   * Throws unless the name is that of a stored table or view. One from an older release can be
+   * named like a table of pg_catalog, and may be dropped.
+   */
+  public void requireStored(String name) {
+    if (tables.findView(name).isEmpty()
+        && Optional.of(tables.get(name)).equals(SystemTableScanInliner.find(name))) {
+      throw new StowageException(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
+    }
+  }
+
   private static Optional<String> tableNamedAsObject(SqlStatement statement) {
     if (statement instanceof SqlStatement.CopyOut copy) {
       return TokenCursor.of(copy.text()).peek(1).is("(")

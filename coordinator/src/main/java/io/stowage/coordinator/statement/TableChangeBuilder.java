@@ -6,7 +6,6 @@ import io.stowage.catalog.request.CatalogQuery.FindLayoutsWithSameRouting;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
-import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -78,11 +77,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
   }
 
   TableChange drop(SqlStatement.DropTable drop) {
-    // A table from an older release can have such a name too, and may be dropped.
-    if (Optional.of(snapshot.tables().get(drop.table()))
-        .equals(SystemTableScanInliner.find(drop.table()))) {
-      throw new StowageException(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
-    }
+    snapshot.requireStored(drop.table());
     return new TableChange.Drop(
         drop.cascade() && snapshot.topology().clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION);
   }

@@ -226,6 +226,24 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aViewOfAConstantCanBeReplacedByOneWithMoreDigits() {
+    client.run("CREATE VIEW v AS SELECT 1.5 AS x");
+
+    client.run("CREATE OR REPLACE VIEW v AS SELECT 12.125 AS x");
+
+    assertThat(client.run("SELECT x::text FROM v")).isEqualTo("12.125");
+  }
+
+  @Test
+  void aListOfTablesToDropIsRefusedForATableOfPgCatalog() {
+    client.run("CREATE TABLE t (k INTEGER)");
+
+    assertThat(client.error("DROP TABLE IF EXISTS t, pg_type")).startsWith("42501");
+
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("0");
+  }
+
+  @Test
   void tablesAndViewsAreNotTakenForEachOther() {
     client.run("CREATE TABLE t (k INTEGER); CREATE VIEW v AS TABLE t");
 

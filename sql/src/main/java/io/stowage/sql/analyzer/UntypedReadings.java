@@ -1,7 +1,6 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.type.DataType;
-import java.util.Set;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -50,7 +50,8 @@ public final class UntypedReadings {
   /** The type that each parameter was first read as. */
   public Map<Integer, PgType> firstTypes() {
     Map<Integer, PgType> first = firstReadings();
-    first.replaceAll((_, type) -> type.base() == PgBaseType.UNKNOWN ? PgBaseType.TEXT.type() : type);
+    first.replaceAll(
+        (_, type) -> type.base() == PgBaseType.UNKNOWN ? PgBaseType.TEXT.type() : type);
     return first;
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.sql.bind;
 
+import com.google.common.base.Suppliers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.LogicalQuery;
@@ -13,9 +14,11 @@ import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.typing.TypeDetail;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,12 +46,13 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     List<Field> result = ((ResultSink) plan.root().operator()).fields();
     List<String> names =
         SinkOperatorBuilder.names(create.columns(), result.stream().map(Field::name).toList());
+    Supplier<List<TypeDetail>> details = Suppliers.memoize(() -> binder.details(query));
     return new View(
         create.view(),
         query.text(),
         SqlTimeZone.current().name(),
         IntStream.range(0, names.size())
-            .mapToObj(i -> new Field(names.get(i), listedType(create, i, result.get(i))))
+            .mapToObj(i -> new Field(names.get(i), listedType(create, i, result.get(i), details)))
             .toList(),
         query.references().entrySet().stream()
             .map(
@@ -61,16 +65,21 @@ public record ViewDefinitionBinder(StatementBinder binder) {
 
   /**
    * A view that is replaced must keep its types. But nobody wrote the scale of a computed number,
-   * which changes with the statistics and the release, so the old type stands for the new one.
+   * which changes with its constants, the statistics and the release, so the old type stands for
+   * the new one.
    */
-  private DataType listedType(SqlStatement.CreateView create, int position, Field result) {
+  private DataType listedType(
+      SqlStatement.CreateView create,
+      int position,
+      Field result,
+      Supplier<List<TypeDetail>> details) {
     Optional<View> old =
         create.orReplace() ? binder.tables().findView(create.view()) : Optional.empty();
     return old.filter(view -> position < view.fields().size())
         .filter(
             view ->
-                result.rules().fewestPlaces().isPresent()
-                    || view.query().equals(create.query().text()))
+                view.query().equals(create.query().text())
+                    || details.get().get(position) != TypeDetail.Simple.DECLARED_SCALE)
         .map(view -> view.fields().get(position).type())
         .filter(type -> type.kind() == DataType.Kind.DECIMAL && result.type().kind() == type.kind())
         .orElse(result.type());

@@ -1,6 +1,5 @@
 package io.stowage.sql.typing;
 
-import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -12,6 +11,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import java.util.List;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package io.stowage.sql.typing;
 
-import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.pgtype.PgBaseType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;

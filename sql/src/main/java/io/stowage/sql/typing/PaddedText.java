@@ -56,8 +56,8 @@ public final class PaddedText {
   }
 
   /**
-   * Describes a parameter that becomes a CHAR or a VARCHAR as one. Its later uses have that type, and
-   * a driver may declare it so. As a TEXT it would compare otherwise.
+   * Describes a parameter that becomes a CHAR or a VARCHAR as one. Its later uses have that type,
+   * and a driver may declare it so. As a TEXT it would compare otherwise.
    */
   static void describeAs(BoundExpression term, TypeDetail detail) {
     if (detail instanceof TypeDetail.Padded) {

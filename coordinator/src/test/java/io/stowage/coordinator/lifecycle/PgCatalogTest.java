@@ -19,9 +19,18 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ann owns {@code t}, and Eve starts with no right to it. */
 class PgCatalogTest extends InMemoryClusterTestBase {
+  private static final String THREE_ROWS =
+      """
+      WITH a AS (
+        SELECT i, (i / 10.0)::real AS r, (i / 4.0)::numeric(5,2) AS n, 'ab' || i AS t
+        FROM pg_namespace, generate_series(1, 3) i WHERE nspname = 'public')
+      """;
+
   private SessionTestClient admin;
   private SessionTestClient eve;
 
@@ -56,6 +65,58 @@ class PgCatalogTest extends InMemoryClusterTestBase {
     assertThat(counts).allSatisfy(sql -> assertThat(eve.run(sql)).as(sql).isEqualTo("0"));
     client.run("GRANT INSERT ON t TO eve");
     assertThat(counts).allSatisfy(sql -> assertThat(eve.run(sql)).as(sql).isEqualTo("1"));
+  }
+
+  /** Each answer is PostgreSQL's. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT count(*) FROM a WHERE r = 0.1 => 0
+          SELECT count(*) FROM a JOIN (SELECT 0.1 AS r) b USING (r) => 0
+          SELECT count(*) FROM a WHERE (0 * -r)::real = '0' => 3
+          SELECT count(*) FROM a WHERE (i || '.0')::jsonb = '1' => 1
+          SELECT count(DISTINCT (i - 2) * 0::float8) FROM a => 1
+          SELECT count(*) FROM a WHERE n = '0.254' OR n IN ('0.504', '10000') => 0
+          SELECT count(*) FROM a WHERE n = ANY ('{0.254,0.5}') => 1
+          SELECT count(*) FROM a WHERE t::varchar(2) = ANY ('{ab1}') => 0
+          SELECT max(coalesce(nullif(n, 0.25), '1.234')) = 1.234 FROM a => t
+          SELECT (ARRAY[n] || '{1.234}')[2] = 1.234 FROM a WHERE i = 1 => t
+          SELECT count(array_position(ARRAY[i], 1.4)), max(array_position(ARRAY[NULL, i], 2.0)) FROM a => 0|2
+          SELECT sum(i::bigint) / 4 = 1.5, sum(r) = '0.6' FROM a => t|t
+          SELECT nullif(i, 1.0) / 2 = 1.5 FROM a WHERE i = 3 => t
+          SELECT DISTINCT rank() OVER (ORDER BY ('a' || repeat(' ', i))::bpchar) FROM a => 1
+          SELECT (i / 4)::int, count(*) FROM a GROUP BY CAST(i / 4 AS integer) => 0|3
+          SELECT i <> 4, upper("t") > '' FROM a GROUP BY i != 4, upper(A.T) > '' => t|t
+          SELECT i FROM a WHERE i = 1 GROUP BY i::int => 1
+          SELECT (i + 1) * i FROM a WHERE i = 1 GROUP BY i + 1, (i + 1) * i => 2
+          SELECT x.i + 1 FROM a x JOIN a y USING (i) WHERE i = 1 GROUP BY i + 1 => 2
+          SELECT attname FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum = 1 GROUP BY attrelid, attnum => k
+          """)
+  void aQueryOfTheCatalogsComparesAndGroupsAsAJobDoes(String query, String answer) {
+    assertThat(client.run(THREE_ROWS + query)).isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT y.i + 1, count(*) FROM a x, a y GROUP BY x.i + 1 => 42803
+          SELECT t ~ 'A' FROM a GROUP BY t ~ 'a' => 42803
+          SELECT t BETWEEN 'A' AND 'b' FROM a GROUP BY t BETWEEN 'a' AND 'b' => 42803
+          SELECT i FROM (SELECT 1 AS oid, i FROM a) b GROUP BY oid => 42803
+          SELECT i, count(*) FROM a LEFT JOIN (SELECT 1 AS i) b USING (i) GROUP BY b.i => 42803
+          SELECT unnest(ARRAY[i, 1]) AS u, count(*) FROM a GROUP BY u => 0A000
+          SELECT generate_series(0.5, i) FROM a => 0A000
+          SELECT string_agg(t::bytea, ',') FROM a => 0A000
+          SELECT n FROM a UNION SELECT '1.234' => 22003
+          """)
+  void aQueryOfTheCatalogsIsRefusedRatherThanAnsweredWrongly(String query, String state) {
+    assertThat(client.error(THREE_ROWS + query)).startsWith(state);
   }
 
   @Test

@@ -148,6 +148,11 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
   }
 
   private ValueSet series(List<InterpretedExpression> arguments) {
+    if (arguments.stream()
+        .anyMatch(bound -> !bound.isUntyped() && !bound.type().dataType().isInteger())) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a query of the catalogs has series of integers only");
+    }
     List<InterpretedExpression> bounds =
         arguments.stream().map(argument -> types.cast(argument, INT4)).toList();
     return new ValueSet(INT4, () -> seriesOf(InterpretedExpression.values(bounds)));
@@ -190,12 +195,23 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
   private InterpretedExpression position(
       InterpretedExpression array, InterpretedExpression sought) {
     Supplier<List<Value>> elements = elements(array);
-    InterpretedExpression element = types.cast(sought, array.type().element());
+    RowVariable element = new RowVariable(0);
+    List<InterpretedExpression> pair =
+        types.comparable(
+            new InterpretedExpression(array.type().element(), () -> element.get(0)), sought);
     return array.map(
         INT4,
-        _ ->
-            PgValues.of(
-                Optional.of(elements.get().indexOf(element.value()) + 1).filter(at -> at > 0)));
+        _ -> {
+          List<Value> all = elements.get();
+          for (int i = 0; i < all.size(); i++) {
+            element.set(List.of(all.get(i)));
+            List<Value> keys = RowOrder.key(pair);
+            if (keys.getFirst().equals(keys.getLast())) {
+              return PgValues.of(i + 1);
+            }
+          }
+          return Value.NULL;
+        });
   }
 
   private InterpretedExpression join(InterpretedExpression array, InterpretedExpression separator) {

@@ -17,6 +17,7 @@ record ColumnScope(
   /**
    * A column of a FROM clause.
    *
+   * @param primaryKey the names of the columns that tell apart its table's rows, if any do
    * @param needsTable whether USING has merged it with another, so that its bare name means that
    */
   record VisibleColumn(
@@ -24,9 +25,10 @@ record ColumnScope(
       String name,
       InterpretedExpression value,
       List<RowVariable> reads,
+      List<String> primaryKey,
       boolean needsTable) {
     VisibleColumn merged() {
-      return new VisibleColumn(table, name, value, reads, true);
+      return new VisibleColumn(table, name, value, reads, primaryKey, true);
     }
 
     InterpretedExpression read(InterpreterContext context, SqlToken at) {

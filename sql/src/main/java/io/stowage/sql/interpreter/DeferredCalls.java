@@ -183,7 +183,10 @@ final class DeferredCalls {
         partition.sort(Comparator.comparing(RankedRow::keys, ranking.order()));
         long rank = 0;
         for (int i = 0; i < partition.size(); i++) {
-          boolean ties = i > 0 && partition.get(i).keys().equals(partition.get(i - 1).keys());
+          boolean ties =
+              i > 0
+                  && ranking.order().compare(partition.get(i).keys(), partition.get(i - 1).keys())
+                      == 0;
           if (!ties || ranking.function().equals("row_number")) {
             rank = ranking.function().equals("dense_rank") ? rank + 1 : i + 1;
           }

@@ -200,7 +200,9 @@ record ExpressionInterpreter(
     if (name.is("coalesce") && !arguments.isEmpty()) {
       return coalesce(types().unify(arguments));
     }
-    if (name.is("nullif") && arguments.size() == 2) {
+    if (name.is("nullif")
+        && arguments.size() == 2
+        && !arguments.stream().allMatch(value -> PgTypeCoercion.isNumber(value.type()))) {
       InterpretedExpression first = types().typed(arguments.getFirst());
       InterpretedExpression equal = predicates().compare("=", first, arguments.getLast());
       return first.map(first.type(), value -> equal.isTrue() ? Value.NULL : value);

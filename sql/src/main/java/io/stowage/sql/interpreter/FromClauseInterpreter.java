@@ -25,17 +25,26 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
     ColumnScope lateral = outside.scope().nested(before);
     return switch (item) {
       case FromClauseItem.NamedTable table ->
-          leaf(table.name().getLast().value(), table.alias(), () -> named(table.name()));
+          leaf(
+              table.name().getLast().value(),
+              table.alias(),
+              primaryKeyOf(table),
+              () -> named(table.name()));
       case FromClauseItem.DerivedTable derived ->
           leaf(
               "",
               derived.alias(),
+              List.of(),
               () ->
                   outside
                       .queries()
                       .apply(derived.query(), derived.lateral() ? lateral : outside.scope()));
       case FromClauseItem.TableFunction call ->
-          leaf(call.name().value(), call.alias(), () -> function(call, outside.in(lateral)));
+          leaf(
+              call.name().value(),
+              call.alias(),
+              List.of(),
+              () -> function(call, outside.in(lateral)));
       case FromClauseItem.JoinedTable join -> join(join, before);
       case FromClauseItem.AliasedJoin join ->
           throw join.alias().name().unsupported("an alias for a join of the catalogs");
@@ -56,8 +65,18 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
     return new VirtualTable(columns, table.rows());
   }
 
+  private List<String> primaryKeyOf(FromClauseItem.NamedTable table) {
+    String name = table.name().getLast().value();
+    boolean isWithQuery = table.name().size() == 1 && outside.scope().withQuery(name).isPresent();
+    boolean renamesColumns = table.alias().filter(alias -> !alias.columns().isEmpty()).isPresent();
+    return isWithQuery || renamesColumns ? List.of() : GroupingCheck.primaryKeyOf(name);
+  }
+
   private CompiledFrom leaf(
-      String name, Optional<FromClauseItem.Alias> alias, Supplier<VirtualTable> compilation) {
+      String name,
+      Optional<FromClauseItem.Alias> alias,
+      List<String> primaryKey,
+      Supplier<VirtualTable> compilation) {
     InterpreterContext context = outside.context();
     Tracked<VirtualTable> source = context.tracking(compilation);
     VirtualTable table =
@@ -67,7 +86,7 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
     List<VisibleColumn> columns = new ArrayList<>();
     for (InterpretedExpression value : PredicateInterpreter.columnsOf(table, row)) {
       String column = table.columns().get(columns.size()).name();
-      columns.add(new VisibleColumn(qualifier, column, value, List.of(row), false));
+      columns.add(new VisibleColumn(qualifier, column, value, List.of(row), primaryKey, false));
     }
     return new CompiledFrom(
         new JoinTree.Leaf(context, row, table, !source.reads().isEmpty()), columns);
@@ -126,7 +145,7 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
               JoinCondition.conjunctsOf(condition, outside.in(outside.scope().nested(columns))));
       case FromClauseItem.JoinCriteria.Using(List<SqlToken> names) -> {
         for (SqlToken name : names.reversed()) {
-          on.add(merge(find(name, left), find(name, right), columns));
+          on.add(merge(join.kind(), find(name, left), find(name, right), columns));
         }
       }
       case FromClauseItem.JoinCriteria.Natural _ ->
@@ -137,11 +156,28 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
   }
 
   /** Puts one column in front of the others in place of the two, and returns their equality. */
-  private JoinCondition merge(VisibleColumn a, VisibleColumn b, List<VisibleColumn> columns) {
+  private JoinCondition merge(
+      JoinKind kind, VisibleColumn a, VisibleColumn b, List<VisibleColumn> columns) {
     columns.replaceAll(column -> column.equals(a) || column.equals(b) ? column.merged() : column);
-    InterpretedExpression either =
-        ExpressionInterpreter.coalesce(outside.types().unify(List.of(a.value(), b.value())));
-    columns.addFirst(new VisibleColumn("", a.name(), either, concat(a.reads(), b.reads()), false));
+    List<InterpretedExpression> sides = outside.types().unify(List.of(a.value(), b.value()));
+    // As in PostgreSQL, it is one side's column unless the join is FULL. GROUP BY relies on that.
+    VisibleColumn side = kind == JoinKind.RIGHT ? b : a;
+    columns.addFirst(
+        kind == JoinKind.FULL
+            ? new VisibleColumn(
+                "",
+                a.name(),
+                ExpressionInterpreter.coalesce(sides),
+                concat(a.reads(), b.reads()),
+                List.of(),
+                false)
+            : new VisibleColumn(
+                "",
+                a.name(),
+                sides.get(kind == JoinKind.RIGHT ? 1 : 0),
+                side.reads(),
+                side.primaryKey(),
+                false));
     return JoinCondition.equality(
         new Tracked<>(a.value(), Set.copyOf(a.reads())),
         new Tracked<>(b.value(), Set.copyOf(b.reads())),

@@ -81,6 +81,9 @@ record InterpretedAggregate(
             group -> group.isEmpty() ? Value.NULL : PgValues.array(array, firsts(group)));
       }
       case "string_agg/2" -> {
+        if (type.is(PgBaseType.BYTEA)) {
+          throw name.unsupported("string_agg of BYTEA in a query of the catalogs");
+        }
         PgType text = PgBaseType.TEXT.type();
         yield of(
             text,
@@ -107,7 +110,7 @@ record InterpretedAggregate(
     DataType summed = value.type().dataType();
     PgType type =
         PgType.of(
-            summed.kind() == DataType.Kind.DECIMAL
+            summed.kind() == DataType.Kind.DECIMAL || summed.kind() == DataType.Kind.BIGINT
                 ? DataType.decimal(DataType.MAX_PRECISION, summed.scale())
                 : summed.isInteger() ? DataType.BIGINT : DataType.DOUBLE);
     RowVariable pair = new RowVariable(0);
@@ -122,10 +125,16 @@ record InterpretedAggregate(
           pair.set(List.of(a, b));
           return plus.value();
         };
+    InterpretedExpression total = new InterpretedExpression(type, () -> pair.get(0));
+    InterpretedExpression result =
+        summed.kind() == DataType.Kind.REAL ? types.cast(total, value.type()) : total;
     return of(
-        type,
+        result.type(),
         List.of(types.cast(value, type)),
-        group -> known(group).reduce(add).orElse(Value.NULL));
+        group -> {
+          pair.set(List.of(known(group).reduce(add).orElse(Value.NULL)));
+          return result.value();
+        });
   }
 
   /** As in PostgreSQL, dropping repeats leaves the values sorted. */

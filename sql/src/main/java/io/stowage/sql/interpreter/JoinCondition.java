@@ -1,7 +1,6 @@
 package io.stowage.sql.interpreter;
 
 import com.google.common.collect.Sets;
-import io.stowage.model.type.DataType;
 import io.stowage.sql.interpreter.InterpreterContext.Tracked;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import java.util.List;
@@ -35,7 +34,7 @@ record JoinCondition(
       Tracked<InterpretedExpression> right,
       ExpressionInterpreter clause) {
     List<InterpretedExpression> sides =
-        clause.types().comparable(List.of(left.compiled(), right.compiled()));
+        clause.types().comparable(left.compiled(), right.compiled());
     return new JoinCondition(
         new Tracked<>(
             clause.predicates().compare("=", sides.getFirst(), sides.getLast()),
@@ -53,9 +52,7 @@ record JoinCondition(
     for (var sides : List.of(equalSides, equalSides.reversed())) {
       if (!sides.isEmpty()
           && sides.getFirst().reads().equals(Set.of(row))
-          && !sides.getLast().reads().contains(row)
-          // Equal DOUBLEs need not be the same value: 0.0 and -0.0.
-          && !sides.getFirst().compiled().type().base().dataType().equals(DataType.DOUBLE)) {
+          && !sides.getLast().reads().contains(row)) {
         return sides.stream().map(Tracked::compiled).toList();
       }
     }

@@ -66,7 +66,7 @@ sealed interface JoinTree {
       return () ->
           index.get().isEmpty()
               ? List.of()
-              : index.get().getOrDefault(InterpretedExpression.values(sought), List.of());
+              : index.get().getOrDefault(RowOrder.key(sought), List.of());
     }
 
     private Map<List<Value>, List<List<Value>>> index(List<InterpretedExpression> keys) {
@@ -75,7 +75,7 @@ sealed interface JoinTree {
       over(table.rows())
           .forEach(
               () -> {
-                List<Value> key = InterpretedExpression.values(keys);
+                List<Value> key = RowOrder.key(keys);
                 if (!key.contains(Value.NULL)) {
                   memory.hold(index.containsKey(key) ? List.of() : key);
                   index.computeIfAbsent(key, _ -> new ArrayList<>()).add(row.row());

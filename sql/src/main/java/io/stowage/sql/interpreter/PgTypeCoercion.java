@@ -71,12 +71,45 @@ record PgTypeCoercion(VirtualDatabase database) {
 
   /** The values, each as the one type that holds them all. */
   List<InterpretedExpression> unify(List<InterpretedExpression> values) {
-    PgType common = common(values.stream().map(InterpretedExpression::type).toList());
-    return values.stream().map(value -> cast(value, common)).toList();
+    PgType typed = common(RowOrder.typesOf(values));
+    // A quoted number is not rounded to the scale of its neighbours.
+    List<InterpretedExpression> exact =
+        values.stream()
+            .map(
+                value ->
+                    typed.base() == PgBaseType.NUMERIC && value.isUntyped() && !isNull(value)
+                        ? cast(value, unlimited(typed))
+                        : value)
+            .toList();
+    PgType common = common(RowOrder.typesOf(exact));
+    return exact.stream().map(value -> cast(value, common)).toList();
   }
 
-  /** As {@link #unify}, with CHARs as the texts that they are compared as. */
-  List<InterpretedExpression> comparable(List<InterpretedExpression> values) {
+  private static boolean isNull(InterpretedExpression value) {
+    return value.isConstant() && value.value() instanceof Value.Null;
+  }
+
+  /** The type without its length or scale, so that a cast to it neither cuts nor rounds. */
+  static PgType unlimited(PgType type) {
+    return type.hasModifier() ? type.withModifier(PgType.NO_MODIFIER) : type;
+  }
+
+  /** As {@link #unify}, for the sides of a comparison. */
+  List<InterpretedExpression> comparable(InterpretedExpression left, InterpretedExpression right) {
+    List<InterpretedExpression> values = List.of(left, right);
+    // A REAL and any other number meet as DOUBLEs.
+    if (!left.isUntyped()
+        && !right.isUntyped()
+        && left.type().is(PgBaseType.FLOAT4) != right.type().is(PgBaseType.FLOAT4)) {
+      return unify(
+          values.stream()
+              .map(
+                  side ->
+                      side.type().is(PgBaseType.FLOAT4)
+                          ? cast(side, PgBaseType.FLOAT8.type())
+                          : side)
+              .toList());
+    }
     if (values.stream().noneMatch(value -> value.type().is(PgBaseType.BPCHAR))) {
       return unify(values);
     }
@@ -163,6 +196,12 @@ record PgTypeCoercion(VirtualDatabase database) {
 
   private Value nameOf(PgBaseType alias, long oid) {
     return PgValues.of(oid == 0 ? "-" : database.nameOf(alias, oid).orElse(Long.toString(oid)));
+  }
+
+  static boolean isNumber(PgType type) {
+    DataType held = type.dataType();
+    return !type.isOid()
+        && (held.isInteger() || held.isFloatingPoint() || held.kind() == DataType.Kind.DECIMAL);
   }
 
   private static boolean isText(PgType type) {

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.Value;
-import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.PgValues;
 import java.util.Comparator;
@@ -15,27 +14,12 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Comparisons and connectives, in SQL's logic of three values. */
 record PredicateInterpreter(InterpreterContext context) {
   InterpretedExpression compare(
       String operator, InterpretedExpression left, InterpretedExpression right) {
-    // A REAL and any other number meet as DOUBLEs.
-    boolean widens =
-        !left.isUntyped()
-            && !right.isUntyped()
-            && left.type().is(PgBaseType.FLOAT4) != right.type().is(PgBaseType.FLOAT4);
-    List<InterpretedExpression> pair =
-        types()
-            .comparable(
-                Stream.of(left, right)
-                    .map(
-                        side ->
-                            widens && side.type().is(PgBaseType.FLOAT4)
-                                ? types().cast(side, PgBaseType.FLOAT8.type())
-                                : side)
-                    .toList());
+    List<InterpretedExpression> pair = types().comparable(left, right);
     BinaryOperator<Value> comparison = comparison(operator, pair.getFirst().type());
     return InterpretedExpression.predicate(
         () -> comparison.apply(pair.getFirst().value(), pair.getLast().value()));
@@ -69,7 +53,9 @@ record PredicateInterpreter(InterpreterContext context) {
   InterpretedExpression anyOfArray(
       String operator, InterpretedExpression left, InterpretedExpression written) {
     InterpretedExpression array =
-        written.isUntyped() ? types().cast(written, types().typed(left).type().array()) : written;
+        written.isUntyped()
+            ? types().cast(written, PgTypeCoercion.unlimited(types().typed(left).type()).array())
+            : written;
     PgType type = ArrayFunctionInterpreter.requireArray(array);
     RowVariable element = context.newVariable();
     InterpretedExpression test =

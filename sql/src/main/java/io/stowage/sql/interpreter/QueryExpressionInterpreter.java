@@ -10,11 +10,13 @@ import io.stowage.sql.interpreter.InterpreterContext.Tracked;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.pgtype.PgValues;
 import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryExpression;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -230,7 +232,9 @@ record QueryExpressionInterpreter(InterpreterContext context) {
           value.isUntyped()
               ? new InterpretedExpression(PgBaseType.TEXT.type(), value.evaluator())
               : value;
-      values.add(types.cast(typed, columns.get(values.size()).type()));
+      InterpretedExpression cast = types.cast(typed, columns.get(values.size()).type());
+      values.add(
+          value.isUntyped() && cast.type().is(PgBaseType.NUMERIC) ? unrounded(typed, cast) : cast);
     }
     return new VirtualTable(
         columns,
@@ -241,6 +245,23 @@ record QueryExpressionInterpreter(InterpreterContext context) {
             rows.add(InterpretedExpression.values(values));
           }
           return rows;
+        });
+  }
+
+  /** A column of quoted numbers gets its scale before their values are known. */
+  private static InterpretedExpression unrounded(
+      InterpretedExpression text, InterpretedExpression number) {
+    return number.map(
+        number.type(),
+        value -> {
+          String written = PgValues.string(text.value()).strip();
+          if (Value.compare(value, new Value.Exact(new BigDecimal(written))) != 0) {
+            throw new StowageException(
+                SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                "'%s' has more places than its column, a %s; write it without quotes"
+                    .formatted(written, number.type()));
+          }
+          return value;
         });
   }
 

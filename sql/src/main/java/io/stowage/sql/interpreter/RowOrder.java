@@ -40,10 +40,13 @@ final class RowOrder {
   }
 
   /**
-   * What counts of a value when it is compared: all but the trailing spaces of a CHAR, and the key
-   * of a jsonb.
+   * What counts of a value when it is compared: all but the trailing spaces of a CHAR and the sign
+   * of a zero, and the key of a jsonb.
    */
   static Value key(Value value, PgType type) {
+    if (value instanceof Value.Real(double number)) {
+      return new Value.Real(number + 0.0);
+    }
     if (type.equals(PgType.JSONB) && value instanceof Value.Text(String json)) {
       return new Value.Text(JsonText.sortKey(json));
     }

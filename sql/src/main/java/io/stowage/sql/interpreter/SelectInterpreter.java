@@ -124,7 +124,7 @@ final class SelectInterpreter {
     }
     boolean isPosition = key instanceof ExpressionSyntax.Constant;
     if (!isPosition && !(key instanceof ExpressionSyntax.ColumnName)) {
-      deferred.grouping().addKey(key);
+      deferred.grouping().addKey(key, ofRows);
       return;
     }
     int position = 0;
@@ -134,11 +134,7 @@ final class SelectInterpreter {
         if (key.token()
             .value()
             .equals(isPosition ? Integer.toString(position) : OutputColumnNames.of(one))) {
-          if (one.value() instanceof ExpressionSyntax.ColumnName column) {
-            ofRows.scope().matching(column.parts()).forEach(deferred.grouping()::addKey);
-          } else {
-            deferred.grouping().addKey(one.value());
-          }
+          deferred.grouping().addKey(one.value(), ofRows);
         }
       } else {
         for (VisibleColumn column :

@@ -1,6 +1,8 @@
 # Queries of the catalogs, and the arguments of EXECUTE, compared, summed and grouped otherwise than jobs
 
-**Scripts.** None. These are siblings of `sql-catalog-queries-differ`, which [a hunt](siblings-hunt.md) found.
+**Scripts.** None. These are siblings of `sql-catalog-queries-differ`.
+
+**Found by.** [A hunt](siblings-hunt.md) for the siblings of fixed bugs.
 
 **How it showed.**
 - `WHERE r = 0.1` found a REAL, although the same comparison in a select list had been fixed. `WHERE` and joins missed -0.0, and a jsonb `1.0` beside `1`.
@@ -15,3 +17,5 @@
 and knows the primary keys of real tables only. Four rare forms that gave wrong values are refused here: a set as a key, a series of DECIMALs, `string_agg` of BYTEA, and a quoted number that a UNION would round.
 
 **Test.** `PgCatalogTest`: `aQueryOfTheCatalogsComparesAndGroupsAsAJobDoes` and `aQueryOfTheCatalogsIsRefusedRatherThanAnsweredWrongly`.
+
+**Cost.** Those four refusals. `sum` of a BIGINT is a NUMERIC here too, as in PostgreSQL.

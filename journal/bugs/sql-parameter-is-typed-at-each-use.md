@@ -1,6 +1,8 @@
 # A parameter beside a CHAR(n) had another type than in PostgreSQL
 
-**Scripts.** `sql-parameter-is-typed-at-each-use`, for the second case. It holds now, and has become a test. [A review](sql-last-review.md) found both.
+**Scripts.** `sql-parameter-is-typed-at-each-use`, for the second case. It holds now, and has become a test.
+
+**Found by.** [A review](sql-last-review.md) of the fixes to SQL.
 
 **How it showed.**
 

@@ -1,6 +1,8 @@
 # Three rare statements ended otherwise than in PostgreSQL
 
-**Scripts.** `sql-rare-statements-differ`, which holds now and has become tests. [A review](sql-last-review.md) found them. None gave a wrong value.
+**Scripts.** `sql-rare-statements-differ`, which holds now and has become tests. None of its cases gave a wrong value.
+
+**Found by.** [A review](sql-last-review.md) of the fixes to SQL.
 
 **How it showed.** A view of `1.5` could not be replaced by one of `12.125` (42P16), as in the release before. Grouping sets refused `x` beside `x::float8` if the DOUBLE `x` held huge values.
 `DROP TABLE IF EXISTS t, pg_type` dropped `t`, where PostgreSQL refuses the whole statement.

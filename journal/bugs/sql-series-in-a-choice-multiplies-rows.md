@@ -1,6 +1,8 @@
 # generate_series in a CASE or COALESCE repeated or dropped the rows that did not choose it
 
-**Scripts.** None; it was a lead of [a hunt](functions-hunt.md).
+**Scripts.** None.
+
+**Found by.** [A hunt in functions](functions-hunt.md), which left it as a lead.
 
 **How it showed.** `SELECT CASE WHEN k = 1 THEN generate_series(1, 3) ELSE 0 END FROM t` gave every row three times, and with an empty series no row at all.
 

@@ -2,7 +2,7 @@
 
 **Scripts.** None. These are siblings of `sql-catalog-queries-differ`.
 
-**Found by.** [A hunt](siblings-hunt.md) for the siblings of fixed bugs.
+**Found by.** A hunt for the siblings of fixed bugs.
 
 **How it showed.**
 - `WHERE r = 0.1` found a REAL, although the same comparison in a select list had been fixed. `WHERE` and joins missed -0.0, and a jsonb `1.0` beside `1`.

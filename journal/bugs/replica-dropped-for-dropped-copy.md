@@ -11,4 +11,4 @@ That stays on disk while the second job runs, so the second has A read it, and g
 
 **Test.** `JobFaultToleranceTest.noCopyIsGivenUpForOneThatHasBeenGivenUpItself` and `RepairAroundFaultsTest.noReplicaIsGivenUpForOneThatHasBeenGivenUpItself`. Both fail without the fix.
 
-**Cost.** Format: `ReplicaReport.intact_on`, in version 5. Until an upgrade is finalized, reports name nobody and are applied as before.
+**Cost.** Format: `ReplicaReport.intact_on`, in version 5. Until an upgrade is finalized, reports name nobody, and [their senders take care](replica-dropped-for-dropped-copy-before-upgrade.md).

@@ -12,7 +12,7 @@ Meanwhile one worker at a time had its writes refused for lack of space, its rea
 No answer was wrong, only that COMPACT failed, and all files got three copies again. Eighteen of the original scripts about links, disks, heaps, drains and repair still hold.
 
 **Only read.**
-- *Reports that name their reader.* At version 4 none is named, and the command is applied as before. So that rare race remains until an upgrade is finalized.
+- *Reports that name their reader.* At version 4 none is named, and the command is applied as before. That lost data in a later experiment, and [is fixed](replica-dropped-for-dropped-copy-before-upgrade.md).
 - *Lost races.* The count restarts only while an older writer of the table has not ended, and those are finitely many. A job can wait for as long as such a writer runs, and can be cancelled.
 - *The limit on requests.* Relays are left out of `shuffled_bytes`, which `RelayedExchangeTest` checks, so the bound holds. Relays are chosen after planning, and change no plan. The night was not run on 600 workers.
 - *Extra threads* on very small workers, and with hung disks. A hung one is made up for among the ordinary slots.

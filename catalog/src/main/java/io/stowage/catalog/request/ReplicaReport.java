@@ -2,7 +2,6 @@ package io.stowage.catalog.request;
 
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,9 +23,8 @@ public record ReplicaReport(
     this(worker, incarnation, asOf, files, Optional.empty());
   }
 
-  /** The same report, naming the holder that has read the files, if the cluster's version can. */
-  public ReplicaReport relyingOn(Optional<WorkerId> reader, int clusterVersion) {
-    boolean named = clusterVersion >= SoftwareRelease.SAFE_REPAIR_VERSION;
-    return new ReplicaReport(worker, incarnation, asOf, files, reader.filter(_ -> named));
+  /** The same report, naming the holder that has read the files. It needs cluster version 5. */
+  public ReplicaReport relyingOn(Optional<WorkerId> reader) {
+    return new ReplicaReport(worker, incarnation, asOf, files, reader);
   }
 }

@@ -3,7 +3,6 @@ package io.stowage.coordinator.repair;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -37,14 +36,20 @@ public final class ChecksumScrubber {
 
   private final Catalog catalog;
   private final ReplicaVerifier verifier;
+  private final DamageReporter damageReporter;
   private final RepairSettings settings;
   private final Map<WorkerId, Deque<DataFile>> unread = new TreeMap<>();
   private Optional<FileId> lastFile = Optional.empty();
   private String lastTable = "";
   private long asOf;
 
-  public ChecksumScrubber(Catalog catalog, WorkerApiProvider workers, RepairSettings settings) {
+  ChecksumScrubber(
+      Catalog catalog,
+      WorkerApiProvider workers,
+      DamageReporter damageReporter,
+      RepairSettings settings) {
     this.catalog = catalog;
+    this.damageReporter = damageReporter;
     this.verifier = new ReplicaVerifier(catalog, workers);
     this.settings = settings;
   }
@@ -82,9 +87,7 @@ public final class ChecksumScrubber {
         .orTimeout(STEP_TIMEOUT_MINUTES, TimeUnit.MINUTES)
         .exceptionally(_ -> null)
         .join();
-    if (!damaged.isEmpty()) {
-      catalog.call(new ReplicaCatalogCommand.DropDamagedReplicas(List.copyOf(damaged)));
-    }
+    damageReporter.report(List.copyOf(damaged));
     return Collections.max(
         List.of(SHORTEST_STEP, RepairSettings.timeFor(heaviest, settings.scrubBytesPerSecond())));
   }

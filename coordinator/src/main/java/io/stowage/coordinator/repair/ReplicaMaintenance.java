@@ -34,7 +34,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
             membership.loadMonitor(),
             settings,
             () -> Duration.ofNanos(System.nanoTime()));
-    ChecksumScrubber scrubber = new ChecksumScrubber(catalog, membership.workers(), settings);
+    ChecksumScrubber scrubber = repairer.newScrubber();
     repairing =
         onDuty("repair", topology -> repairer.round(topology, Instant.now()), repairer::standBy);
     scrubbing = onDuty("the scrub", scrubber::step, () -> {});

@@ -36,7 +36,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,6 +61,7 @@ public final class ReplicaRepairer {
   private final Catalog catalog;
   private final WorkerApiProvider workers;
   private final ReplicaVerifier verifier;
+  private final DamageReporter damageReporter;
   private final WorkerLoadMonitor load;
   private final RepairSettings settings;
   private final Supplier<Duration> clock;
@@ -90,8 +90,16 @@ public final class ReplicaRepairer {
     this.load = load;
     this.settings = settings;
     this.clock = clock;
-    this.surplus = new SurplusReplicaRemover(catalog, workers, settings.repairBytesPerSecond());
+    this.damageReporter = new DamageReporter(catalog);
+    this.surplus =
+        new SurplusReplicaRemover(
+            catalog, workers, damageReporter, settings.repairBytesPerSecond());
     this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
+  }
+
+  /** A scrubber whose reports of damage are checked against this one's. */
+  ChecksumScrubber newScrubber() {
+    return new ChecksumScrubber(catalog, workers, damageReporter, settings);
   }
 
   /**
@@ -286,22 +294,14 @@ public final class ReplicaRepairer {
         failedRoutes.worked(transfer.route());
       }
     }
-    report(
-        ended.stream().flatMap(RepairTransfer::made).toList(),
-        ReplicaCatalogCommand.AddReplicas::new);
-    report(
-        ended.stream().flatMap(RepairTransfer::damaged).toList(),
-        ReplicaCatalogCommand.DropDamagedReplicas::new);
+    List<ReplicaReport> made = ended.stream().flatMap(RepairTransfer::made).toList();
+    if (!made.isEmpty()) {
+      catalog.call(new ReplicaCatalogCommand.AddReplicas(made));
+    }
+    damageReporter.report(ended.stream().flatMap(RepairTransfer::damaged).toList());
   }
 
   private void noteUnreadable(Collection<FileId> files) {
     files.stream().limit(MOST_UNREADABLE_FILES - unreadable.size()).forEach(unreadable::add);
-  }
-
-  private void report(
-      List<ReplicaReport> copies, Function<List<ReplicaReport>, ReplicaCatalogCommand> command) {
-    if (!copies.isEmpty()) {
-      catalog.call(command.apply(copies));
-    }
   }
 }

@@ -50,7 +50,7 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
           .flatMap(
               own ->
                   ReplicaChangeReport.of(holder, own.getValue(), topology, asOf)
-                      .map(report -> report.relyingOn(own.getKey(), topology.clusterVersion())));
+                      .map(report -> report.relyingOn(own.getKey())));
     }
   }
 

@@ -48,12 +48,18 @@ final class SurplusReplicaRemover {
 
   private final Catalog catalog;
   private final ReplicaVerifier verifier;
+  private final DamageReporter damageReporter;
   private final long bytesPerWorker;
   private final List<Verification> underWay = new ArrayList<>();
 
   /** A worker is given no more to read while it has {@code bytesPerWorker} under way. */
-  SurplusReplicaRemover(Catalog catalog, WorkerApiProvider workers, long bytesPerWorker) {
+  SurplusReplicaRemover(
+      Catalog catalog,
+      WorkerApiProvider workers,
+      DamageReporter damageReporter,
+      long bytesPerWorker) {
     this.catalog = catalog;
+    this.damageReporter = damageReporter;
     this.verifier = new ReplicaVerifier(catalog, workers);
     this.bytesPerWorker = bytesPerWorker;
   }
@@ -146,9 +152,7 @@ final class SurplusReplicaRemover {
         }
       }
     }
-    if (!damaged.isEmpty()) {
-      catalog.call(new ReplicaCatalogCommand.DropDamagedReplicas(damaged));
-    }
+    damageReporter.report(damaged);
     surplus.report(catalog, ReplicaCatalogCommand.DropSurplusReplicas::new);
   }
 }

@@ -36,6 +36,7 @@ import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,6 +48,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,7 +63,6 @@ class RepairAroundFaultsTest {
           List.of(new Field("n", DataType.BIGINT)),
           new Layout(new TablePartitioning.Unpartitioned(1), List.of()));
 
-  private final Catalog catalog = new InMemoryCatalog(InstantSource.system());
   private final Set<WorkerId> damaged = new HashSet<>();
   private final Set<FileId> damagedEverywhere = new HashSet<>();
   private final Set<WorkerId> silent = new HashSet<>();
@@ -69,17 +70,30 @@ class RepairAroundFaultsTest {
   private final Set<WorkerId> stalled = new HashSet<>();
   private final CompletableFuture<Boolean> stallEnded = new CompletableFuture<>();
   private final WorkerLoadMonitor load = new WorkerLoadMonitor();
-  private final ReplicaRepairer repairer =
-      new ReplicaRepairer(
-          catalog, this::worker, load, RepairSettings.of(Duration.ofHours(1)), () -> Duration.ZERO);
-  private final CoordinatorId coordinator =
-      catalog.call(
-          new MembershipCatalogCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "m", "c"));
+  private Catalog catalog;
+  private ReplicaRepairer repairer;
+  private CoordinatorId coordinator;
   private Runnable whileVerifying = () -> {};
   private int tokens;
 
   @BeforeEach
-  void startFiveWorkers() {
+  void start() {
+    startFiveWorkers(SoftwareRelease.CURRENT);
+  }
+
+  private void startFiveWorkers(SoftwareRelease founder) {
+    catalog = new InMemoryCatalog(InstantSource.system());
+    repairer =
+        new ReplicaRepairer(
+            catalog,
+            this::worker,
+            load,
+            RepairSettings.of(Duration.ofHours(1)),
+            () -> Duration.ZERO);
+    coordinator =
+        catalog.call(
+            new MembershipCatalogCommand.RegisterCoordinator(
+                "c", NodeAddress.loopback(1), "m", "c", founder));
     for (int i = 0; i < 5; i++) {
       catalog.call(new MembershipCatalogCommand.ReportInventory(w(i), register(i), List.of()));
     }
@@ -175,6 +189,43 @@ class RepairAroundFaultsTest {
     assertThat(holders()).containsExactly(w(0), w(2), w(3));
   }
 
+  /** Each of two disks fails its own reads, and works when it is asked to vouch for the other. */
+  @Test
+  void beforeVersion5NoTwoReplicasAreGivenUpForEachOtherInOneStep() {
+    startFiveWorkers(new SoftwareRelease("old", 3, 4));
+    write(w(0), w(1), w(2));
+    AtomicInteger reads = new AtomicInteger();
+    whileVerifying =
+        () -> {
+          damaged.addAll(List.of(w(0), w(1), w(2)));
+          if (Set.of(2, 5).contains(reads.incrementAndGet())) {
+            damaged.clear();
+          }
+        };
+    scrub();
+    assertThat(holders()).containsExactly(w(1), w(2));
+  }
+
+  @Test
+  void beforeVersion5NoReplicaIsGivenUpForOneThatRepairHasGivenUp() {
+    startFiveWorkers(new SoftwareRelease("old", 3, 4));
+    write(w(0), w(1), w(2), w(3));
+    whileVerifying =
+        () -> {
+          whileVerifying = () -> {};
+          damaged.add(w(1));
+          rounds(1);
+          damaged.remove(w(1));
+          damaged.addAll(List.of(w(0), w(2), w(3)));
+        };
+    scrub();
+    assertThat(holders()).containsExactly(w(0), w(2), w(3));
+
+    damaged.remove(w(0));
+    scrub();
+    assertThat(holders()).containsExactly(w(0));
+  }
+
   @Test
   void theLastReplicaOfASecondLayoutIsGivenUp() {
     write(w(0), w(1), w(2));
@@ -260,9 +311,7 @@ class RepairAroundFaultsTest {
   }
 
   private void scrub() {
-    var _ =
-        new ChecksumScrubber(catalog, this::worker, RepairSettings.of(Duration.ofHours(1)))
-            .step(catalog.topology());
+    var _ = repairer.newScrubber().step(catalog.topology());
   }
 
   private void rounds(int count) {

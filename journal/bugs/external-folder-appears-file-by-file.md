@@ -17,6 +17,19 @@
 | is empty, and was made for a consumer | loses its permissions, and a consumer that has it open sees no files in it |
 | is missing | works |
 
-So it can serve only a folder that does not exist yet, as a second protocol whose tasks write elsewhere and which claims nothing by a marker. That one case has a fix left to try.
+So it can serve only a folder that does not exist yet, as a second protocol whose tasks write elsewhere and which claims nothing by a marker.
+
+**A second attempt** was to keep the one protocol: publish into a hidden folder beside the URL, and rename that as the last step. Its calls were tried in the orders that a pause allows, again outside Stowage.
+A pending file is fenced because it appears once and is discarded in one step. A folder is neither:
+
+| Order of calls | Result |
+|---|---|
+| A paused owner has the hidden folder open, the next one renames it, and the first goes on to delete a file | The file is deleted from the published folder, since an open folder follows the rename. |
+| A consumer takes the published folder, a late writer makes the hidden one again, and a paused owner renames it | A second folder appears, with only the late writer's file. |
+| The next owner has deleted one of two files to undo the COPY, and a paused one renames the folder | Half of the output appears. |
+| Somebody makes the URL's folder meanwhile, with its own permissions | The rename replaces it. Only `RENAME_NOREPLACE` prevents that, which NFS lacks. |
+
+Each could be met by a further step, such as renaming the hidden folder away before it is undone. But that is a second fence with its own states, and the folder would gain [the doubt of a single file](external-taken-file-in-doubt.md),
+since a hidden folder that is gone was either published and taken, or cleared away. It was not built: it would put definite outcomes at risk for readers that ignore `_SUCCESS`, and only in new folders of a file system.
 
 **Test.** The script, which is expected to fail. It now shows S3 too, where it takes no race.

@@ -32,7 +32,7 @@ For the other combinations, see the last section. For folders, `FolderPublicatio
 The first run in the file system stopped among the CREATEs before its fault, because the held calls took all threads of Iceberg's pool. The script now enlarges that, and CREATE and append were run again.
 
 ## Leads
-- Under a very wide truncation an INSERT gives a file the partition that the library computes for one of its rows. Whether other engines then find all its rows was not tried.
+- Under a very wide truncation an INSERT gives a file the partition that the library computes for one of its rows. [Other engines then missed rows](external-iceberg-wide-truncation-hides-rows.md), which is fixed.
 
 ## A second review, of this one's fixes
 **Found.** [A silent store held up Iceberg tables elsewhere](external-silent-store-stalls-iceberg.md), which is fixed, and [a folder that was taken with its `_SUCCESS` was delivered twice](external-consumed-output-published-again.md), which is too.
@@ -42,11 +42,11 @@ Two runs in the real S3 server ended before they started a cluster, since no tes
 Kills there at all 64 steps of an append and the first 36 of a CREATE's 64: 275 of 275 checks held. The run was stopped for lack of time, before the last 25 of these had met their late requests.
 Still not run: in the real S3 server, kills of a folder and pauses of Iceberg; in a file system, pauses of a folder and of a CREATE.
 
-**Only read.** The marked witness, the file's own version, the folder whose files were seen to appear, and the wide truncation. These leads come from that, and were not reproduced:
-- `FilePublication.settle` passes over a failed sync of the folder if the file has moved, and then confirms it.
-- In S3 any failure to list the witness's parts counts as no mark, so a passing one may end a job with "may exist".
-- An owner whom the store refuses discards a witness without looking for its mark. If a paused owner has just published the file and a consumer has taken it, the job may run again.
-- If somebody empties a folder in S3 while its files appear, the COPY is confirmed, and the rest stay there with neither marker.
+**Only read.** The marked witness, the file's own version, the folder whose files were seen to appear, and the wide truncation. These leads come from that, and each has since been shown by a test:
+- `FilePublication.settle` passes over a failed sync of the folder if the file has moved, and then confirms it. [Fixed](external-unsynced-file-confirmed.md).
+- In S3 any failure to list the witness's parts counts as no mark, so a passing one may end a job with "may exist". [Fixed](external-mark-hidden-by-outage.md).
+- An owner whom the store refuses discards a witness without looking for its mark. If a paused owner has just published the file and a consumer has taken it, the job may run again. [Fixed, but for one step](external-withdrawn-file-published-again.md).
+- If somebody empties a folder in S3 while its files appear, the COPY is confirmed, and the rest stay there with neither marker. [It is no longer confirmed](external-emptied-folder-confirmed.md).
 
 **Changed tests.** `FilePublicationTest` is as strict as it can be. The confirmations that it no longer requires are of states that a deleted pending file leaves too, and the open script `external-taken-file-in-doubt` requires them.
 `scripts/publishing-faults` still requires every job's rows exactly once. It allows the doubt for each job held after its file was taken and before a mark was seen, so a build that never marked would pass it;

@@ -12,6 +12,7 @@
 - *An older catalog is restored.* After the backup, the job may have published and a later one replaced its output, or the job may have failed and that later one run all the same. Only the lost log could tell.
 - *The job began before version 5.* Its coordinator recorded nothing of what it was publishing.
 - *A fault strikes as a single file appears, and that is taken away at once, or may not be read.* [It may as well have been deleted unpublished](external-taken-file-in-doubt.md).
+- *A folder is emptied while its files appear.* [A cleaner and a consumer leave the same](external-emptied-folder-confirmed.md).
 - *The store is given up.* Nothing is left that the cluster may look at.
 
 **Changed test.** The last one in the table now requires the refusal first, and then drops with `CASCADE`.

@@ -126,9 +126,14 @@ final class IcebergColumns {
                 && TimeUnit.MICROSECONDS.toHours(whole) >= Integer.MAX_VALUE);
   }
 
-  /** The library adds the width to a remainder, and a long column may have been an integer. */
+  /** A long column may have been an integer. */
   private static boolean truncationOverflows(long value, long least, int width) {
-    return value <= least + width || width > Integer.MAX_VALUE / 2;
+    return value <= least + width || isTooWideForIntegers(width);
+  }
+
+  /** The library adds the width of a truncation to a remainder. */
+  static boolean isTooWideForIntegers(int width) {
+    return width > (1 << 30);
   }
 
   /** The steps of a sort order that are not partition fields, and so not constant in each file. */

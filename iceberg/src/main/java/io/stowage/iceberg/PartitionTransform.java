@@ -69,12 +69,22 @@ public sealed interface PartitionTransform {
             int buckets = Integer.parseInt(words.get(1));
             yield IcebergBucketHash.supports(buckets) ? new Bucket(field, buckets) : null;
           }
-          case "truncate" ->
-              type.kind() == DataType.Kind.DECIMAL || type.equals(DataType.BYTEA)
-                  ? null
-                  : new Truncate(field, Integer.parseInt(words.get(1)));
+          case "truncate" -> {
+            int width = Integer.parseInt(words.get(1));
+            yield canTruncate(type, width) ? new Truncate(field, width) : null;
+          }
           default -> null;
         });
+  }
+
+  /**
+   * Where the library's arithmetic wraps around, it and the format disagree about a row's
+   * partition, so that some engine would miss the row in either.
+   */
+  private static boolean canTruncate(DataType type, int width) {
+    return type.kind() != DataType.Kind.DECIMAL
+        && !type.equals(DataType.BYTEA)
+        && !(type.equals(DataType.INTEGER) && IcebergColumns.isTooWideForIntegers(width));
   }
 
   private static Expr cast(Expr value, DataType type) {

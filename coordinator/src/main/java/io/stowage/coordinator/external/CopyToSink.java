@@ -49,7 +49,10 @@ public final class CopyToSink implements ExternalSink {
     this.job = job;
     this.store = ObjectStore.of(target.location());
     this.folder = new CopyFolder(store, copy.url());
-    if (!copy.isSingleFile()) {
+    if (copy.isSingleFile()) {
+      // Once the file has appeared, a folder that cannot be synced would keep the job from ending.
+      store.sync(copy.url());
+    } else {
       // Another COPY may be changing the markers, which OVERWRITE need not read yet.
       folder.requireReplaceable(
           copy.overwrite()

@@ -96,6 +96,8 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
         return withdraw(e);
       }
     }
+    // It may be the sync that has failed, after the file had moved.
+    store.sync(file.url());
     return outcomeOnceGone();
   }
 
@@ -112,11 +114,19 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     if (!file.witness().isEmpty() && store.isMarked(file.url(), file.witness())) {
       return Outcome.PUBLISHED;
     }
-    if (hasWitness && (version.isEmpty() || !version.equals(file.replacedVersion()))) {
-      return unknowable(SqlState.UNDEFINED_FILE, "somebody has deleted it or its pending file");
+    if (hasWitness && !isReplacedFile(version)) {
+      return vanished();
     }
     forget();
     return Outcome.INTERRUPTED;
+  }
+
+  private boolean isReplacedFile(String version) {
+    return !version.isEmpty() && version.equals(file.replacedVersion());
+  }
+
+  private Outcome vanished() {
+    return unknowable(SqlState.UNDEFINED_FILE, "somebody has deleted it or its pending file");
   }
 
   private Outcome unknowable(SqlState state, String why) {
@@ -134,13 +144,20 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     if (file.replacedVersion().equals(UNREADABLE)) {
       throw refusal;
     }
-    String version = readVersion(store, file.url());
+    String earlier = readVersion(store, file.url());
     if (!store.isPending(file.url(), file.token())) {
       throw refusal;
     }
-    return !discard() && hasAppearedSince(version, readVersion(store, file.url()))
-        ? Outcome.PUBLISHED
-        : Outcome.INTERRUPTED;
+    discardWitness();
+    // Both are asked, since a store may accept the abort of an upload that it has completed.
+    boolean wasPending =
+        store.isPending(file.url(), file.token()) && store.discard(file.url(), file.token());
+    store.sync(file.url());
+    String version = readVersion(store, file.url());
+    if (hasAppearedSince(earlier, version)) {
+      return Outcome.PUBLISHED;
+    }
+    return wasPending || isReplacedFile(version) ? Outcome.INTERRUPTED : vanished();
   }
 
   /** A store that gives equal bytes one version may hide the file, but then nothing has changed. */
@@ -150,10 +167,9 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
         && (file.ownVersion().isEmpty() || file.ownVersion().equals(version));
   }
 
-  /** Returns true only if that shows that the file has never appeared. */
-  boolean discard() {
+  void discard() {
     discardWitness();
-    return store.discard(file.url(), file.token());
+    var _ = store.discard(file.url(), file.token());
   }
 
   private void discardWitness() {

@@ -167,7 +167,16 @@ final class FolderPublication implements StartedPublication {
       return Outcome.INTERRUPTED;
     }
     // With neither marker, somebody has deleted ours.
-    if (claim.isPresent() || (isWhole && incomplete.isEmpty() && success.isEmpty())) {
+    boolean isUnmarked = incomplete.isEmpty() && success.isEmpty();
+    if (isUnmarked && !isWhole && !own.isEmpty() && !publication.appeared()) {
+      // Running again would serve a consumer twice, and confirming would hide a cleaner's damage.
+      return new Outcome.Unknowable(
+          new StowageException(
+              SqlState.UNDEFINED_FILE,
+              "somebody deleted %s and some of the files beside it while they appeared"
+                  .formatted(folder.urlOf(INCOMPLETE))));
+    }
+    if (claim.isPresent() || (isWhole && isUnmarked)) {
       noteAppeared.run();
       String token = folder.prepareMarker(SUCCESS, publication.id(), job);
       Runnable release = confirmedRelease(claim);

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +142,65 @@ class FilePublicationTest {
     Publication.SingleFile file = prepare(store);
     store.publish(url, file.token());
     assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.PUBLISHED);
+  }
+
+  @Test
+  void aStoreThatIsDownDoesNotShowThatAWitnessHasNoMark() {
+    Publication.SingleFile file = prepare(store);
+    store.publish(url, file.token(), file.witness());
+    server.close();
+    if (inS3) {
+      assertThatThrownBy(() -> store.isMarked(url, file.witness()))
+          .hasMessageContaining("cannot be reached");
+    } else {
+      assertThat(store.isMarked(url, file.witness())).isTrue();
+    }
+  }
+
+  @Test
+  void aFileIsNotConfirmedWhileItsFolderCannotBeSynced() {
+    Publication.SingleFile file = prepare(store);
+    store.publish(url, file.token(), file.witness());
+    assertThatThrownBy(() -> new FilePublication(file, refusing("publish", "sync")).settle())
+        .hasMessage("refused");
+    assertThat(new FilePublication(file, refusing("publish")).settle())
+        .isEqualTo(Outcome.PUBLISHED);
+  }
+
+  /** An earlier owner's request arrives before each step of one whom the store refuses. */
+  @Test
+  void aFileThatAppearsAndIsTakenWhileItIsGivenUpIsNotWrittenAgain() {
+    AtomicInteger left = new AtomicInteger(-1);
+    for (int step = 0; left.get() < 0; step++) {
+      Publication.SingleFile file = prepare(store);
+      AtomicBoolean taken = new AtomicBoolean();
+      left.set(step);
+      ObjectStore refused =
+          intercepting(
+              request -> {
+                // This server accepts the abort of an upload that it has completed.
+                boolean leavesNoTrace = inS3 && request.equals("discard");
+                if (left.getAndDecrement() == 0
+                    && !leavesNoTrace
+                    && store.isPending(url, file.token())) {
+                  store.publish(url, file.token(), file.witness());
+                  store.delete(url);
+                  taken.set(true);
+                }
+                if (request.equals("publish")) {
+                  throw refusal();
+                }
+              });
+      Outcome outcome;
+      try {
+        outcome = new FilePublication(file, refused).settle();
+      } catch (StowageException _) {
+        outcome = new FilePublication(file, refusing("publish")).settle();
+      }
+      assertThat(outcome.equals(Outcome.INTERRUPTED))
+          .as("at step %d", step)
+          .isNotEqualTo(taken.get());
+    }
   }
 
   /** An owner whom the store may refuse is stopped before each request, and another settles. */

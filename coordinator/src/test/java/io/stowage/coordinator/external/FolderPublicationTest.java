@@ -137,6 +137,18 @@ class FolderPublicationTest {
         .containsExactly(SUCCESS + " " + LATER, partOf(LATER, 0), partOf(LATER, 1));
   }
 
+  /** In S3 the files that are still pending survive when somebody empties the folder. */
+  @Test
+  void aCopyOfWhichOnlyAnUnmarkedPartIsLeftIsNeitherConfirmedNorRepeated() {
+    Coordinator emptied = new Coordinator();
+    emptied.onceFilesAppeared =
+        () ->
+            Stream.of(INCOMPLETE, partOf(OLD, 0), partOf(OLD, 1), partOf(STOPPED, 0))
+                .forEach(name -> store.delete(folder.urlOf(name)));
+    assertThat(emptied.publish(STOPPED)).isInstanceOf(Outcome.Unknowable.class);
+    assertThat(contents()).containsExactly(partOf(STOPPED, 1));
+  }
+
   /** The first owner dies at each step, or the second does, and the consumer spares no marker. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

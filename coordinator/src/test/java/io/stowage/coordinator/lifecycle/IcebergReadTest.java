@@ -83,12 +83,27 @@ class IcebergReadTest extends IcebergClusterTestBase {
   void norDoesAnyBoundIfTheWidthOfAPartitionOverflows() {
     client.run("CREATE TABLE lake.db.t AS SELECT 0 AS i WHERE false");
     lake.table("db.t").updateSpec().addField(Expressions.truncate("i", 2_000_000_000)).commit();
-    client.run("INSERT INTO lake.db.t VALUES (0), (200000000), (1999999999)");
+    client.run("CREATE TABLE lake.db.source AS VALUES (0), (200000000), (1999999999)");
+    lake.borrowFiles("db.t", "db.source", file -> file.withPartitionPath("i_trunc_2000000000=0"));
     for (String condition : List.of("i = 200000000", "i > 200000000", "i < 200000000")) {
       assertThat(client.run("SELECT count(*) FROM lake.db.t WHERE " + condition))
           .as(condition)
           .isEqualTo("1");
     }
+  }
+
+  @Test
+  void integersAreWrittenOnlyUnderATruncationWithWhichTheLibraryFindsThem() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 0 AS i WHERE false");
+    lake.table("db.t").updateSpec().addField(Expressions.truncate("i", 1 << 30)).commit();
+    String insert = "INSERT INTO lake.db.t VALUES (0), (1073741823), (1073741824), (2147483647)";
+    client.run(insert);
+    for (int i : List.of(0, (1 << 30) - 1, 1 << 30, Integer.MAX_VALUE)) {
+      assertThat(lake.table("db.t").newScan().filter(Expressions.equal("i", i)).planFiles())
+          .hasSize(1);
+    }
+    lake.table("db.t").updateSpec().addField(Expressions.truncate("i", (1 << 30) + 1)).commit();
+    assertThat(client.error(insert)).startsWith("0A000").contains("truncate[1073741825]");
   }
 
   @Test

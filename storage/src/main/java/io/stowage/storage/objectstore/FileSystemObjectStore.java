@@ -279,7 +279,12 @@ final class FileSystemObjectStore implements ObjectStore {
     list(folderOf(prefix) + "/." + ExternalUrls.nameOf(prefix), file -> pending.add(file.url()));
     pending.stream().filter(url -> url.endsWith(PENDING)).forEach(this::deletePending);
     // Whoever takes over from a process that died relies on all that it did.
-    var _ = changeFolderOf(prefix, _ -> false);
+    sync(prefix);
+  }
+
+  @Override
+  public void sync(String url) {
+    var _ = changeFolderOf("sync", url, _ -> false);
   }
 
   private void deletePending(String url) {
@@ -332,13 +337,15 @@ final class FileSystemObjectStore implements ObjectStore {
 
   private boolean deleteIfExists(String url) {
     return changeFolderOf(
-        url, folder -> Files.deleteIfExists(folder.resolve(ExternalUrls.nameOf(url))));
+        "delete from",
+        url,
+        folder -> Files.deleteIfExists(folder.resolve(ExternalUrls.nameOf(url))));
   }
 
   /** Changes a folder and syncs it, if it exists. */
-  private boolean changeFolderOf(String url, PathAction<Boolean> change) {
+  private boolean changeFolderOf(String verb, String url, PathAction<Boolean> change) {
     return perform(
-        "delete from",
+        verb,
         folderOf(url),
         path -> {
           try (PathHandle folder = PathHandle.open(path)) {

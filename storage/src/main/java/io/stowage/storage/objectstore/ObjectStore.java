@@ -51,6 +51,9 @@ public interface ObjectStore {
    */
   void publish(String url, String token, String witness);
 
+  /** Makes whatever has happened to a URL's name survive a power cut. */
+  default void sync(String url) {}
+
   /** Whether a witness was marked. Unlike a file that is missing, no deletion can feign that. */
   boolean isMarked(String url, String witness);
 
@@ -83,8 +86,8 @@ public interface ObjectStore {
   boolean isPending(String url, String token);
 
   /**
-   * Frees one unpublished file, if it is still there. It can then never appear. Returns true only
-   * if that shows that it never has.
+   * Frees one unpublished file, if it is still there. It can then never appear. Returns false if it
+   * was gone before this call, as far as the store tells.
    */
   boolean discard(String url, String token);
 

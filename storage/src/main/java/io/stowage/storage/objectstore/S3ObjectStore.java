@@ -41,6 +41,7 @@ final class S3ObjectStore implements ObjectStore {
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int INTERNAL_ERROR = 500;
   private static final int NOT_IMPLEMENTED = 501;
 
   /** S3 allows 10,000 parts, which makes 80 GB. */
@@ -184,18 +185,29 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public boolean isMarked(String url, String witness) {
-    try {
-      return request(
-              "list",
-              url,
-              key -> client.listParts(it -> it.bucket(bucket).key(key).uploadId(idOf(witness))))
-          .parts()
-          .stream()
-          .anyMatch(part -> part.partNumber() == MARK);
-    } catch (StowageException _) {
-      // Not every store lists parts, nor for everybody.
-      return false;
-    }
+    return request(
+        "list",
+        url,
+        key -> {
+          try {
+            return client
+                .listParts(it -> it.bucket(bucket).key(key).uploadId(idOf(witness)))
+                .parts()
+                .stream()
+                .anyMatch(part -> part.partNumber() == MARK);
+          } catch (S3Exception e) {
+            if (mayPass(e)) {
+              throw e;
+            }
+            // Not every store lists parts, nor for everybody.
+            return false;
+          }
+        });
+  }
+
+  private static boolean mayPass(S3Exception e) {
+    return e.isThrottlingException()
+        || (e.statusCode() >= INTERNAL_ERROR && e.statusCode() != NOT_IMPLEMENTED);
   }
 
   @Override
@@ -214,7 +226,7 @@ final class S3ObjectStore implements ObjectStore {
             mark(url, witness);
             return true;
           } catch (S3Exception e) {
-            if (e.statusCode() != NOT_FOUND || !Objects.equals(e.numAttempts(), 1)) {
+            if (e.statusCode() != NOT_FOUND || wasRepeated(e)) {
               throw e;
             }
             return false;
@@ -272,11 +284,9 @@ final class S3ObjectStore implements ObjectStore {
     return token.lines().findFirst().orElseThrow();
   }
 
-  /** A store may accept the abort of an upload that it has completed. */
   @Override
   public boolean discard(String url, String token) {
-    abort(url, idOf(token));
-    return false;
+    return abort(url, idOf(token));
   }
 
   @Override
@@ -297,13 +307,26 @@ final class S3ObjectStore implements ObjectStore {
                 .toList());
   }
 
-  private void abort(String url, String uploadId) {
-    var _ =
-        succeeds(
-            "discard",
-            url,
-            key -> client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(uploadId)),
-            Set.of(NOT_FOUND));
+  private boolean abort(String url, String uploadId) {
+    return request(
+        "discard",
+        url,
+        key -> {
+          try {
+            client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(uploadId));
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() != NOT_FOUND) {
+              throw e;
+            }
+            return wasRepeated(e);
+          }
+        });
+  }
+
+  /** If so, the first request may have succeeded. */
+  private static boolean wasRepeated(S3Exception e) {
+    return !Objects.equals(e.numAttempts(), 1);
   }
 
   @Override

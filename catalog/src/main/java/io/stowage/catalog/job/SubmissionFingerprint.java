@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  * @param names what its unqualified names meant, where that was not public
  * @param parameterTypes by the digest of a statement, the OIDs that its client was told. They are
  *     not compared, but given again to a repeat, whose tables may be gone.
+ * @param declaredPositions a hash of which parameters have a type that the client declared
+ * @param declaredTypes a hash of those types. Sendings that declare different parameters are not
+ *     told apart by it, since a driver may leave a type open on one connection only.
  */
 public record SubmissionFingerprint(
     String statement,
@@ -35,7 +38,9 @@ public record SubmissionFingerprint(
     Optional<String> dataByValues,
     Optional<String> context,
     List<NameMeaning> names,
-    Map<String, String> parameterTypes) {
+    Map<String, String> parameterTypes,
+    int declaredPositions,
+    int declaredTypes) {
   /** For a job without a key, which is never compared with another. */
   public static final SubmissionFingerprint NONE = ofStatement("");
 
@@ -52,7 +57,7 @@ public record SubmissionFingerprint(
 
   public static SubmissionFingerprint ofStatement(String digest) {
     return new SubmissionFingerprint(
-        digest, Optional.empty(), Optional.empty(), Optional.empty(), List.of(), Map.of());
+        digest, Optional.empty(), Optional.empty(), Optional.empty(), List.of(), Map.of(), 0, 0);
   }
 
   /** The size of its names and types. The other parts have a fixed size. */
@@ -74,6 +79,9 @@ public record SubmissionFingerprint(
       differences.add("a different statement");
     } else if (data.isPresent() && !hasSameData(later)) {
       differences.add("different parameters or rows, or a different password or statement");
+    } else if (declaredPositions == later.declaredPositions
+        && declaredTypes != later.declaredTypes) {
+      differences.add("parameters of different types");
     }
     if (context.isPresent() && later.context.isPresent() && !context.equals(later.context)) {
       differences.add(OTHER_CONTEXT);

@@ -196,8 +196,7 @@ public final class JobSubmissionCodec {
   }
 
   /**
-   * The fingerprint covers the parameters' values but not their types, which a driver may declare
-   * on one connection and leave open on the next.
+   * The data's digest covers the parameters' values. Their {@link DeclaredTypes} are kept apart.
    */
   private static SubmissionFingerprint fingerprint(
       String text,
@@ -210,13 +209,16 @@ public final class JobSubmissionCodec {
             .flatMap(KeyContext::arguments)
             .flatMap(words -> dataDigest(List.of("=" + words), input))
             .or(() -> byValues);
+    DeclaredTypes declared = context.map(KeyContext::declared).orElse(DeclaredTypes.NONE);
     return new SubmissionFingerprint(
         digestOf(text),
         data,
         byValues.filter(_ -> !byValues.equals(data)),
         context.map(KeyContext::digest),
         context.map(KeyContext::namesToKeep).orElse(List.of()),
-        context.map(KeyContext::typesToKeep).orElse(Map.of()));
+        context.map(KeyContext::typesToKeep).orElse(Map.of()),
+        declared.positions(),
+        declared.types());
   }
 
   private static Optional<String> dataDigest(List<String> parameters, Optional<HashCode> input) {

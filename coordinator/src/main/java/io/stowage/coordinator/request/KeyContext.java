@@ -30,12 +30,14 @@ public record KeyContext(
     Set<String> searched,
     Set<NameMeaning> meanings,
     Set<String> made,
-    Map<String, String> parameterTypes) {
+    Map<String, String> parameterTypes,
+    DeclaredTypes declared) {
   /** The catalog keeps a day of keys in memory, so this is all that one gets for names or types. */
   private static final int MOST_CHARS = 1000;
 
   /** That of a transaction with these writes. */
-  public static KeyContext of(String digest, String arguments, Set<KeyContext> writes) {
+  public static KeyContext of(
+      String digest, String arguments, DeclaredTypes declared, Set<KeyContext> writes) {
     var all =
         new KeyContext(
             digest,
@@ -43,7 +45,8 @@ public record KeyContext(
             new HashSet<>(),
             new HashSet<>(),
             new HashSet<>(),
-            new TreeMap<>());
+            new TreeMap<>(),
+            declared);
     for (KeyContext write : writes) {
       all.searched.addAll(write.searched);
       all.meanings.addAll(write.meanings);

@@ -480,7 +480,7 @@ public final class ClientSession implements AutoCloseable {
           transaction.keysCoverContext() && (transaction.hasKey() || transaction.isOpen())
               ? Optional.of(
                   new KeyContexts(statement, resolved, settings.searchPath())
-                      .context(transaction.isOpen(), origin))
+                      .context(transaction.isOpen(), parameters, origin))
               : Optional.empty();
       return new StatementRequest(
           resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),

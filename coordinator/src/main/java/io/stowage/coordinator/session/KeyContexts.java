@@ -3,6 +3,7 @@ package io.stowage.coordinator.session;
 import com.google.common.base.Splitter;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.NameMeaning;
+import io.stowage.coordinator.request.DeclaredTypes;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.KeyContext;
 import io.stowage.coordinator.session.SessionNameResolver.ResolvedStatement;
@@ -10,12 +11,14 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.type.SqlTimeZone;
+import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,7 +30,8 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
   /** No real schema has this name, so resolving into it shows which names had none. */
   private static final String UNQUALIFIED = "\0";
 
-  KeyContext context(boolean inTransaction, ParameterOrigin origin) {
+  KeyContext context(
+      boolean inTransaction, List<ParameterValue> parameters, ParameterOrigin origin) {
     List<PgType> describedTypes = origin.describedTypes();
     return new KeyContext(
         digest(inTransaction),
@@ -41,7 +45,8 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
                 JobSubmissionCodec.digestOf(sent.text()),
                 describedTypes.stream()
                     .map(type -> Integer.toString(type.oid()))
-                    .collect(Collectors.joining(","))));
+                    .collect(Collectors.joining(","))),
+        DeclaredTypes.NONE.followedBy(parameters));
   }
 
   /** The types that the parameters of this statement had when the holder's client sent it. */
@@ -67,7 +72,8 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
       parts.add(zone.name());
     }
     if (!path.equals(SessionNameResolver.ONLY_PUBLIC)
-        && !SessionNameResolver.unqualifiedNames(sent).isEmpty()) {
+        && (!SessionNameResolver.unqualifiedNames(sent).isEmpty()
+            || sent.text().toLowerCase(Locale.ROOT).contains("current_schema"))) {
       parts.add(path);
     }
     if (!inTransaction

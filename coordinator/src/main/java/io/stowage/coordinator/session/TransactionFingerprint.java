@@ -7,6 +7,7 @@ import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.DeclaredTypes;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.KeyContext;
@@ -31,6 +32,7 @@ final class TransactionFingerprint {
   private final Hasher context = Hashing.sha256().newHasher();
   private final Set<KeyContext> contexts = new HashSet<>();
   private Optional<SubmissionFingerprint> onlyWrite = Optional.empty();
+  private DeclaredTypes declared = DeclaredTypes.NONE;
   private boolean isEmpty = true;
   private boolean mayCountAsOneWrite = true;
 
@@ -53,6 +55,7 @@ final class TransactionFingerprint {
         own.statement() + own.dataByValues().or(own::data).orElse(""));
     context.putUnencodedChars(own.context().orElse("") + ";");
     write.context().ifPresent(contexts::add);
+    declared = declared.followedBy(write.parameters());
     lacksContext |= write.context().isEmpty();
     // A write to a temporary table is tied to its session only if it is sent by itself.
     boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
@@ -104,7 +107,7 @@ final class TransactionFingerprint {
     Optional<KeyContext> whole =
         Optional.of(JobSubmissionCodec.digestOf(context.hash().toString()))
             .filter(_ -> withContext && !lacksContext)
-            .map(all -> KeyContext.of(all, statements.hash().toString(), contexts));
+            .map(all -> KeyContext.of(all, statements.hash().toString(), declared, contexts));
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->
             new StatementRequest(

@@ -8,6 +8,9 @@ import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.coordinator.session.ParameterOrigin;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -302,6 +306,51 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.error("SET search_path = s, public; " + write)).startsWith("22023");
     assertThat(other.error("RESET ALL; SET TIME ZONE 'Asia/Tokyo'; " + write)).startsWith("22023");
     assertThat(other.run("SET TIME ZONE 'Etc/UTC'; " + write + "; TABLE t")).isEqualTo("1");
+  }
+
+  @Test
+  void aKeyStandsForTheSearchPathThatCurrentSchemaReads() {
+    String write = KEY + "INSERT INTO s.t SELECT length(current_schema())";
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t (k INTEGER)");
+    client.run(write);
+    other.run("SET search_path = s");
+    assertThat(other.error(write)).startsWith("22023").contains("search path");
+    assertThat(other.run("RESET search_path; " + write + "; TABLE s.t")).isEqualTo("6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "DELETE FROM source; COMMIT"})
+  void aKeyStandsForTheTypesThatBothSendingsDeclare(String end) {
+    Consumer<ParameterValue> send =
+        three -> {
+          client.run(KEY + "BEGIN");
+          client.run("INSERT INTO t VALUES ($1 / 2 * 2)", three);
+          client.run(end);
+        };
+    Function<DataType, ParameterValue> threeAs =
+        type -> new ParameterValue.Typed(new Literal(ValueTextFormat.parse(type, "3"), type));
+    send.accept(threeAs.apply(DataType.INTEGER));
+    send.accept(threeAs.apply(DataType.BIGINT));
+    send.accept(new ParameterValue.Untyped(Optional.of("3")));
+    assertThat(stateOf(() -> send.accept(threeAs.apply(DataType.DOUBLE)))).startsWith("22023");
+    assertThat(client.run("TABLE t")).isEqualTo("2");
+  }
+
+  @Test
+  void aRepeatMayDeclareAParameterOfAnotherStatement() {
+    var open = new ParameterValue.Untyped(Optional.of("3"));
+    var text = new ParameterValue.Text("3");
+    var number =
+        new ParameterValue.Typed(
+            new Literal(ValueTextFormat.parse(DataType.INTEGER, "3"), DataType.INTEGER));
+    for (List<ParameterValue> sent :
+        List.<List<ParameterValue>>of(List.of(text, open, open), List.of(open, number, open))) {
+      client.run(KEY + "BEGIN");
+      client.run("INSERT INTO t VALUES (length($1))", sent.get(0));
+      client.run("INSERT INTO t VALUES ($1), ($2)", sent.get(1), sent.get(2));
+      client.run("COMMIT");
+    }
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("3");
   }
 
   @ParameterizedTest

@@ -13,5 +13,5 @@ change what a name means, as by dropping a table, and a true repeat must never g
 **Test.** `KeyOutcomesTest`: `aKeyStandsForTheSearchPathAndTheTimeZone`, `aKeyStandsForTheRowsThatItsTransactionCopies` and
 `aWriteToAnotherSessionsTemporaryTableIsAnotherJob`.
 
-**Cost.** `SubmissionFingerprint.context` is new in cluster version 5. Keys from before it are compared without it. The rows of a COPY in a
+**Cost.** `SubmissionFingerprint.context` is new in cluster version 5. Before that [it is kept elsewhere](outcome-key-drops-other-write-at-version-4.md). The rows of a COPY in a
 transaction are hashed twice.

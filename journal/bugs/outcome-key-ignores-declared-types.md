@@ -14,4 +14,4 @@
 **Test.** `KeyOutcomesTest`: `aKeyStandsForTheTypesThatBothSendingsDeclare` and `aKeyStandsForTheSearchPathThatCurrentSchemaReads`.
 A review found that the first form of the hash confused the parameters of two statements, and refused a true repeat: `aRepeatMayDeclareAParameterOfAnotherStatement`.
 
-**Cost.** `SubmissionFingerprint.declared_positions` and `declared_types` are new in cluster version 5, and take about eight bytes for each key. They are zero until the upgrade is finalized, so an older key matches any types.
+**Cost.** `SubmissionFingerprint.declared_positions` and `declared_types` are new in cluster version 5, and take about eight bytes for each key. A key of the release before matches any types.

@@ -375,15 +375,21 @@ public final class JobCatalogClient {
       Function<JobSubmission, JobCatalogCommand.NewJob> command,
       Function<JobCatalogCommand.NewJob, SubmitReply> route) {
     sent = true;
-    SubmitReply reply = route.apply(command.apply(submission));
+    SubmitReply reply = route.apply(command.apply(submissionToStore()));
     for (int tries = 1;
         reply instanceof SubmitReply.CoordinatorFenced && tries < MOST_INCARNATIONS;
         tries++) {
       owner = clusterView.successor();
       submission = submission.through(owner);
-      reply = route.apply(command.apply(submission));
+      reply = route.apply(command.apply(submissionToStore()));
     }
     return reply;
+  }
+
+  private JobSubmission submissionToStore() {
+    return clusterView.topology().clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION
+        ? submission
+        : VersionFourFingerprint.applyTo(submission);
   }
 
   private Optional<JobRecord> jobWithOutcome(SubmitReply reply) {
@@ -393,6 +399,7 @@ public final class JobCatalogClient {
         yield Optional.of(job).filter(JobRecord::ended);
       }
       case SubmitReply.Repeated(JobRecord first) -> {
+        VersionFourFingerprint.requireRepeat(first, submission);
         firstUnderKey = OptionalLong.of(first.id());
         yield Optional.of(first);
       }

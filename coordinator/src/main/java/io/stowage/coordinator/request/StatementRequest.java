@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param parsing how long its text took to parse, which counts as planning
  * @param transactionStart what {@code now()} gives, if that is not the time of the statement
  * @param statementStart what {@code statement_timestamp()} gives, if that is not {@code now()}
- * @param context empty if no key can come to name the statement, and before cluster version 5
+ * @param context empty if no key can come to name the statement
  * @param onlyWrite for the COMMIT of a transaction with one write, that write's fingerprint
  */
 public record StatementRequest(

@@ -477,7 +477,7 @@ public final class ClientSession implements AutoCloseable {
         ReadOnlyRule.requireAllowed(resolved.statement());
       }
       Optional<KeyContext> context =
-          transaction.keysCoverContext() && (transaction.hasKey() || transaction.isOpen())
+          transaction.hasKey() || transaction.isOpen()
               ? Optional.of(
                   new KeyContexts(statement, resolved, settings.searchPath())
                       .context(transaction.isOpen(), parameters, origin))

@@ -333,7 +333,7 @@ final class TransactionBlock {
       userChanges.droppedUsers().forEach(this::mayDrop);
       if (writes.hasWrites()) {
         takeKeyIfNone();
-        writes.commit(settingsInScope(), keysCoverContext());
+        writes.commit(settingsInScope());
       } else {
         writes.requireNoError();
       }

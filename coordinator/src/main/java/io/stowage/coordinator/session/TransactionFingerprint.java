@@ -36,9 +36,6 @@ final class TransactionFingerprint {
   private boolean isEmpty = true;
   private boolean mayCountAsOneWrite = true;
 
-  /** Whether a write came before the upgrade was finalized, so that its context is unknown. */
-  private boolean lacksContext;
-
   boolean isEmpty() {
     return isEmpty;
   }
@@ -56,7 +53,6 @@ final class TransactionFingerprint {
     context.putUnencodedChars(own.context().orElse("") + ";");
     write.context().ifPresent(contexts::add);
     declared = declared.followedBy(write.parameters());
-    lacksContext |= write.context().isEmpty();
     // A write to a temporary table is tied to its session only if it is sent by itself.
     boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
     onlyWrite = Optional.of(own).filter(_ -> isEmpty && mayCountAsOneWrite && !isTemporary);
@@ -101,13 +97,15 @@ final class TransactionFingerprint {
    * sending and not before the next. But its key may have been used as a transaction's, by a
    * sending that failed before it was known to have no more writes, so that is tried next.
    */
-  void commit(JobSettings settings, boolean withContext, Consumer<StatementRequest> job) {
+  void commit(JobSettings settings, Consumer<StatementRequest> job) {
     List<ParameterValue> digest =
         List.of(new ParameterValue.Untyped(Optional.of(statementsByValues.hash().toString())));
-    Optional<KeyContext> whole =
-        Optional.of(JobSubmissionCodec.digestOf(context.hash().toString()))
-            .filter(_ -> withContext && !lacksContext)
-            .map(all -> KeyContext.of(all, statements.hash().toString(), declared, contexts));
+    KeyContext whole =
+        KeyContext.of(
+            JobSubmissionCodec.digestOf(context.hash().toString()),
+            statements.hash().toString(),
+            declared,
+            contexts);
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->
             new StatementRequest(
@@ -117,7 +115,7 @@ final class TransactionFingerprint {
                 Duration.ZERO,
                 Optional.empty(),
                 Optional.empty(),
-                whole,
+                Optional.of(whole),
                 write);
     try {
       job.accept(commitAs.apply(onlyWrite));

@@ -216,9 +216,9 @@ final class TransactionWrites {
   /**
    * Publishes the private writes. {@code settings} are those of the session, in its whole scope.
    */
-  void commit(JobSettings settings, boolean withContext) {
+  void commit(JobSettings settings) {
     try {
-      publishWorkspace(settings, withContext);
+      publishWorkspace(settings);
     } catch (StowageException e) {
       throw key.filter(_ -> SubmissionFingerprint.isMismatch(e))
           .flatMap(
@@ -249,13 +249,13 @@ final class TransactionWrites {
     }
   }
 
-  private void publishWorkspace(JobSettings settings, boolean withContext) {
+  private void publishWorkspace(JobSettings settings) {
     watchKeyIf(!changedTemporaries.isEmpty());
     if (first.isEmpty()) {
       if (workspace.number() != 0) {
         workspace.closeBy(
             () -> {
-              fingerprint.commit(settings.withKey(key), withContext, this::runCommit);
+              fingerprint.commit(settings.withKey(key), this::runCommit);
               boolean hasTemporaryWrites = isKeyWatched || !changedTemporaries.isEmpty();
               first = hasTemporaryWrites ? commitOfAnother(settings.scope()) : Optional.empty();
               // Unless the key is watched, that COMMIT has discarded the temporary writes too.
@@ -267,7 +267,7 @@ final class TransactionWrites {
     }
     try {
       // Without its workspace a repeat can publish nothing, even if the key expires just now.
-      fingerprint.commit(inWorkspace(settings, 0).withKey(key), withContext, this::runCommit);
+      fingerprint.commit(inWorkspace(settings, 0).withKey(key), this::runCommit);
     } catch (StowageException e) {
       // The rest of a message is skipped after an error, so a true repeat may lack some writes.
       throw forgiven.filter(_ -> SubmissionFingerprint.isMismatch(e)).orElse(e);

@@ -14,6 +14,7 @@ import io.stowage.sql.bind.ParameterValue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,45 @@ class KeysAcrossUpgradeTest {
     assertThat(client.run("SELECT sum(k) FROM t")).isEqualTo(Integer.toString(7 * writes));
     assertThatThrownBy(() -> executeUnderKey(writes, "8"))
         .hasMessageContaining("different parameters");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SET search_path = s         | INSERT INTO t VALUES (1)
+          SET search_path = s         | BEGIN; INSERT INTO t VALUES (1); DELETE FROM t WHERE k = 2; COMMIT
+          SET TIME ZONE 'Europe/Oslo' | INSERT INTO t VALUES (1)
+          """)
+  void aKeyStandsForTheSettingsBeforeAndAfterTheUpgrade(String setting, String work) {
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t (k INTEGER)");
+    String keyed = "SET job_key = 'k'; " + work;
+    client.run(keyed);
+    Runnable sendBoth =
+        () -> {
+          cluster.connect().run(keyed);
+          assertThat(cluster.connect().error(setting + "; " + keyed)).startsWith("22023");
+        };
+    sendBoth.run();
+    finalizeUpgrade();
+    sendBoth.run();
+    assertThat(client.run("TABLE t")).isEqualTo("1");
+  }
+
+  @Test
+  void aKeyStandsForTheRowsThatItsTransactionCopies() {
+    Consumer<String> load =
+        rows -> {
+          client.run("SET job_key = 'k'; BEGIN; " + INSERT);
+          client.copy("COPY t FROM STDIN", rows);
+          client.run("COMMIT");
+        };
+    load.accept("2\n");
+    load.accept("2\n");
+    assertThatThrownBy(() -> load.accept("3\n")).hasMessageContaining("different rows");
+    assertThat(client.run("SELECT sum(k) FROM t")).isEqualTo("3");
   }
 
   /** The release before ran a keyed message as separate jobs, and gave the key to the first. */

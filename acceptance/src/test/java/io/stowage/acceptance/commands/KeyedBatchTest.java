@@ -81,6 +81,18 @@ final class KeyedBatchTest {
     assertThat(cluster.column("TABLE log")).hasSize(1);
   }
 
+  @Test
+  void anErrorInTheArgumentsOfAnExecuteIsTheOutcomeOfItsStatement() throws SQLException {
+    String batch =
+        "SET my.divisor = %d; PREPARE p AS INSERT INTO t VALUES ($1); "
+            + KEY
+            + "; EXECUTE p(1 / current_setting('my.divisor')::int)";
+    assertThat(send(batch.formatted(0))).isEqualTo("22012");
+    assertThat(send(batch.formatted(1))).isEqualTo("22012");
+    assertThat(cluster.column("SELECT sql_text FROM system.jobs WHERE job_key = 'k'"))
+        .containsExactly("INSERT INTO t VALUES ($1)");
+  }
+
   /** The driver splits the text, and sends one Sync at its end. */
   private String send(String batch) {
     String url =

@@ -425,6 +425,17 @@ public final class ClientSession implements AutoCloseable {
     return new StatementReply.Done(CommandTag.of(statement, 0));
   }
 
+  /** Does work that a statement needs before it can run. An error counts as that statement's. */
+  public <T> T onBehalfOf(SqlStatement statement, Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (StowageException e) {
+      throw isJob(statement) && !e.equals(latestSettled)
+          ? failBeforeRunning(statement.text(), e)
+          : e;
+    }
+  }
+
   /** The arguments of an EXECUTE, for parameters of these types. */
   public EvaluatedArguments evaluate(LazilyParsedQuery selectList, List<PgType> types) {
     return timeZone()

@@ -112,12 +112,15 @@ final class ConnectionObjects {
       switch (command) {
         case ConnectionCommand.Execute execute -> {
           PreparedSqlStatement prepared = named(execute);
+          SqlStatement target = prepared.statementFor(session);
           Optional<EvaluatedArguments> arguments =
-              execute.arguments().map(list -> prepared.evaluate(list, session));
+              session.onBehalfOf(
+                  target, () -> execute.arguments().map(list -> prepared.evaluate(list, session)));
+          List<Optional<String>> values =
+              arguments.map(EvaluatedArguments::values).orElse(List.of());
           return session.execute(
-              prepared.statementFor(session),
-              prepared.parameters(
-                  arguments.map(EvaluatedArguments::values).orElse(List.of()), session),
+              target,
+              session.onBehalfOf(target, () -> prepared.parameters(values, session)),
               new ParameterOrigin(
                   prepared.describedTypes(), arguments.map(EvaluatedArguments::meaning)));
         }

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,9 @@ public final class RollingUpgradeDriver {
 
   private static final String NOT_FINALIZED = "0A000";
   private static final String REFUSAL = "start it with a newer release";
+  private static final Pattern UNKNOWN_SNAPSHOT =
+      Pattern.compile(
+          "has stopped, and has left its folder as it is: cannot load the catalog .* a ImagePart has fields that this release does not know");
   private static final Duration TO_BE_REFUSED = Duration.ofSeconds(90);
 
   private interface Action {
@@ -172,12 +176,17 @@ public final class RollingUpgradeDriver {
       SubprocessRunner.run(testCluster.commandOf(previous, "up", "--only", node.name()));
     }
     boolean refused =
-        ConditionPoller.until(TO_BE_REFUSED, () -> log(node).substring(logged).contains(REFUSAL));
+        ConditionPoller.until(TO_BE_REFUSED, () -> showsRefusal(log(node).substring(logged)));
     apart.ifPresent(process -> process.destroyForcibly().onExit().join());
     testCluster.stopUnsupervised(node);
     node.start();
     testCluster.awaitAllUp();
     return refused ? "refused, and told why" : "";
+  }
+
+  /** A member whose snapshot is of the new version stops before it has read the version in it. */
+  static boolean showsRefusal(String log) {
+    return log.contains(REFUSAL) || UNKNOWN_SNAPSHOT.matcher(log).find();
   }
 
   private static String log(SupervisedNodeProcess node) throws IOException {

@@ -384,7 +384,7 @@ final class SqlClientsTest {
                 .stowage(
                     "import",
                     "days",
-                    folder.resolve("system_nodes.parquet"),
+                    folder.resolve("system.nodes.parquet"),
                     write("torn.parquet", "PAR1"))
                 .failed())
         .contains("torn.parquet");

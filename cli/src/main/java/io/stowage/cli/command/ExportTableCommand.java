@@ -5,10 +5,13 @@ import io.stowage.cli.transfer.ClusterLocations;
 import io.stowage.cli.transfer.TableExporter;
 import io.stowage.model.access.Privilege;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +22,9 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Writes a table as standard Parquet, in its order if it has one.")
 public final class ExportTableCommand extends CliSubcommand {
+  private static final Pattern UNSAFE_IN_FILE_NAME = Pattern.compile("[^\\p{L}\\p{N}_.-]");
+  private static final HexFormat ESCAPES = HexFormat.of().withPrefix("%").withUpperCase();
+
   @Mixin ConnectionOptions target;
 
   @Parameters(paramLabel = "TABLE", description = "The table to write.")
@@ -51,14 +57,21 @@ public final class ExportTableCommand extends CliSubcommand {
                 "Exported %d rows to %s.%n",
                 TableExporter.exportOnWorkers(connection, quoted, url, overwrite), url);
       } else {
-        Path file =
-            ClusterLocations.pathOf(folder)
-                .resolve(table.replaceAll("[^\\p{L}\\p{N}_-]", "_") + ".parquet");
+        Path file = ClusterLocations.pathOf(folder).resolve(fileNameOf(table));
         out()
             .printf(
                 "Exported %d rows to %s.%n", TableExporter.export(connection, quoted, file), file);
       }
     }
     return OK;
+  }
+
+  /** Two tables never get one name, or the export of one would replace that of the other. */
+  static String fileNameOf(String table) {
+    return UNSAFE_IN_FILE_NAME
+            .matcher(table)
+            .replaceAll(
+                unsafe -> ESCAPES.formatHex(unsafe.group().getBytes(StandardCharsets.UTF_8)))
+        + ".parquet";
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.disk.CatalogMemberFolder;
 import io.stowage.catalog.raft.RaftReplica;
+import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.RpcTransport;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,8 @@ public final class CatalogServer implements AutoCloseable {
             "%s already holds a catalog; move it away before restoring".formatted(config.data()));
       }
       long now = System.currentTimeMillis();
+      // Otherwise a disk from before the restore could pass for the best log.
+      folder.promise(RaftTermEpochs.beyondAllBefore(Instant.ofEpochMilli(now)));
       RaftReplica.seed(
           config.group(), folder.raft(), CatalogImageFile.read(backup).restoredAt(now), now);
     } catch (IOException e) {

@@ -440,6 +440,34 @@ class CatalogServerTest {
   }
 
   @Test
+  void aDiskFromBeforeARestoreIsAnOldDisk() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      new CatalogTestDriver(group.catalog, 2).write("saved", w(0), w(1));
+      group.catalog.backUp(root.resolve("backup"));
+      for (int restart = 0; restart < 10; restart++) {
+        group.stop(2);
+        group.start(2);
+        group.awaitUp();
+      }
+      group.stop(0, 1, 2);
+      group.keepDisk(2);
+      for (int member = 0; member < 3; member++) {
+        group.wipe(member);
+      }
+      CatalogServer.restore(root.resolve("backup"), group.config(0, true));
+      group.found();
+      new CatalogTestDriver(group.catalog, 2).write("later", w(0), w(1));
+
+      group.stop(0, 1, 2);
+      group.rollBack(2);
+      group.start(0, 1, 2);
+      group.awaitUp();
+      group.stop(0);
+      assertThat(names(group)).containsExactlyInAnyOrder("saved", "later");
+    }
+  }
+
+  @Test
   void theFilesOfABackupStayUntilTheNextHasBeenSavedOrTheyAreReleased() throws IOException {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
       CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);

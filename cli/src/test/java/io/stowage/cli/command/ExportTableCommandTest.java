@@ -11,7 +11,15 @@ class ExportTableCommandTest {
   void twoTablesNeverShareAFile() {
     assertThat(
             Stream.of(
-                    "a.b", "a_b", "a$b", "a.b_c", "a_b.c", "\"a.b\"", "\"a b\"", "\"a%20b\"", "_a_",
+                    "a.b",
+                    "a_b",
+                    "a$b",
+                    "a.b_c",
+                    "a_b.c",
+                    "\"a.b\"",
+                    "\"a b\"",
+                    "\"a%20b\"",
+                    "_a_",
                     "\"a\"")
                 .map(ExportTableCommand::fileNameOf))
         .doesNotHaveDuplicates();

@@ -24,7 +24,8 @@ class RollingUpgradeDriverTest {
   @Test
   void otherFailuresAreNoRefusal() {
     assertThat(showsRefusal("a ImagePart has fields that this release does not know")).isFalse();
-    assertThat(showsRefusal(STOPPED + "cannot load the catalog in raft: a ImagePart cannot be parsed"))
+    assertThat(
+            showsRefusal(STOPPED + "cannot load the catalog in raft: a ImagePart cannot be parsed"))
         .isFalse();
   }
 }

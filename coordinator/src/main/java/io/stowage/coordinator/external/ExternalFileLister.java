@@ -125,8 +125,7 @@ final class ExternalFileLister {
           if (Stream.of(path.split("/", -1)).anyMatch(ExternalUrls::isHidden)) {
             markerIn(path)
                 .ifPresent(marker -> hidden.add(new StoredObject(folder + marker, 0, "")));
-          } else if (names.matcher(path).matches()
-              && (file.size() > 0 || path.endsWith(".parquet"))) {
+          } else if (names.matcher(path).matches() && (file.size() > 0 || countsIfEmpty(path))) {
             found.put(file.url(), file);
           }
         });
@@ -134,6 +133,11 @@ final class ExternalFileLister {
       store.find(folder + FolderMarkers.INCOMPLETE).ifPresent(hidden::add);
     }
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
+  }
+
+  /** An empty Parquet file is damaged, and an empty file of a COPY is its whole output. */
+  private static boolean countsIfEmpty(String path) {
+    return path.endsWith(".parquet") || FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(path));
   }
 
   /** The start of a path up to a name that keeps its folder from being read, if it has one. */

@@ -264,6 +264,14 @@ final class ExternalSchemaInference {
     return columns;
   }
 
+  /** Whether all files are known to be CSV without a header or a row, which suit any columns. */
+  boolean hasOnlyEmptyFiles() {
+    return options.format() instanceof ExternalFileFormat.Csv csv
+        && !csv.header()
+        && files == all.size()
+        && columns.isEmpty();
+  }
+
   int filesSeen() {
     return files;
   }

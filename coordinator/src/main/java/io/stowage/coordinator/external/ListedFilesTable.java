@@ -116,6 +116,9 @@ final class ListedFilesTable implements ExternalTable {
       boolean renamed = options.namesByPosition() && available.size() < options.columns().size();
       available.put(renamed ? options.columns().get(available.size()) : stored, stored);
     }
+    if (schema.hasOnlyEmptyFiles()) {
+      options.columns().forEach(name -> available.put(name, name));
+    }
     folderFields().forEach(field -> available.putIfAbsent(field.name(), field.name()));
     return available;
   }

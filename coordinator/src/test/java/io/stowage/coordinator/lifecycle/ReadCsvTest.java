@@ -41,6 +41,20 @@ class ReadCsvTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void whatACopyOfNoRowsHasWrittenIsReadByItsDeclaredColumns() {
+    for (String name : List.of("folder", "one.csv", "one.csv.gz")) {
+      String copy =
+          "COPY (SELECT 1 AS id, 'x' AS note WHERE %s) TO '@/%s' (FORMAT csv, OVERWRITE)";
+      String read = "SELECT * FROM read_csv('@/%s', header => false, columns => '%s')";
+      run(copy.formatted(false, name));
+      assertThat(run(read.formatted(name, "id INTEGER, note"))).isEmpty();
+      run(copy.formatted(true, name));
+      assertThat(run(read.formatted(name, "id INTEGER, note"))).isEqualTo("1|x");
+      assertThat(error(read.formatted(name, "id INTEGER, note, more"))).startsWith("42703");
+    }
+  }
+
+  @Test
   void aDeclaredCharOrNumericIsWhatItIsInATable() throws IOException {
     write("c/p=x  /a.csv", "c,n\na  ,1.5\na,100\n");
     String file = "read_csv('@/c', types => 'c CHAR(3), p CHAR(3), n NUMERIC')";

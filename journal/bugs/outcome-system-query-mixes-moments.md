@@ -7,7 +7,7 @@ A transaction that had appended to a table missed, in such a query, the rows tha
 
 **Cause.** Such a query is no job, so no Begin pins its inputs together or catches the transaction's copies up. It asked for each table's files by itself. A write read its listings while it was planned, and its rows at Begin.
 
-**Fix.** A query takes its tables' files from the snapshot of its listings, and checks that its views are unchanged. In a transaction it first sends `CatchUp`, which [was not enough](outcome-transaction-copy-behind-listing.md). A write that has read a listing is planned again with the listings
+**Fix.** A query took its tables' files from the snapshot of its listings, and [now pins them as a write does](job-system-query-loses-its-files.md). It checks that its views are unchanged. In a transaction it first sends `CatchUp`, which [was not enough](outcome-transaction-copy-behind-listing.md). A write that has read a listing is planned again with the listings
 of the moment of its Begin. `system.jobs`, `system.nodes` and the tables of activity have no versions, and are still read as they are just then.
 
 **Test.** `ListingSnapshotTest`: `ordinaryTablesBesideSystemTablesAreReadAtTheSameMoment` commits after every request that the reader makes, and `aTransactionThatHasAppendedSeesWhatOthersHaveAppendedSince`.

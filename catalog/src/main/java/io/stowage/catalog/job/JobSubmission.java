@@ -44,6 +44,9 @@ public record JobSubmission(
   /** A setting that only the jobs have for which {@link #writesOutside} is true. */
   public static final String WRITES_OUTSIDE = "writes_outside";
 
+  /** Likewise for those for which {@link #isListed} is false. */
+  public static final String UNLISTED = "unlisted";
+
   public JobSubmission {
     parameters = List.copyOf(parameters);
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
@@ -79,6 +82,11 @@ public record JobSubmission(
   /** Whether it publishes files or an Iceberg snapshot, which the catalog cannot prevent. */
   public boolean writesOutside() {
     return settings.containsKey(WRITES_OUTSIDE);
+  }
+
+  /** A query of system tables is no job to its user, even if it needs a record to pin files. */
+  public boolean isListed() {
+    return !settings.containsKey(UNLISTED);
   }
 
   public UserIdentity principal() {

@@ -24,6 +24,9 @@ sealed interface AttemptOutcome {
   /** Every stage has succeeded. The job ends when its rows have been read. */
   record Delivering(ResultRowStream rows) implements Final {}
 
+  /** A query of system tables reads ordinary ones too, whose files must be pinned. */
+  record NeedsPins() implements Final {}
+
   /** These tables changed between planning and Begin. */
   record StalePlan(List<String> tables) implements AttemptOutcome {}
 

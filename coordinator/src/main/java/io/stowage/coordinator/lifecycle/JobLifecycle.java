@@ -178,7 +178,10 @@ final class JobLifecycle {
       return new AttemptOutcome.Recorded(recorder.earlierJobOrThrow(e));
     }
     // A claim by maintenance could make a user's job wait. Its operators spill like any others.
-    long memoryEstimate = request.jobSettings().isMaintenance() ? 0 : planned.memoryEstimate();
+    // So do those of a query of system tables, which must itself wait for no job.
+    boolean claims =
+        !request.jobSettings().isMaintenance() && StatementRequest.isJob(request.statement());
+    long memoryEstimate = claims ? planned.memoryEstimate() : 0;
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
     try (MemoryAdmissionController.MemoryClaim memory =
         jobClient.hasBegun()

@@ -214,18 +214,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       return new SchemaStatementRunner(context, request, cancellation).run();
     }
     if (!StatementRequest.isJob(request.statement())) {
-      try (AdmissionQueue.Ticket ticket = enterLookup(request.jobSettings())) {
-        cancellation.during(ticket::await);
-        return ReplyBuilder.of(
-            request.statement(),
-            new SystemTableQuery(
-                    context,
-                    request,
-                    cancellation,
-                    request.now(),
-                    new JobMonitor(request, OptionalLong::empty, context.log()))
-                .run());
-      }
+      return lookUp(request, cancellation);
     }
     StatementReply reply =
         request
@@ -237,6 +226,23 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             further -> admit(further, Optional.empty(), cancellation))
         .complete(request);
     return reply;
+  }
+
+  /** Only a job's record can pin files, so a query that needs any gets an unlisted one. */
+  private StatementReply lookUp(StatementRequest request, StatementCancellation cancellation) {
+    try (AdmissionQueue.Ticket ticket = enterLookup(request.jobSettings())) {
+      cancellation.during(ticket::await);
+      var monitor = new JobMonitor(request, OptionalLong::empty, context.log());
+      AttemptOutcome.Final outcome =
+          new SystemTableQuery(context, request, cancellation, request.now(), monitor).run();
+      return outcome instanceof AttemptOutcome.NeedsPins
+          ? runToOutcome(
+              request,
+              Optional.empty(),
+              cancellation,
+              lifecycle -> lifecycle.runWhenAdmitted(ticket))
+          : ReplyBuilder.of(request.statement(), outcome);
+    }
   }
 
   @Override
@@ -402,7 +408,9 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         JobSubmissionCodec.of(
             request, input.flatMap(CopyInputSpool::digest), context.clusterView().self());
     JobCatalogClient jobClient = context.newJobClient(submission);
-    cancellation.belongsTo(jobClient::answeringId);
+    if (submission.isListed()) {
+      cancellation.belongsTo(jobClient::answeringId);
+    }
     AttemptOutcome.Final last =
         runJob.apply(
             new JobLifecycle(

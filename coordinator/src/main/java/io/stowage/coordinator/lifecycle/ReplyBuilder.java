@@ -17,6 +17,7 @@ final class ReplyBuilder {
   /** If the outcome is a recorded job, that job must have ended. */
   static StatementReply of(SqlStatement statement, AttemptOutcome.Final last) {
     return switch (last) {
+      case AttemptOutcome.NeedsPins _ -> throw new IllegalArgumentException("it has not run yet");
       case AttemptOutcome.Delivering(ResultRowStream rows) -> rows(statement, rows);
       case AttemptOutcome.Recorded(JobRecord job, Optional<ResultRowStream> rows) -> {
         if (job.failure().isPresent()) {

@@ -2,7 +2,6 @@ package io.stowage.coordinator.lifecycle;
 
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
@@ -15,23 +14,18 @@ import io.stowage.coordinator.statement.JobIdentity;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.table.TableManifest;
-import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.table.View;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
  * Runs a query that reads system tables. Such a query is not a job: it bypasses the job queue and
- * outside a transaction writes nothing to the catalog's log. The files of its ordinary tables come
- * from the same snapshot as its listings. They are not pinned, so the query starts again if one of
- * those tables is replaced meanwhile.
+ * outside a transaction writes nothing to the catalog's log. It pins no files, so one that turns
+ * out to read an ordinary table too ends with {@link AttemptOutcome.NeedsPins}.
  */
 record SystemTableQuery(
     CoordinatorContext context,
@@ -39,9 +33,6 @@ record SystemTableQuery(
     StatementCancellation cancellation,
     Instant now,
     JobMonitor monitor) {
-  private record PlanAndInputs(
-      PlannedStatement planned, Map<String, TableManifest> inputs, List<String> stale) {}
-
   AttemptOutcome.Final run() {
     try {
       return new JobRetryLoop(request, context.patience(), monitor, cancellation, () -> false)
@@ -67,44 +58,32 @@ record SystemTableQuery(
         && version >= SoftwareRelease.LISTING_SNAPSHOTS_VERSION) {
       var _ = context.catalog().call(new WorkspaceCommand.CatchUp(session.scope()));
     }
-    PlanAndInputs read =
+    PlannedStatement planned =
         SnapshotCatalog.read(
             monitor.metrics().excludedFromPlanningTime(context.catalogFor(session)),
             version,
             session.user(),
-            frozen -> plan(settings, reader, frozen, version));
-    return read.stale().isEmpty()
-        ? deliver(read.planned(), read.inputs())
-        : new AttemptOutcome.StalePlan(read.stale());
+            frozen -> plan(settings, reader, frozen));
+    if (!planned.readWriteSet().assumptions().isEmpty()) {
+      return new AttemptOutcome.NeedsPins();
+    }
+    List<String> stale = changedViews(planned.readWriteSet().views());
+    return stale.isEmpty() ? deliver(planned) : new AttemptOutcome.StalePlan(stale);
   }
 
-  private PlanAndInputs plan(
-      OptimizerSettings settings,
-      SystemTableReadLimiter.Reader reader,
-      Catalog frozen,
-      int version) {
-    PlannedStatement planned =
-        cancellation.polled(
-            () ->
-                context.prepare(
-                    request,
-                    frozen,
-                    Optional.empty(),
-                    JobIdentity.NONE,
-                    now,
-                    settings,
-                    monitor.metrics(),
-                    reader));
-    Map<String, TableManifest> inputs = new HashMap<>();
-    List<String> stale = new ArrayList<>();
-    for (TableVersionAssumption assumption : planned.readWriteSet().assumptions()) {
-      ManifestReader.current(frozen, assumption.table(), version)
-          .filter(found -> assumption.holdsFor(found.table()))
-          .ifPresentOrElse(
-              input -> inputs.put(assumption.table(), input), () -> stale.add(assumption.table()));
-    }
-    stale.addAll(changedViews(planned.readWriteSet().views()));
-    return new PlanAndInputs(planned, inputs, stale);
+  private PlannedStatement plan(
+      OptimizerSettings settings, SystemTableReadLimiter.Reader reader, Catalog frozen) {
+    return cancellation.polled(
+        () ->
+            context.prepare(
+                request,
+                frozen,
+                Optional.empty(),
+                JobIdentity.NONE,
+                now,
+                settings,
+                monitor.metrics(),
+                reader));
   }
 
   /** Views are read before the snapshot is taken. */
@@ -118,14 +97,14 @@ record SystemTableQuery(
         .toList();
   }
 
-  private AttemptOutcome deliver(PlannedStatement planned, Map<String, TableManifest> inputs) {
+  private AttemptOutcome deliver(PlannedStatement planned) {
     AttemptContext attemptContext =
         context.attemptContext(
             TempQuotaAttemptExecution.engine(
                 context.engine(JobSettings.NATIVE),
                 Suppliers.memoize(() -> context.tempQuotaOf(request.jobSettings().user()))),
             AttemptContext.unlistedAttempt(),
-            inputs,
+            Map.of(),
             monitor.metrics());
     try {
       return new AttemptOutcome.Delivering(

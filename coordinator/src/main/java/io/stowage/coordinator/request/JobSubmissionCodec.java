@@ -74,7 +74,7 @@ public final class JobSubmissionCodec {
         request.statement() instanceof SqlStatement.WriteToIceberg iceberg
             ? iceberg.write().writes()
             : request.statement().writes(),
-        request.statement().writesOutside(),
+        Optional.of(request.statement()),
         coordinator);
   }
 
@@ -86,7 +86,7 @@ public final class JobSubmissionCodec {
         List.of(),
         () -> fingerprint(text, List.of(), Optional.empty(), Optional.empty()),
         Optional.empty(),
-        false,
+        Optional.empty(),
         coordinator);
   }
 
@@ -177,7 +177,7 @@ public final class JobSubmissionCodec {
       List<String> parameters,
       Supplier<SubmissionFingerprint> fingerprint,
       Optional<String> target,
-      boolean writesOutside,
+      Optional<SqlStatement> statement,
       CoordinatorId coordinator) {
     return new JobSubmission(
             UUID.randomUUID().toString(),
@@ -189,7 +189,7 @@ public final class JobSubmissionCodec {
             text,
             parameters,
             false,
-            settings(jobSettings, writesOutside),
+            settings(jobSettings, statement),
             target,
             Optional.of(jobSettings.scope()).filter(scope -> !scope.equals(SessionScope.NONE)))
         .within(JobSubmission.MAX_CHARS);
@@ -240,7 +240,8 @@ public final class JobSubmissionCodec {
     return BaseEncoding.base64().encode(digest.asBytes(), 0, 12);
   }
 
-  private static Map<String, String> settings(JobSettings jobSettings, boolean writesOutside) {
+  private static Map<String, String> settings(
+      JobSettings jobSettings, Optional<SqlStatement> statement) {
     Map<String, String> settings =
         new HashMap<>(
             Map.of(
@@ -257,7 +258,10 @@ public final class JobSubmissionCodec {
     if (!jobSettings.timeZone().equals(SqlTimeZone.UTC)) {
       settings.put(TIME_ZONE, jobSettings.timeZone().name());
     }
-    if (writesOutside) {
+    if (!statement.map(StatementRequest::isJob).orElse(true)) {
+      settings.put(JobSubmission.UNLISTED, "true");
+    }
+    if (statement.filter(SqlStatement::writesOutside).isPresent()) {
       settings.put(JobSubmission.WRITES_OUTSIDE, "true");
     }
     jobSettings

@@ -151,7 +151,7 @@ final class JobsSystemTable {
                         pushdown.isDescending("id"),
                         pushdown.reads("sql_text"),
                         Math.clamp(pushdown.limit().end(), SHORTEST_PAGE, CatalogQuery.MAX_PAGE))))
-        .filter(pushdown.visibility()::includes);
+        .filter(job -> job.submission().isListed() && pushdown.visibility().includes(job));
   }
 
   private static JobFilter filter(SystemTablePushdown pushdown) {

@@ -6,10 +6,14 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +137,35 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
         "SELECT (SELECT count(*) FROM %1$s) - (SELECT count(*) FROM b), row_count - (SELECT count(*) FROM b) FROM system.tables WHERE name = '%1$s'"
             .formatted(copy);
     assertThat(client.run(query)).isEqualTo(ownRows + "|" + ownRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"system.nodes", "system.tables", "pg_class"})
+  void ordinaryTablesBesideSystemTablesKeepTheirFilesUntilTheQueryEnds(String system) {
+    other.run("CREATE TABLE a AS SELECT 1 AS k");
+    List<FileId> files = cluster.manifest("a").files().stream().map(DataFile::id).toList();
+    Supplier<List<FileId>> dead =
+        () ->
+            cluster
+                .catalog()
+                .call(new CatalogQuery.FindGarbage(new WorkerId("w0"), 0, files))
+                .dead();
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Finish.class,
+            () -> {
+              other.run("DROP TABLE a");
+              assertThat(dead.get()).isEmpty();
+            });
+    client.run("SET job_key = 'next'");
+    assertThat(client.run("SELECT k FROM a WHERE (SELECT count(*) > 0 FROM %s)".formatted(system)))
+        .isEqualTo("1");
+    assertThat(dead.get()).isEqualTo(files);
+    client.run("CREATE TABLE b (k INTEGER)");
+    assertThat(client.run("SELECT target, job_key FROM system.jobs ORDER BY id DESC LIMIT 3"))
+        .as("it is no job, and takes no key")
+        .isEqualTo("b|next\na|NULL\na|NULL");
   }
 
   @Test

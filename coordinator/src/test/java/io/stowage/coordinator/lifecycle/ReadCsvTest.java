@@ -43,8 +43,7 @@ class ReadCsvTest extends ExternalFilesTestBase {
   @Test
   void whatACopyOfNoRowsHasWrittenIsReadByItsDeclaredColumns() {
     for (String name : List.of("folder", "one.csv", "one.csv.gz")) {
-      String copy =
-          "COPY (SELECT 1 AS id, 'x' AS note WHERE %s) TO '@/%s' (FORMAT csv, OVERWRITE)";
+      String copy = "COPY (SELECT 1 AS id, 'x' AS note WHERE %s) TO '@/%s' (FORMAT csv, OVERWRITE)";
       String read = "SELECT * FROM read_csv('@/%s', header => false, columns => '%s')";
       run(copy.formatted(false, name));
       assertThat(run(read.formatted(name, "id INTEGER, note"))).isEmpty();

@@ -466,6 +466,7 @@ public final class ClientSession implements AutoCloseable {
    */
   @Override
   public void close() {
+    var _ = transaction.settleUnrecoveredError();
     outcomes.noteClientGone();
     openStatements.close(
         () -> {

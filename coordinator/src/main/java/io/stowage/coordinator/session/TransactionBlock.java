@@ -52,7 +52,7 @@ final class TransactionBlock {
   private boolean hasRun;
 
   /** What the client was told, while the state is FAILED. */
-  private Optional<StowageException> failure = Optional.empty();
+  private volatile Optional<StowageException> failure = Optional.empty();
 
   /** Counts what the session has begun, to tell which cursors a rollback undoes. */
   private long position;
@@ -357,13 +357,8 @@ final class TransactionBlock {
 
   void rollBack() {
     Optional<String> change = writes.changes().firstPublished();
-    // No savepoint has recovered from the error, so it is the outcome after all.
     Optional<StowageException> unknown =
-        failure
-            .filter(
-                told -> writes.changes().hasSavepoints() && !told.state().leavesOutcomeUnknown())
-            .map(told -> settle(told, false))
-            .filter(told -> told.state().leavesOutcomeUnknown());
+        settleUnrecoveredError().filter(told -> told.state().leavesOutcomeUnknown());
     end(false);
     if (unknown.isPresent()) {
       throw unknown.get();
@@ -374,6 +369,16 @@ final class TransactionBlock {
           "ROLLBACK cannot undo %s, which was published when it returned; the rest was rolled back"
               .formatted(change.get()));
     }
+  }
+
+  /**
+   * For a transaction that is given up. An error that no savepoint has recovered from is then the
+   * outcome after all. Any thread may call this.
+   */
+  Optional<StowageException> settleUnrecoveredError() {
+    return failure
+        .filter(told -> writes.changes().hasSavepoints() && !told.state().leavesOutcomeUnknown())
+        .map(told -> settle(told, false));
   }
 
   void apply(SqlStatement.Savepoint statement) {

@@ -124,6 +124,24 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void anErrorAfterASavepointIsTheOutcomeOnceItsClientLeaves() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT p";
+    client.run(start);
+    assertThat(other.error(start + "; SELECT 1 / 0")).startsWith("22012");
+    other.session().close();
+    assertThat(client.error("COMMIT")).startsWith("22012");
+  }
+
+  @Test
+  void aClientThatLeavesAfterItHasRecoveredLeavesItsKeyFree() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT p";
+    assertThat(other.error(start + "; SELECT 1 / 0")).startsWith("22012");
+    other.run("ROLLBACK TO p");
+    other.session().close();
+    assertThat(client.run(start + "; COMMIT; TABLE t")).isEqualTo("1");
+  }
+
+  @Test
   void aRepeatedTransactionHasItsTemporaryTables() {
     String work =
         KEY

@@ -287,12 +287,20 @@ public final class AccessControl {
     List.copyOf(grantsOn(from)).forEach(grant -> grants.add(grant.on(to)));
   }
 
+  /** For a copy that has been given the layouts of its original again. */
+  public void copyKeeperOfBounds(String from, String to) {
+    TableOwnership old = ownership(to);
+    owners.put(
+        to, new TableOwnership(to, old.owner(), old.claimed(), ownership(from).boundsKnownTo()));
+  }
+
+  public boolean haveSameKeeperOfBounds(String table, String other) {
+    return ownership(table).boundsKnownTo().equals(ownership(other).boundsKnownTo());
+  }
+
   /** A text that is equal for two objects exactly if their owners and grants are. */
   public String describeRights(String key) {
-    TableOwnership ownership = ownership(key);
-    String marks =
-        (ownership.claimed() ? " claimed" : "")
-            + ownership.boundsKnownTo().map(SqlIdentifiers::quote).orElse("");
+    String marks = ownership(key).claimed() ? " claimed" : "";
     return grantsOn(key).stream()
         .map(grant -> SqlIdentifiers.quote(grant.grantee()) + grant.privilege())
         .collect(Collectors.joining("", SqlIdentifiers.quote(ownerOf(key)) + ":", marks));

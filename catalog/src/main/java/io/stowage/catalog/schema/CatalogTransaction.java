@@ -79,6 +79,29 @@ record CatalogTransaction(
     return privateKeyOf(name);
   }
 
+  /** Gives a name back if the transaction has changed nothing under it, so it has no conflict. */
+  void releaseIfUnchanged(String name) {
+    if (objects.findsAllConflicts() && names().contains(name) && isUnchanged(draftOf(name))) {
+      objects.remove(privateKeyOf(name));
+      workspace.remove(name);
+      workspace.heldRights.remove(name);
+    }
+  }
+
+  private boolean isUnchanged(Draft draft) {
+    Optional<ObjectState> copy = objects.stateOf(privateKeyOf(draft.name()));
+    if (copy.isEmpty()) {
+      // The table of a replaced user, too, is drafted as if it did not exist.
+      return draft.replaced().isEmpty() && workspace.successors.isEmpty();
+    }
+    return draft.replaced().filter(copy.get()::differsOnlyInRowsFrom).isPresent()
+        && draft
+            .origin()
+            .filter(origin -> origin.name().equals(draft.name()) && origin.appended().isEmpty())
+            .isPresent()
+        && draft.ancestor().stream().allMatch(ancestor -> ancestor.reshapedAt() == 0);
+  }
+
   /**
    * That user owned nothing when the transaction dropped it. So the object counts as another
    * session's change, and its copy never passes to the successor.
@@ -222,6 +245,7 @@ record CatalogTransaction(
     String committed = committedKeyOf.apply(origin.name());
     long number = objects.sequence().getAsLong();
     objects.tables().copyAndAppend(committed, privateKeyOf(name), origin.appended(), number);
+    objects.accessControl().copyKeeperOfBounds(committed, privateKeyOf(name));
     workspace.put(
         draft.withOrigin(Optional.of(new Draft.Origin(origin.name(), latest, origin.appended()))));
     // Rows that came after a rename still conflict with whatever else is done to the copy or the
@@ -236,6 +260,13 @@ record CatalogTransaction(
     return Optional.ofNullable(workspace.drafts.get(name))
         .flatMap(Draft::origin)
         .filter(_ -> conflictOver(name).isEmpty())
+        // The copy's rights would not hide the bounds that a new layout has borrowed.
+        .filter(
+            origin ->
+                objects
+                    .accessControl()
+                    .haveSameKeeperOfBounds(
+                        committedKeyOf.apply(origin.name()), privateKeyOf(name)))
         .flatMap(
             origin ->
                 versionOf(origin.name())

@@ -74,6 +74,11 @@ public final class Namespace {
     return transaction.map(own -> own.draft(name)).orElseGet(() -> committedKeyOf(name));
   }
 
+  /** Takes {@link #keyForChange} back for a write that has failed, unless another made a change. */
+  public void releaseIfUnchanged(String name) {
+    transaction.ifPresent(own -> own.releaseIfUnchanged(name));
+  }
+
   /**
    * The key to read a table under. A transaction that has only appended to the table first gets the
    * rows that others have published since.

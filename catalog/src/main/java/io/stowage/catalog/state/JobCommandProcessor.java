@@ -752,8 +752,22 @@ final class JobCommandProcessor {
         jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
     if (state == JobState.DONE) {
       overtaken.noteDone(job);
+    } else {
+      job.attempt()
+          .flatMap(JobAttempt::target)
+          .filter(StorageKeys::isPrivate)
+          .ifPresent(target -> releaseTarget(job, target));
     }
     return ended;
+  }
+
+  /** The transaction of a failed write may go on from a savepoint, as if that had never begun. */
+  private void releaseTarget(JobRecord failed, String target) {
+    if (jobStore.unfinished().stream()
+        .flatMap(other -> other.liveAttempt().flatMap(JobAttempt::target).stream())
+        .noneMatch(target::equals)) {
+      workspaces.namespaceOf(failed.submission()).releaseIfUnchanged(StorageKeys.nameOf(target));
+    }
   }
 
   private void noteIfPrivate(JobRecord write) {

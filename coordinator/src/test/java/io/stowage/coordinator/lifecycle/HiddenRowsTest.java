@@ -2,6 +2,8 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
 import java.util.ArrayList;
 import java.util.List;
@@ -323,6 +325,28 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
       client.run("DROP TABLE x");
     }
     assertThat(leaks).isEmpty();
+  }
+
+  @Test
+  void anAppendIsCommittedBesideALayoutWithBorrowedBoundsAndKeepsThemHidden() {
+    client.run(
+        """
+        CREATE TABLE closed (pin TEXT) PARTITIONED BY RANGE (pin) BOUNDS ('m', 'secret');
+        CREATE TABLE open AS SELECT 'a' AS pin;
+        GRANT SELECT, INSERT ON open TO eve""");
+    eve.run("BEGIN; INSERT INTO open VALUES ('z')");
+    client.run("ALTER TABLE open ADD LAYOUT by_pin PARTITIONED BY RANGE (pin) BOUNDS ('m')");
+    assertThat(eve.run("SELECT count(*) FROM open")).isEqualTo("2");
+    eve.run("COMMIT");
+
+    var reader = cluster.catalog().call(new CatalogQuery.ReadUser("eve")).orElseThrow().principal();
+    var read = new RequiredPrivilege("open", RequiredPrivilege.Right.SELECT);
+    assertThat(
+            cluster
+                .catalog()
+                .call(new CatalogQuery.ReadTables(reader, List.of(read)))
+                .hiddenBounds())
+        .containsExactly("open");
   }
 
   @Test

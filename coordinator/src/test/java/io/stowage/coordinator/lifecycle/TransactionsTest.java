@@ -53,6 +53,48 @@ class TransactionsTest extends InMemoryClusterTestBase {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO lookup SELECT 1 / n FROM zero | CREATE OR REPLACE TABLE lookup AS SELECT 2 AS n | lookup
+          UPDATE lookup SET n = 1 / (n - 1)         | UPDATE lookup SET n = 2                         | lookup
+          CREATE TABLE made AS SELECT 1 / n FROM zero | CREATE TABLE made AS SELECT 2                 | made
+          """)
+  void aWriteThatFailedCausesNoConflict(String failing, String change, String table) {
+    client.run("CREATE TABLE zero AS SELECT 0 AS n; CREATE TABLE lookup AS SELECT 1 AS n");
+    client.run("BEGIN; INSERT INTO zero VALUES (0); SAVEPOINT s");
+    assertThat(client.error(failing)).startsWith("22012");
+    client.run("ROLLBACK TO s");
+    other.run(change);
+    assertThat(client.run("TABLE " + table)).isEqualTo("2");
+    client.run("COMMIT");
+    assertThat(other.run("SELECT count(*), (TABLE %s) FROM zero".formatted(table)))
+        .isEqualTo("2|2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO lookup VALUES (2)      | SELECT sum(n) FROM lookup | 3
+          DELETE FROM lookup                 | SELECT count(*) FROM lookup | 0
+          DROP TABLE lookup                  | SELECT count(*) FROM system.tables WHERE name = 'lookup' | 0
+          ALTER TABLE lookup RENAME TO moved | TABLE moved | 1
+          ALTER TABLE lookup RENAME n TO m   | SELECT m FROM lookup | 1
+          COMMENT ON TABLE lookup IS 'kept'  | SELECT obj_description('lookup'::regclass) | kept
+          """)
+  void aWriteThatFailedUndoesNoEarlierChange(String earlier, String query, String answer) {
+    client.run("CREATE TABLE zero AS SELECT 0 AS n; CREATE TABLE lookup AS SELECT 1 AS n");
+    client.run("BEGIN; " + earlier + "; SAVEPOINT s");
+    assertThat(client.error("CREATE OR REPLACE TABLE lookup AS SELECT 1 / n FROM zero"))
+        .startsWith("22012");
+    client.run("ROLLBACK TO s; COMMIT");
+    assertThat(other.run(query)).isEqualTo(answer);
+  }
+
   @Test
   void writesArePrivateUntilTheyArePublishedTogether() {
     client.run(

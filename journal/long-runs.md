@@ -17,3 +17,21 @@ Every run is listed, also those that failed or were cut short. All shared a mach
 | `scripts/fuzz-sql 5000 30000 4` | b69750eb | Passed. The longest planning took 2.4 s. |
 
 Still to be run, on the final code: 10,000 seeds, 100,000 queries, the layout fuzzers, the long `bench faults`, `bench hostile`, and all planted bugs.
+
+## Publishing, with a fault at each step
+`scripts/publishing-faults kill|pause disk|s3proxy WRITE` ran once in each of its 16 combinations at 10e25ce1, at loads of 60 to 100. Each took one to seven minutes, and every job was held at its step.
+
+| Store | Write | Steps | Checks that held after a kill | After a pause |
+|---|---|---|---|---|
+| File system | `file` | 16 | 48 of 48 | 64 of 64 |
+| File system | `folder` | 50 | 150 of 150 | 200 of 200 |
+| File system | `append` | 36 | 108 of 108 | 144 of 144 |
+| File system | `create` | 50 | 150 of 150 | 200 of 200 |
+| Real S3 server | `file` | 18 | 54 of 54 | 72 of 72 |
+| Real S3 server | `folder` | 48 | 144 of 144 | 192 of 192 |
+| Real S3 server | `append` | 64 | 192 of 192 | 256 of 256 |
+| Real S3 server | `create` | 64 | 192 of 192 | 256 of 256 |
+
+Eight of these also ran at 3cd12ced, and all their checks held: the four of a folder, both pauses of a CREATE, and in S3 the kill of a CREATE and the pause of an append. No run failed or was cut short.
+In both runs that paused a folder in a file system, the script could not parse four reports of calls, whose paths had a space, and let those calls through uncounted.
+[Earlier runs](bugs/external-last-review.md#faults-at-each-step) covered only some combinations.

@@ -40,7 +40,7 @@ The first run in the file system stopped among the CREATEs before its fault, bec
 **Further runs of `scripts/publishing-faults`.** Pauses at the 36 steps of an append in a file system: 144 of 144 checks held.
 Two runs in the real S3 server ended before they started a cluster, since no test's report named its jars.
 Kills there at all 64 steps of an append and the first 36 of a CREATE's 64: 275 of 275 checks held. The run was stopped for lack of time, before the last 25 of these had met their late requests.
-Still not run: in the real S3 server, kills of a folder and pauses of Iceberg; in a file system, pauses of a folder and of a CREATE.
+[All combinations have since been run](../long-runs.md#publishing-with-a-fault-at-each-step).
 
 **Only read.** The marked witness, the file's own version, the folder whose files were seen to appear, and the wide truncation. These leads come from that, and each has since been shown by a test:
 - `FilePublication.settle` passes over a failed sync of the folder if the file has moved, and then confirms it. [Fixed](external-unsynced-file-confirmed.md).

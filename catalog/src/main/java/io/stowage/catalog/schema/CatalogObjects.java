@@ -53,6 +53,18 @@ public record CatalogObjects(
     definitions.put(definitions.of(key).withView(view.atVersion(sequence.getAsLong())));
   }
 
+  /**
+   * Likewise, for a view that has only followed changes of its inputs' names. Transactions have no
+   * conflict with that, since their copies follow too.
+   */
+  void putFollowingView(String key, View view) {
+    if (findsAllConflicts()) {
+      definitions.put(definitions.of(key).withFollowingView(view.atVersion(sequence.getAsLong())));
+    } else {
+      putView(key, view);
+    }
+  }
+
   Optional<ObjectState> stateOf(String key) {
     return kindOf(key)
         .map(

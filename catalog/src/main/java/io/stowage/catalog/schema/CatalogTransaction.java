@@ -11,6 +11,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,9 +80,15 @@ record CatalogTransaction(
     return privateKeyOf(name);
   }
 
-  /** Gives a name back if the transaction has changed nothing under it, so it has no conflict. */
+  /**
+   * Gives a name back if nobody has changed what it means. The transaction's views would not have
+   * followed another session's change.
+   */
   void releaseIfUnchanged(String name) {
-    if (objects.findsAllConflicts() && names().contains(name) && isUnchanged(draftOf(name))) {
+    if (objects.findsAllConflicts()
+        && names().contains(name)
+        && isUnchanged(draftOf(name))
+        && !wasChangedByOthers(name)) {
       objects.remove(privateKeyOf(name));
       workspace.remove(name);
       workspace.heldRights.remove(name);
@@ -301,12 +308,19 @@ record CatalogTransaction(
   /** Puts copies in place of the objects that have their names. They must not have conflicts. */
   void publish(List<String> names) {
     names.forEach(this::catchUp);
-    names.forEach(name -> objects.copy(privateKeyOf(name), committedKeyOf.apply(name)));
-    if (objects.findsAllConflicts()) {
-      // Other transactions tell by its version that they have not seen a view.
-      names.stream()
-          .map(committedKeyOf)
-          .forEach(key -> objects.view(key).ifPresent(view -> objects.putView(key, view)));
+    names.forEach(this::publishCopy);
+  }
+
+  private void publishCopy(String name) {
+    String key = committedKeyOf.apply(name);
+    long definedAt = objects.definitions().of(key).definedAt();
+    objects.copy(privateKeyOf(name), key);
+    Optional<View> view = objects.view(key).filter(_ -> objects.findsAllConflicts());
+    // Other transactions tell by its version that they have not seen a view.
+    if (objects.definitions().of(key).definedAt() == definedAt) {
+      view.ifPresent(same -> objects.putFollowingView(key, same));
+    } else {
+      view.ifPresent(other -> objects.putView(key, other));
     }
   }
 

@@ -68,7 +68,7 @@ final class ColumnChangePropagation {
     for (View view : names.viewsReading(table)) {
       View changed = view.withColumnsRenamed(table, this::newName);
       if (!changed.equals(view)) {
-        objects.putView(names.keyForChange(view.name()), changed);
+        objects.putFollowingView(names.keyForChange(view.name()), changed);
       }
     }
     Map<String, Optional<String>> changes =

@@ -265,7 +265,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
             own -> own.noteRename(from, to),
             () -> names.othersViews().follow(Map.of(to, Ancestor.unchanged(from))));
     for (View view : names.viewsReading(from)) {
-      objects.putView(names.keyForChange(view.name()), view.withInputRenamed(from, to));
+      objects.putFollowingView(names.keyForChange(view.name()), view.withInputRenamed(from, to));
     }
     members.forEach(member -> rename(member, to + ObjectNames.localName(member)));
   }

@@ -15,24 +15,35 @@ import java.util.stream.LongStream;
  * table has one if it was ever commented on.
  *
  * @param comments as in {@link io.stowage.catalog.reply.SchemaObject}
+ * @param firstVersion if its view has followed renames, the version that it had before, or else 0
  */
-public record ObjectDefinition(String key, Optional<View> view, Map<String, String> comments) {
+public record ObjectDefinition(
+    String key, Optional<View> view, Map<String, String> comments, long firstVersion) {
   public ObjectDefinition {
     comments = Collections.unmodifiableMap(new TreeMap<>(comments));
   }
 
   static ObjectDefinition empty(String key) {
-    return new ObjectDefinition(key, Optional.empty(), Map.of());
+    return new ObjectDefinition(key, Optional.empty(), Map.of(), 0);
   }
 
   ObjectDefinition withView(View other) {
-    return new ObjectDefinition(key, Optional.of(other), comments);
+    return new ObjectDefinition(key, Optional.of(other), comments, 0);
+  }
+
+  ObjectDefinition withFollowingView(View other) {
+    return new ObjectDefinition(key, Optional.of(other), comments, definedAt());
+  }
+
+  /** The version with which its view was created or replaced, or 0 if it has none. */
+  long definedAt() {
+    return firstVersion != 0 ? firstVersion : view.map(View::version).orElse(0L);
   }
 
   ObjectDefinition withComment(String column, Optional<String> text) {
     Map<String, String> changed = new TreeMap<>(comments);
     changed.compute(column, (_, _) -> text.orElse(null));
-    return new ObjectDefinition(key, view, changed);
+    return new ObjectDefinition(key, view, changed, firstVersion);
   }
 
   /** {@code newName} gives a column's name from now on, or empty if it was dropped. */
@@ -40,12 +51,12 @@ public record ObjectDefinition(String key, Optional<View> view, Map<String, Stri
     Map<String, String> kept = new TreeMap<>();
     comments.forEach(
         (column, text) -> newName.apply(column).ifPresent(name -> kept.put(name, text)));
-    return new ObjectDefinition(key, view, kept);
+    return new ObjectDefinition(key, view, kept, firstVersion);
   }
 
   ObjectDefinition copiedTo(String otherKey) {
     return new ObjectDefinition(
-        otherKey, view.map(own -> own.named(StorageKeys.nameOf(otherKey))), comments);
+        otherKey, view.map(own -> own.named(StorageKeys.nameOf(otherKey))), comments, firstVersion);
   }
 
   /** The heap that it takes, as {@link MetadataSize} counts it. */

@@ -5,7 +5,6 @@ import com.google.common.hash.Hashing;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
-import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
 
@@ -13,7 +12,7 @@ import java.util.Optional;
  * Enough of an object to tell whether it has changed. Compactions and automatic layouts do not
  * count as changes, since undoing one loses nothing.
  *
- * @param definitionVersion a table's layout version, or a view's version
+ * @param definitionVersion a table's layout version, or {@link ObjectDefinition#definedAt}
  * @param declaredLayouts the second layouts that users have added
  * @param attributes a digest of the owner, the grants and the comments
  */
@@ -28,7 +27,7 @@ record ObjectState(
                 attributes.putUnencodedChars(
                     " " + SqlIdentifiers.quote(column) + " " + SqlIdentifiers.quote(text)));
     return new ObjectState(
-        table.map(Table::layoutVersion).or(() -> definition.view().map(View::version)).orElse(0L),
+        table.map(Table::layoutVersion).orElseGet(definition::definedAt),
         table.map(Table::dataVersion).orElse(0L),
         table.stream()
             .flatMap(own -> own.secondLayouts().stream())

@@ -54,7 +54,7 @@ record PrivateViewUpdater(
       }
       // A name that the view's own transaction has taken over means that transaction's copy.
       Set<String> own = workspaces.find(number).orElseThrow().drafts.keySet();
-      objects.putView(
+      objects.putFollowingView(
           key,
           objects
               .view(key)

@@ -72,13 +72,13 @@ public record TransactionCommitter(Namespace names) {
     Map<String, Ancestor> reshaped = transaction.reshapedObjects();
     reshaped
         .values()
-        .forEach(old -> requireNoView(old.name(), view -> view.version() > old.reshapedAt()));
+        .forEach(old -> requireNoView(old.name(), view -> view.definedAt() > old.reshapedAt()));
     List<String> dropped = transaction.droppedObjects();
     for (String name : dropped) {
       requireNoView(
           name,
           view ->
-              !dropped.contains(view.name()) && view.version() > transaction.workspace().number);
+              !dropped.contains(view.key()) && view.definedAt() > transaction.workspace().number);
     }
     new TransactionUserChanges(names).commit(editor.user());
     transaction.publish(changed);
@@ -90,14 +90,14 @@ public record TransactionCommitter(Namespace names) {
    * Such a view was published too late to follow the transaction's changes of names, or to stop its
    * DROP.
    */
-  private void requireNoView(String name, Predicate<View> isLater) {
+  private void requireNoView(String name, Predicate<ObjectDefinition> isLater) {
     CatalogObjects objects = names.objects();
     Optional<String> later =
         objects
             .definitions()
             .readersOf(name)
             .filter(key -> !StorageKeys.isPrivate(key))
-            .filter(key -> isLater.test(objects.view(key).orElseThrow()))
+            .filter(key -> isLater.test(objects.definitions().of(key)))
             .min(Comparator.naturalOrder());
     if (later.isPresent()) {
       throw CatalogTransaction.conflict(

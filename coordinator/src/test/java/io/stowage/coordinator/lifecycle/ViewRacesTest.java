@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.JobCatalogCommand;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,55 @@ class ViewRacesTest extends InMemoryClusterTestBase {
     other.run("COMMIT");
     assertThat(client.error("COMMENT ON VIEW v IS 'seen late'; COMMIT")).startsWith("40001");
     assertThat(other.run("TABLE v")).isEqualTo("100");
+  }
+
+  @Test
+  void changesOfNamesInTwoTablesOfOneViewDoNotConflict() {
+    List<String> changes =
+        List.of(
+            SWAP, REUSE, SWAP + "; " + REUSE, "ALTER TABLE t DROP net", "COMMENT ON TABLE t IS ''");
+    int round = 0;
+    for (String own : changes) {
+      for (String others : changes) {
+        for (String form : List.of("%s", "BEGIN; %s; COMMIT")) {
+          String path = "SET search_path = s%d; ".formatted(++round);
+          client.run("CREATE SCHEMA s%d; %s".formatted(round, path));
+          client.run(
+              """
+              CREATE TABLE t AS SELECT 100 AS gross, 80 AS net;
+              CREATE TABLE u AS SELECT 10 AS gross, 8 AS net;
+              CREATE VIEW v AS SELECT t.gross + u.gross FROM t, u""");
+          client.run("BEGIN; " + own);
+          other.run(path + form.formatted(others.replace(" t ", " u ").replace("old", "older")));
+          assertThat(client.run("TABLE v")).as("%s beside %s", own, others).isEqualTo("110");
+          assertThat(client.run("COMMIT; TABLE v")).as("%s after %s", own, others).isEqualTo("110");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE VIEW v AS SELECT u.gross FROM t, u; ALTER TABLE u RENAME TO w",
+        "BEGIN; CREATE OR REPLACE VIEW v AS SELECT u.gross FROM t, u; ALTER TABLE u RENAME TO w; COMMIT",
+        "CREATE VIEW late AS SELECT t.gross FROM t, u; ALTER TABLE u RENAME TO w",
+        "BEGIN; COMMENT ON VIEW v IS 'new'; ALTER TABLE u RENAME TO w; COMMIT"
+      })
+  void aViewThatHasDoneMoreThanFollowStillConflicts(String change) {
+    client.run("CREATE TABLE u AS TABLE t; CREATE VIEW v AS SELECT t.gross FROM t, u");
+    client.run("BEGIN; " + SWAP);
+    other.run(change);
+    assertThat(client.error("COMMIT")).startsWith("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SWAP, REUSE})
+  void aViewIsNotPublishedIfItMissedAChangeWhileAWriteToItsTableFailed(String change) {
+    client.run("BEGIN; CREATE " + VIEW + "; SAVEPOINT s");
+    cluster.first().before(JobCatalogCommand.Abort.class, () -> other.run(change));
+    assertThat(client.error("INSERT INTO t SELECT 1 / (net - 80), 0 FROM t")).startsWith("22012");
+    assertThat(client.error("ROLLBACK TO s; COMMIT")).startsWith("40001");
   }
 
   @Test

@@ -55,7 +55,8 @@ class TableExcerptTest {
   void randomChangesOfOtherLayoutsGiveTheSameTables() {
     var byDay =
         Optional.of(
-            new Subpartitioning(List.of(0), Subpartitioning.placeholder(1, DataType.BIGINT), "$1"));
+            new Subpartitioning(
+                List.of(0), Subpartitioning.placeholder(1, DataType.BIGINT), "$1", false));
     List<TablePartitioning> partitionings =
         List.of(
             new TablePartitioning.Partitioned(

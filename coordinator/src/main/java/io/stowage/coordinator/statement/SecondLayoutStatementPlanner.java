@@ -75,8 +75,8 @@ record SecondLayoutStatementPlanner(
             .map(join -> LayoutJoinBinder.bind(join, table, snapshot.tables().get(join.partner())));
     SecondLayoutDefinition definition =
         joined
-            .map(both -> SecondLayoutDefinition.bind(add, both, snapshot.cluster()))
-            .orElseGet(() -> SecondLayoutDefinition.bind(add, table, snapshot.cluster()));
+            .map(both -> SecondLayoutDefinition.bind(add, both, snapshot.binder()))
+            .orElseGet(() -> SecondLayoutDefinition.bind(add, table, snapshot.binder()));
     SecondLayout empty =
         new SecondLayout(
             add.name(),

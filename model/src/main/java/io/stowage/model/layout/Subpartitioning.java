@@ -20,8 +20,11 @@ import java.util.regex.Pattern;
  * @param fields the positions of the fields that the expression reads
  * @param expression in which the column with id n stands for the n-th of {@code fields}, from 1
  * @param text the expression as it was written, with {@code $n} in place of that column
+ * @param needsVersion5 whether the expression {@linkplain FunctionHistory differs at version 4},
+ *     and no node of that version computes it
  */
-public record Subpartitioning(List<Integer> fields, Expr expression, String text) {
+public record Subpartitioning(
+    List<Integer> fields, Expr expression, String text, boolean needsVersion5) {
   private static final Pattern STRING_OR_PLACEHOLDER = Pattern.compile("'[^']*'|\\$(\\d+)");
 
   public Subpartitioning {
@@ -31,6 +34,11 @@ public record Subpartitioning(List<Integer> fields, Expr expression, String text
   /** The column that stands for the n-th field, from 1, in a stored expression. */
   public static Column placeholder(int number, DataType type) {
     return new Column(number, "$" + number, type);
+  }
+
+  /** Whether a file may record another value than the expression now has for its rows. */
+  public boolean mayBeStale() {
+    return !needsVersion5 && FunctionHistory.hasChanged(expression);
   }
 
   /** The type of the files' values. */
@@ -58,6 +66,6 @@ public record Subpartitioning(List<Integer> fields, Expr expression, String text
   /** The same expression, where its fields are at other positions. */
   public Subpartitioning renumbered(IntUnaryOperator position) {
     return new Subpartitioning(
-        fields.stream().map(position::applyAsInt).toList(), expression, text);
+        fields.stream().map(position::applyAsInt).toList(), expression, text, needsVersion5);
   }
 }

@@ -19,7 +19,8 @@ final class SubpartitioningMessageCodec {
     var message =
         ModelProto.Subpartitioning.newBuilder()
             .addAllFields(subpartitioning.fields())
-            .setText(subpartitioning.text());
+            .setText(subpartitioning.text())
+            .setNeedsVersion5(subpartitioning.needsVersion5());
     addSteps(subpartitioning.expression(), message);
     return message.build();
   }
@@ -61,6 +62,7 @@ final class SubpartitioningMessageCodec {
           });
     }
     return Optional.of(
-        new Subpartitioning(message.getFieldsList(), tree.root(), message.getText()));
+        new Subpartitioning(
+            message.getFieldsList(), tree.root(), message.getText(), message.getNeedsVersion5()));
   }
 }

@@ -108,7 +108,7 @@ final class RandomRecordGenerator {
     Expr expression =
         ((Expr) of(Expr.class, DEEPEST - 2))
             .substitute(column -> Subpartitioning.placeholder(1, column.type()));
-    return new Subpartitioning(List.of(random.nextInt(9)), expression, of(String.class));
+    return new Subpartitioning(List.of(random.nextInt(9)), expression, of(String.class), false);
   }
 
   private TablePartitioning spread() {

@@ -9,6 +9,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.View;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.syntax.QueryExpression;
@@ -61,6 +62,13 @@ public final class AnalyzedQuery {
     StatementBindingContext context =
         new StatementBindingContext(environment, NameResolution.PUBLIC);
     return new AnalyzedQuery(context, BoundQuery.scan(table, context.ids));
+  }
+
+  /** All the rows of a view. */
+  public static AnalyzedQuery of(View view, BindingEnvironment environment) {
+    StatementBindingContext context =
+        new StatementBindingContext(environment, NameResolution.PUBLIC);
+    return new AnalyzedQuery(context, new RelationBinder(context).expand(view));
   }
 
   /** The plan so far, to which the root's columns may still be added. */

@@ -91,7 +91,7 @@ record RelationBinder(StatementBindingContext context) {
     return BoundQuery.scan(isClosed ? table.withoutValuesInStatistics() : table, context.ids);
   }
 
-  private BoundQuery expand(View view) {
+  BoundQuery expand(View view) {
     if (context.expanding.size() == MOST_NESTED_VIEWS) {
       throw new StowageException(
           SqlState.STATEMENT_TOO_COMPLEX,

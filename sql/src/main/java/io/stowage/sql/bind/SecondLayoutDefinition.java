@@ -2,7 +2,6 @@ package io.stowage.sql.bind;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.JoinedTables;
@@ -25,8 +24,11 @@ public record SecondLayoutDefinition(List<Integer> fields, Layout layout) {
    * table.
    */
   public static SecondLayoutDefinition bind(
-      SqlStatement.AddLayout add, Table table, ClusterShape cluster) {
-    return bind(add, table, new LayoutBinder(table.fields(), cluster));
+      SqlStatement.AddLayout add, Table table, StatementBinder statement) {
+    return bind(
+        add,
+        table,
+        new LayoutBinder(table.fields(), statement.cluster(), statement.storesTypeDetails()));
   }
 
   /**
@@ -34,12 +36,15 @@ public record SecondLayoutDefinition(List<Integer> fields, Layout layout) {
    * one, and otherwise to its partner's.
    */
   public static SecondLayoutDefinition bind(
-      SqlStatement.AddLayout add, JoinedTables joined, ClusterShape cluster) {
+      SqlStatement.AddLayout add, JoinedTables joined, StatementBinder statement) {
     return bind(
         add,
         joined.table(),
         new LayoutBinder(
-            joined.fields(), cluster, name -> LayoutJoinBinder.positionOf(name, joined)));
+            joined.fields(),
+            statement.cluster(),
+            statement.storesTypeDetails(),
+            name -> LayoutJoinBinder.positionOf(name, joined)));
   }
 
   private static SecondLayoutDefinition bind(

@@ -95,7 +95,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
                 key ->
                     new SortKey(stored.getOrDefault(key.column(), key.column()), key.direction()))
             .toList();
-    LayoutBinder binder = new LayoutBinder(fields, cluster);
+    LayoutBinder binder = new LayoutBinder(fields, cluster, storesTypeDetails);
     Optional<TablePartitioning> spread = create.layout().partitioning().map(binder::spread);
     List<SortField> sortedBy = binder.order(create.layout().sortedBy());
     Field.requireFewEnough(fields);
@@ -237,7 +237,8 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
    */
   LogicalQuery rewrite(Table table, LayoutClauses clauses, AnalyzedQuery scan) {
     Layout layout =
-        new LayoutBinder(table.fields(), cluster).layout(clauses, table.layout().partitioning());
+        new LayoutBinder(table.fields(), cluster, storesTypeDetails)
+            .layout(clauses, table.layout().partitioning());
     if (clauses.partitioning().isEmpty() && layout.subpartitioning().isEmpty()) {
       layout = new Layout(layout.partitioning(), layout.order(), table.layout().subpartitioning());
     }

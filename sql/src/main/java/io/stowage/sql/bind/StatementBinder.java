@@ -15,6 +15,7 @@ import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
@@ -190,7 +191,7 @@ public record StatementBinder(
 
   /** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
   public Layout layout(LayoutClauses clauses, List<Field> fields) {
-    return new LayoutBinder(fields, cluster)
+    return new LayoutBinder(fields, cluster, storesTypeDetails)
         .layout(clauses, new TablePartitioning.Unpartitioned(cluster.slices()));
   }
 
@@ -205,6 +206,15 @@ public record StatementBinder(
     return AnalyzedQuery.of(query.syntax(), environment, List.of()).fields().stream()
         .map(BoundExpression::detail)
         .toList();
+  }
+
+  /** The columns that a view's readers get. */
+  List<Field> resultOf(View view) {
+    var environment = new BindingEnvironment(tables, List.of(), now, user);
+    LogicalQuery plan =
+        new SinkOperatorBuilder(cluster, storesTypeDetails)
+            .result(AnalyzedQuery.of(view, environment));
+    return ((ResultSink) plan.root().operator()).fields();
   }
 
   /** The plan as it is before normalization. */
@@ -279,7 +289,7 @@ public record StatementBinder(
   private List<Integer> positions(Table table, List<SqlToken> columns) {
     return columns.isEmpty()
         ? IntStream.range(0, table.fields().size()).boxed().toList()
-        : new LayoutBinder(table.fields(), cluster).positions(columns);
+        : new LayoutBinder(table.fields(), cluster, storesTypeDetails).positions(columns);
   }
 
   private static BoundExpression term(ParameterValue parameter) {

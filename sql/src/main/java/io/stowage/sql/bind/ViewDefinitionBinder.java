@@ -1,8 +1,8 @@
 package io.stowage.sql.bind;
 
-import com.google.common.base.Suppliers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
@@ -15,10 +15,10 @@ import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.typing.TypeDetail;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,13 +46,13 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     List<Field> result = ((ResultSink) plan.root().operator()).fields();
     List<String> names =
         SinkOperatorBuilder.names(create.columns(), result.stream().map(Field::name).toList());
-    Supplier<List<TypeDetail>> details = Suppliers.memoize(() -> binder.details(query));
+    List<DataType> types = listedTypes(create, typesOf(result));
     return new View(
         create.view(),
         query.text(),
         SqlTimeZone.current().name(),
         IntStream.range(0, names.size())
-            .mapToObj(i -> new Field(names.get(i), listedType(create, i, result.get(i), details)))
+            .mapToObj(i -> new Field(names.get(i), types.get(i)))
             .toList(),
         query.references().entrySet().stream()
             .map(
@@ -64,25 +64,44 @@ public record ViewDefinitionBinder(StatementBinder binder) {
   }
 
   /**
-   * A view that is replaced must keep its types. But nobody wrote the scale of a computed number,
-   * which changes with its constants, the statistics and the release, so the old type stands for
-   * the new one.
+   * A view that is replaced must keep its listed types. But its readers bind its text anew, and may
+   * get others than an older release has listed. And nobody wrote the scale of a computed number,
+   * which changes with its constants and the statistics. So the listed type stands for these.
    */
-  private DataType listedType(
-      SqlStatement.CreateView create,
-      int position,
-      Field result,
-      Supplier<List<TypeDetail>> details) {
+  private List<DataType> listedTypes(SqlStatement.CreateView create, List<DataType> result) {
     Optional<View> old =
         create.orReplace() ? binder.tables().findView(create.view()) : Optional.empty();
-    return old.filter(view -> position < view.fields().size())
-        .filter(
-            view ->
-                view.query().equals(create.query().text())
-                    || details.get().get(position) != TypeDetail.Simple.DECLARED_SCALE)
-        .map(view -> view.fields().get(position).type())
-        .filter(type -> type.kind() == DataType.Kind.DECIMAL && result.type().kind() == type.kind())
-        .orElse(result.type());
+    if (old.isEmpty() || typesOf(old.get().fields()).equals(result)) {
+      return result;
+    }
+    List<DataType> listed = typesOf(old.get().fields());
+    List<DataType> read = typesAsRead(old.get());
+    List<TypeDetail> details = binder.details(create.query());
+    List<DataType> types = new ArrayList<>(result);
+    for (int i = 0; i < Math.min(listed.size(), result.size()); i++) {
+      boolean hasOpenScale =
+          result.get(i).kind() == DataType.Kind.DECIMAL
+              && details.get(i) != TypeDetail.Simple.DECLARED_SCALE;
+      if (result.get(i).equals(read.get(i))
+          || (hasOpenScale && read.get(i).kind() == DataType.Kind.DECIMAL)) {
+        types.set(i, listed.get(i));
+      }
+    }
+    return types;
+  }
+
+  private List<DataType> typesAsRead(View view) {
+    try {
+      return typesOf(binder.resultOf(view));
+    } catch (StowageException _) {
+      // It reads a table that the new query does not, or this release refuses its text.
+      RowSizeAndCancellationGuard.checkCancelled();
+      return typesOf(view.fields());
+    }
+  }
+
+  private static List<DataType> typesOf(List<Field> fields) {
+    return fields.stream().map(Field::type).toList();
   }
 
   private static void requireStorable(SqlStatement.CreateView create) {

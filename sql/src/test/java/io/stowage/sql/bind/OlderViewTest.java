@@ -1,5 +1,6 @@
 package io.stowage.sql.bind;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,10 +14,14 @@ import io.stowage.sql.statement.StatementParser;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Older releases did not mark a column as used if the view's creator had no need of it. */
+/**
+ * Older releases did not mark a column as used if the view's creator had no need of it, and gave
+ * some functions other types.
+ */
 class OlderViewTest {
   private static final Field GONE = new Field("gone", DataType.INTEGER);
   private static final Field KEPT = new Field("k", DataType.INTEGER);
@@ -34,6 +39,31 @@ class OlderViewTest {
     var _ =
         new StatementBinder(tables, ClusterShape.even(1, 1, 1), Instant.EPOCH)
             .bind((SqlStatement.Planned) StatementParser.parseOne(reader));
+  }
+
+  /** The types that are listed for the query if it replaces a view of an older release. */
+  private static List<DataType> replacing(String query) {
+    List<Field> listed =
+        List.of(new Field("m", DataType.TIMESTAMP), new Field("r", DataType.DOUBLE));
+    String text = "SELECT date_trunc('month', DATE '2024-03-05') AS m, sqrt(4.0) AS r";
+    View old = new View("v", text, "UTC", listed, List.of(), 0);
+    TableLookup tables = TableLookup.of(List.of()).withViews(List.of(old), List.of());
+    var create =
+        (SqlStatement.CreateView) StatementParser.parseOne("CREATE OR REPLACE VIEW v AS " + query);
+    return new ViewDefinitionBinder(
+            new StatementBinder(tables, ClusterShape.even(1, 1, 1), Instant.EPOCH))
+        .bind(create).fields().stream().map(Field::type).toList();
+  }
+
+  @Test
+  void aReplacementMayKeepTheTypesThatReadersGetNow() {
+    assertThat(replacing("SELECT date_trunc('month', DATE '2024-03-05') AS m, sqrt(4.0) AS r"))
+        .containsExactly(DataType.TIMESTAMP, DataType.DOUBLE);
+    assertThat(
+            replacing("SELECT date_trunc('day', DATE '2025-01-01') AS m, sqrt(0.125) AS r, 1 AS k"))
+        .containsExactly(DataType.TIMESTAMP, DataType.DOUBLE, DataType.INTEGER);
+    assertThat(replacing("SELECT DATE '2024-03-05' AS m, 2 AS r"))
+        .containsExactly(DataType.DATE, DataType.INTEGER);
   }
 
   @ParameterizedTest

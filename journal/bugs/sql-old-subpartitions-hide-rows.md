@@ -1,0 +1,19 @@
+# Subpartitions of the release before hid rows once their function had been corrected
+
+**Scripts.** `sql-old-subpartitions-hide-rows`, which needs a build of the release before. It holds now, and has become a test.
+
+**Found by.** A tester of upgrades and backups.
+
+**How it showed.** In an old table `SUBPARTITIONED BY (substring(code FROM '^(DE|DEU).*'))`, `WHERE code = 'DEU-1'` found nothing. DELETE missed the row, and REPLACE SUBPARTITION doubled it.
+
+**Cause.** The file records `DE`, and since [regular expressions capture as in PostgreSQL](sql-regex-captures-differ.md) the filter asks for `DEU`.
+
+**Fix.** `FunctionHistory` lists the functions whose values have changed. A subpartitioning with one of them records whether it was declared at version 5, when all workers compute the new values.
+Otherwise no file is skipped or dropped by its recorded value: queries and DELETE read them all, and DROP and REPLACE SUBPARTITION fail with 55000 and say what to do.
+
+Two changes are not listed, since that would hit the common `text::date` and `doc ->> 'key'` for inputs that such a table hardly has. A date of six digits without marks was read with a year of four, and failed for many days.
+And the text at an empty path of a JSON with spaces around it now keeps them.
+
+**Test.** `valuesOfACorrectedFunctionAreNotTrustedUntilTheyAreDeclaredAgain` and `theUsualExpressionsStayTrusted` in `SubpartitionsAcrossUpgradeTest`.
+
+**Cost.** Such a table is read whole, and refuses those two statements, from the upgrade of the coordinators until it has been rewritten at version 5. Format: `Subpartitioning.needs_version5`.

@@ -114,6 +114,27 @@ class SessionStatementsTest {
     assertThat(outcome(query)).isEqualTo("mine");
   }
 
+  /** PostgreSQL refuses these. */
+  @Test
+  void aParameterThatIsWrittenTwiceIsNotCutToOneOfItsColumns() {
+    run("CREATE TABLE t (day date, at timestamp, id int, code text)");
+    for (String write :
+        List.of(
+            "INSERT INTO t (day, at, id, code) VALUES ($1, $1, $2, $2)",
+            "INSERT INTO t (day, at, id, code) VALUES ($1, $1::timestamp, $2, $2 || '')",
+            "INSERT INTO t (day, at, id, code) SELECT $1, $1, $2, $2",
+            "INSERT INTO t (at, code) SELECT $1, $2 WHERE DATE '2024-03-10' = $1 AND 7 = $2",
+            "UPDATE t SET day = $1, at = $1, (id, code) = ($2, $2)",
+            "MERGE INTO t USING (SELECT 1) s ON false WHEN NOT MATCHED THEN INSERT VALUES ($1, $1, $2, $2)")) {
+      run("DEALLOCATE ALL; DELETE FROM t; INSERT INTO t (id) VALUES (0)");
+      run("PREPARE p AS " + write);
+      run("EXECUTE p('2024-03-10 17:45', '007')");
+      assertThat(outcome("SELECT max(at), max(code) FROM t"))
+          .as(write)
+          .isEqualTo("2024-03-10 17:45:00|007");
+    }
+  }
+
   @Test
   void aNumericParameterIsNotRounded() {
     run("PREPARE positive(numeric) AS SELECT $1 > 0");

@@ -49,8 +49,15 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
         : expression
             .token()
             .locateErrors(
-                () ->
-                    BoundExpression.of(TypeCoercion.assign(bindNode(expression), target), target));
+                () -> {
+                  BoundExpression value = bindNode(expression);
+                  return BoundExpression.of(
+                      context
+                          .environment
+                          .readings()
+                          .writing(() -> TypeCoercion.assign(value, target)),
+                      target);
+                });
   }
 
   /** Binds a scalar function or an operator as the user wrote it. */

@@ -136,18 +136,23 @@ record QueryBinder(StatementBindingContext context) {
     ExpressionBinder cells =
         new ExpressionBinder(
             context, outer.nested(FromClauseNamespace.empty(), ClauseContext.plain("VALUES")));
+    UntypedReadings readings = context.environment.readings();
     int width = values.rows().getFirst().fields().size();
     List<List<BoundExpression>> rows = new ArrayList<>();
     for (ExpressionSyntax.Row row : values.rows()) {
       if (row.fields().size() != width) {
         throw row.token().error(SqlState.SYNTAX_ERROR, "the rows of VALUES differ in length");
       }
+      int start = readings.count();
       List<BoundExpression> terms = new ArrayList<>();
       for (ExpressionSyntax cell : row.fields()) {
         terms.add(
             terms.size() < targets.size()
                 ? cells.assigned(cell, targets.get(terms.size()))
                 : cells.bind(cell));
+      }
+      if (!targets.isEmpty()) {
+        readings.endRow(start);
       }
       rows.add(terms);
     }

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 record SetClauseBinder(ExpressionBinder expressions, Table table, Action action) {
   /** Returns the values by the positions of their fields, each converted to its field's type. */
   Map<Integer, Expr> bind(List<SetClause> clauses) {
+    UntypedReadings readings = expressions.context().environment.readings();
+    int start = readings.count();
     Map<Integer, Expr> assigned = new HashMap<>();
     for (SetClause clause : clauses) {
       List<Integer> positions = positions(clause);
@@ -33,6 +35,7 @@ record SetClauseBinder(ExpressionBinder expressions, Table table, Action action)
         }
       }
     }
+    readings.endRow(start);
     return assigned;
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,14 +18,16 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Notes the types that binding gives to parameters and quoted strings, which have none of their
  * own. PostgreSQL settles these once, so in {@code day = $1 AND at = $1} the second {@code $1} is a
- * DATE too.
+ * DATE too. But it has settled nothing yet in {@code VALUES ($1, $1)}, and refuses that for a DATE
+ * and a TIMESTAMP. Here each of these columns reads the whole value.
  */
 public final class UntypedReadings {
-  private record Reading(int parameter, PgType type) {}
+  private record Reading(int parameter, PgType type, boolean isWritten, int row) {}
 
   private static final Set<PgBaseType> TEXTS =
       Set.of(PgBaseType.TEXT, PgBaseType.VARCHAR, PgBaseType.BPCHAR, PgBaseType.NAME);
@@ -33,6 +36,15 @@ public final class UntypedReadings {
 
   /** In the order in which PostgreSQL would have made them. */
   private final List<Reading> readings = new ArrayList<>();
+
+  /** The parameters that a write has read as more than one type, before any was settled. */
+  private final Set<Integer> unsettled = new HashSet<>();
+
+  /** Each parameter's first reading in the order of binding. */
+  private final Map<Integer, Reading> earliest = new HashMap<>();
+
+  private boolean isWriting;
+  private int row;
 
   private final SortedSet<SqlToken> instants =
       new TreeSet<>(Comparator.comparingInt(SqlToken::start));
@@ -44,7 +56,12 @@ public final class UntypedReadings {
   /** A parameter, counted from 0, whose readings are noted. */
   public BoundExpression.Untyped parameter(int index, Optional<String> text) {
     return new BoundExpression.Untyped(
-        text, Optional.of(type -> readings.add(new Reading(index, type))));
+        text, Optional.of(type -> note(new Reading(index, type, isWriting, row))));
+  }
+
+  private void note(Reading reading) {
+    readings.add(reading);
+    earliest.putIfAbsent(reading.parameter(), reading);
   }
 
   /** The type that each parameter was first read as. */
@@ -67,11 +84,50 @@ public final class UntypedReadings {
     Map<Integer, PgType> left = new HashMap<>();
     for (Reading reading : readings) {
       PgType type = first.getOrDefault(reading.parameter(), reading.type());
-      if (!type.isArray() && differs(type.base(), reading.type().base())) {
+      if (isLeft(type, reading)) {
         left.put(reading.parameter(), type);
       }
     }
+    left.keySet().removeAll(unsettled);
     return left;
+  }
+
+  /** Converts a value to its column's type. */
+  <T> T writing(Supplier<T> conversion) {
+    isWriting = true;
+    try {
+      return conversion.get();
+    } finally {
+      isWriting = false;
+    }
+  }
+
+  /** Ends a row of VALUES or a SET list, whose readings began at {@code start}. */
+  void endRow(int start) {
+    for (Reading reading : readings.subList(start, readings.size())) {
+      Reading first = earliest.getOrDefault(reading.parameter(), reading);
+      if (first.isWritten() && first.row() == row && isLeft(first.type(), reading)) {
+        unsettled.add(reading.parameter());
+      }
+    }
+    row++;
+  }
+
+  /** Converts the outputs of an INSERT's query, which have waited for their types until now. */
+  public <T> T writingOutputs(Supplier<T> conversion) {
+    int start = count();
+    T converted = conversion.get();
+    Map<Integer, PgType> first = firstReadings();
+    for (Reading reading : readings.subList(start, readings.size())) {
+      if (isLeft(first.getOrDefault(reading.parameter(), reading.type()), reading)) {
+        unsettled.add(reading.parameter());
+      }
+    }
+    return converted;
+  }
+
+  private static boolean isLeft(PgType first, Reading later) {
+    return !first.isArray() && differs(first.base(), later.type().base());
   }
 
   /** The types of text differ in their trailing spaces, but convert alike to other types. */

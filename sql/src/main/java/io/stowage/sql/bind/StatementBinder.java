@@ -34,6 +34,7 @@ import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ExampleConstants;
 import io.stowage.sql.typing.TypeCoercion;
 import io.stowage.sql.typing.TypeDetail;
 import java.time.Instant;
@@ -109,25 +110,54 @@ public record StatementBinder(
   private LogicalQuery planWithOneTypeEach(
       SqlStatement.Planned statement, List<ParameterValue> parameters) {
     UntypedReadings readings = new UntypedReadings(false);
+    List<BoundExpression> terms = observed(parameters, readings, true);
+    LogicalQuery eachAnew;
+    try {
+      eachAnew = plan(statement, terms, readings);
+    } catch (StowageException e) {
+      if (!e.state().code().startsWith("22") || parameters.isEmpty()) {
+        throw e;
+      }
+      // A later use may have refused a value that the first type takes: price < $1 AND id < $1.
+      UntypedReadings ofNulls = new UntypedReadings(false);
+      try {
+        var _ =
+            ExampleConstants.describing(
+                () -> plan(statement, observed(parameters, ofNulls, false), ofNulls));
+      } catch (StowageException _) {
+        throw e;
+      }
+      return planWithFirstTypes(statement, terms, ofNulls).orElseThrow(() -> e);
+    }
+    return planWithFirstTypes(statement, terms, readings).orElse(eachAnew);
+  }
+
+  private static List<BoundExpression> observed(
+      List<ParameterValue> parameters, UntypedReadings readings, boolean withValues) {
     List<BoundExpression> terms = new ArrayList<>();
     for (ParameterValue parameter : parameters) {
       terms.add(
           parameter instanceof ParameterValue.Untyped(Optional<String> text) && text.isPresent()
-              ? readings.parameter(terms.size(), text)
+              ? readings.parameter(terms.size(), text.filter(_ -> withValues))
               : term(parameter));
     }
-    LogicalQuery eachAnew = plan(statement, terms, readings);
+    return terms;
+  }
+
+  /** Empty if the first types change nothing, or do not fit all places. */
+  private Optional<LogicalQuery> planWithFirstTypes(
+      SqlStatement.Planned statement, List<BoundExpression> terms, UntypedReadings readings) {
     Map<Integer, PgType> first = readings.firstTypesThatWereLeft();
     if (first.isEmpty()) {
-      return eachAnew;
+      return Optional.empty();
     }
     first.forEach((index, type) -> terms.set(index, settled(terms.get(index), type)));
     try {
-      return plan(statement, terms);
+      return Optional.of(plan(statement, terms));
     } catch (StowageException e) {
-      // No one type fits all places, so PostgreSQL has no answer that this one could differ from.
+      // PostgreSQL then has no answer that another could differ from.
       if (e.state().code().startsWith("42") || e.state() == SqlState.FEATURE_NOT_SUPPORTED) {
-        return eachAnew;
+        return Optional.empty();
       }
       throw e;
     }
@@ -167,7 +197,10 @@ public record StatementBinder(
               .orElse(readings.parameter(index, Optional.empty())));
     }
     LogicalOperator root =
-        PlanningClock.timed(() -> plan(planned, parameters, readings)).root().operator();
+        PlanningClock.timed(
+                () -> ExampleConstants.describing(() -> plan(planned, parameters, readings)))
+            .root()
+            .operator();
     types.putAll(readings.firstTypes());
     return new StatementDescription(
         IntStream.range(0, count)
@@ -244,7 +277,7 @@ public record StatementBinder(
             insert.query(),
             environment,
             targets,
-            query -> roots.insert(insert, table, positions, query));
+            query -> readings.writingOutputs(() -> roots.insert(insert, table, positions, query)));
       }
       case SqlStatement.ChangeRows change -> {
         Table table = tables.get(change.table());

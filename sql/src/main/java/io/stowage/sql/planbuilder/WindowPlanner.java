@@ -17,6 +17,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ExampleConstants;
 import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
@@ -95,6 +96,10 @@ public final class WindowPlanner {
             "a frame's offset",
             isTime ? DataType.BIGINT : key.isFloatingPoint() ? DataType.DOUBLE : key.keyType());
     BoundExpression offset = BoundExpression.of(TypeCoercion.assign(amount, field));
+    if (ExampleConstants.standIn(offset.value())) {
+      return LiteralTyping.require(
+          TypeCoercion.assign(BoundExpression.of(Literal.bigint(1)), field), field.name());
+    }
     if (!ScalarFunctionResolver.holds(">=", offset, BoundExpression.of(Literal.bigint(0)))
         || !ScalarFunctionResolver.holds("=", offset, amount)
         || (key.isFloatingPoint()
@@ -190,7 +195,9 @@ public final class WindowPlanner {
   }
 
   private static long positive(String function, BoundExpression term, SqlState otherwise) {
-    long number = LiteralTyping.whole(term, "this argument of " + function).orElse(0);
+    long number =
+        LiteralTyping.whole(term, "this argument of " + function)
+            .orElse(ExampleConstants.areUsed() ? 1 : 0);
     if (number < 1) {
       throw new StowageException(otherwise, function + " needs a number greater than zero");
     }

@@ -99,7 +99,7 @@ final class ByteaFunctionSignatures {
   }
 
   private static Literal format(FunctionArguments a) {
-    String format = a.constantText(1).toLowerCase(Locale.ROOT);
+    String format = a.constantText(1, "hex").toLowerCase(Locale.ROOT);
     if (!FORMATS.contains(format)) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -109,7 +109,7 @@ final class ByteaFunctionSignatures {
   }
 
   private static Literal encoding(FunctionArguments a) {
-    if (!a.constantText(1).matches("(?i)utf-?8")) {
+    if (!a.constantText(1, "utf8").matches("(?i)utf-?8")) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED, a.function() + " knows no encoding but UTF8");
     }

@@ -103,7 +103,7 @@ final class DateTimeConstructorSignatures {
    * that does not fit the pattern is turned into a text that no cast reads.
    */
   private static Expr fromText(FunctionArguments a) {
-    String pattern = a.constantText(1);
+    String pattern = a.constantText(1, "YYYY");
     BoundExpression input = BoundExpression.of(a.text(0));
     StringBuilder regex = new StringBuilder("^ *");
     List<String> parts = new ArrayList<>(IF_MISSING);
@@ -156,7 +156,8 @@ final class DateTimeConstructorSignatures {
             LiteralTyping.require(
                 IntervalArithmetic.micros(IntervalArithmetic.require(a.get(0))),
                 "the stride of date_bin"));
-    if (!ScalarFunctionResolver.holds(">", stride, whole(0))) {
+    if (!ScalarFunctionResolver.holds(">", stride, whole(0))
+        && !ExampleConstants.standIn(stride.value())) {
       throw new StowageException(
           SqlState.DATETIME_FIELD_OVERFLOW, "the stride of date_bin must be greater than zero");
     }

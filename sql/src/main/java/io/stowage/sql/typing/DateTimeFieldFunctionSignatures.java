@@ -49,7 +49,7 @@ final class DateTimeFieldFunctionSignatures {
 
   /** The pattern is checked now, so that it cannot fail for a row. */
   private static Expr toChar(FunctionArguments a) {
-    String pattern = a.constantText(1);
+    String pattern = a.constantText(1, "YYYY");
     var _ = new TimestampFormatter(pattern);
     // A DATE begins at 01:00 where the clocks skip midnight. Its other fields need no zone.
     boolean showsTime = pattern.matches("(?is).*(HH|SSSS).*");
@@ -183,7 +183,7 @@ final class DateTimeFieldFunctionSignatures {
   }
 
   private static String field(FunctionArguments a) {
-    return a.constantText(0).toLowerCase(Locale.ROOT).replaceFirst("s$", "");
+    return a.constantText(0, "day").toLowerCase(Locale.ROOT).replaceFirst("s$", "");
   }
 
   private static StowageException unknown(String field) {

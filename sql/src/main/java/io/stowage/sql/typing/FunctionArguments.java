@@ -47,10 +47,13 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
     return index < size() ? text(index) : Literal.text(fallback);
   }
 
-  String constantText(int index) {
-    if (LiteralTyping.require(text(index), "this argument of " + function).value()
-        instanceof Value.Text(String text)) {
+  String constantText(int index, String example) {
+    Literal constant = LiteralTyping.require(text(index), "this argument of " + function);
+    if (constant.value() instanceof Value.Text(String text)) {
       return text;
+    }
+    if (ExampleConstants.standIn(constant)) {
+      return example;
     }
     throw mismatch();
   }

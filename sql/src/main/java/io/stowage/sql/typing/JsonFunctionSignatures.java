@@ -127,7 +127,7 @@ public final class JsonFunctionSignatures {
   }
 
   private static List<Expr> arrayElements(FunctionArguments a) {
-    return PgArrayText.parse(a.constantText(1)).stream()
+    return PgArrayText.parse(a.constantText(1, "{a}")).stream()
         .<Expr>map(step -> step.map(Literal::text).orElse(Literal.nullOf(DataType.TEXT)))
         .toList();
   }

@@ -212,14 +212,14 @@ final class TextFunctionSignatures {
       return FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1), a.integer(2));
     }
     return isPattern
-        ? firstMatch(a, new RegexMatcher(a.constantText(1), "").hasGroups() ? 1 : 0)
+        ? firstMatch(a, new RegexMatcher(a.constantText(1, ""), "").hasGroups() ? 1 : 0)
         : FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1));
   }
 
   private static Expr format(FunctionArguments a) {
     List<Expr> parts = new ArrayList<>(List.of(EMPTY));
     int next = 1;
-    for (String part : a.constantText(0).splitWithDelimiters("(?s)%.?", -1)) {
+    for (String part : a.constantText(0, "").splitWithDelimiters("(?s)%.?", -1)) {
       if (part.equals("%s") && next < a.size()) {
         parts.add(asText(a.get(next++)));
       } else if (part.startsWith("%") && !part.equals("%%")) {

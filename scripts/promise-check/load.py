@@ -1,5 +1,6 @@
 """Chooses the workloads of a run, sets them up, and keeps their clients at work."""
 import os
+import threading
 
 from access import CREDENTIAL, Intruder, Revoked
 from borrowed import S3
@@ -12,7 +13,7 @@ from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Or
 
 
 class Workloads:
-    def __init__(self, shared, lake, only):
+    def __init__(self, shared, lake, only, held_back):
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet')]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
@@ -26,6 +27,7 @@ class Workloads:
         only = only + ['ledger'] if self.sessions or self.churns or self.imports else only
         self.active = [each for each in self.all if not only or each.name in only]
         self.crowd = 3 if only else 1
+        self.held_back, self.finalized = tuple(held_back), threading.Event()
 
     def set_up(self):
         admin, ann = Client(self.shared, 'setup', 'admin'), Client(self.shared, 'setup')
@@ -75,6 +77,8 @@ class Workloads:
 
     def _repeat(self, client, request, pause):
         def loop():
+            if client.name.startswith(self.held_back):
+                self.finalized.wait()
             while not self.shared.stopping.wait(client.random.random() * pause):
                 request(client)
             client.disconnect()

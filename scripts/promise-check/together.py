@@ -25,7 +25,7 @@ class Moments:
         sql = self.difference(client.random, self.COUNTS + self.LISTED)
         if client.random.random() < .2:
             sql = f'CREATE TEMPORARY TABLE noted AS {sql}; SELECT * FROM noted; DROP TABLE noted'
-        return client.other(sql, object=self.name, gives=[['0']], promises='P3 P67', conflicts=True)
+        return client.other(sql, object=self.name, gives=[['0']], promises='P3 P67')
 
 
 class Lent(Unread):
@@ -33,7 +33,7 @@ class Lent(Unread):
     name, pause = 'lent', 1
 
     def write_one(self, client):
-        op, random = next(client.history.ids), client.random
+        op, random, start = next(client.history.ids), client.random, client.history.now()
         if client.write(op, keyed(f'k{op}', f'CREATE TABLE lent{op} AS SELECT id FROM base WHERE id <= 10'), f'k{op}', object=self.name, form='statement'):
             return
         borrower = Client(client.shared, f'borrower {op}', fickle=0)
@@ -42,13 +42,16 @@ class Lent(Unread):
             dropped = client.other(random.choice([f'DROP TABLE lent{op}', f'ALTER TABLE lent{op} RENAME TO gone{op}; DROP TABLE gone{op}']), fails='2BP01')
             # A DROP may succeed only if a fault has ended the session, whose error must then say so.
             borrower.other('SELECT sum(id) FROM loan', gives=[['55']], promises='P75 P76', forbidden=None if 'code' in dropped else 'P75')
+            if dropped.get('code') == '2BP01':
+                client.other(f'SELECT sum(id) FROM lent{op}', gives=[['55']], promises='P72')
         borrower.disconnect()
-        client.other(f'DROP TABLE IF EXISTS lent{op}', fails='2BP01')
+        last = client.insist(lambda: {'code': '2BP01'} if client.other(f'DROP TABLE IF EXISTS lent{op}', fails='2BP01').get('code') == '2BP01' else {}, 10)
+        client.history.add('loan', op=op, start=start, ended='code' not in last)
 
     def read_one(self, client, sql=None, phase=None, **options):
         """At the end no view is left that could stop a DROP."""
-        names = client.other("SELECT name FROM system.tables WHERE name LIKE 'lent%'").get('rows') if phase else None
-        return client.other('DROP TABLE ' + ', '.join(name for name, in names), fails='2BP01') if names else {}
+        listed = client.other("SELECT name FROM system.tables WHERE name LIKE 'lent%'") if phase else {}
+        return client.other('DROP TABLE ' + ', '.join(name for name, in listed['rows']), fails='2BP01') if listed.get('rows') else listed
 
 
 class Heirs(Unread):
@@ -64,8 +67,9 @@ class Heirs(Unread):
         if 'code' not in client.other(f"CREATE USER heir{op} PASSWORD '{old.password}'") and 'code' not in client.other(f'GRANT SELECT ON old_estate TO heir{op}', conflicts=True):
             self.may_read(old, 'old_estate')
             sql = f"INSERT INTO deeds VALUES ({op}); DROP USER heir{op}; CREATE USER heir{op} PASSWORD '{new.password}'; GRANT SELECT ON new_estate TO heir{op}"
-            sql += '; INSERT INTO deeds SELECT 1 / id FROM old_estate' * (client.random.random() < .3)
-            code = client.write(op, [step(sql, publishes=True)], object=self.name, form='message', user='admin', fails='22012', absent=['42704'], conflicts=True)
+            doomed = {'fails': '22012', 'forbidden': 'P8 P72'} if client.random.random() < .3 else {}
+            sql += '; INSERT INTO deeds SELECT 1 / id FROM old_estate' * bool(doomed)
+            code = client.write(op, [step(sql, publishes=True)], object=self.name, form='message', user='admin', **doomed, absent=['42704'], conflicts=True)
             known = {} if is_unknown(code) else {'gives': [['0' if code else '1']], 'promises': 'P19 P21 P72'}
             if client.other(f'SELECT count(*) FROM deeds WHERE id = {op}', **known).get('rows') == [['1']]:
                 self.may_not_read(old, client.random.choice(['old_estate', 'new_estate']))
@@ -101,11 +105,13 @@ class Founded:
         self.look(client, op, code)
 
     def read_one(self, client, sql=None, phase=None, **options):
+        """Returns the first error other than a missing table, since at the end no fault excuses one."""
         for outcome in list(self.outcomes) if phase == 'after the blackout' else client.random.sample(self.outcomes, min(1, len(self.outcomes))):
-            self.look(client, *outcome)
+            if (last := self.look(client, *outcome)).get('code') not in (None, '42P01'):
+                return last
         return {}
 
     @staticmethod
     def look(client, op, code):
-        client.other(f'SELECT min(batch), sum(id) FROM fresh.yard.t{op}', gives=[[str(op), '5050']], promises='P81', absent=['42P01'] * bool(code),
-                     forbidden='P21 P81' if code and not is_unknown(code) else None)
+        return client.other(f'SELECT min(batch), sum(id) FROM fresh.yard.t{op}', gives=[[str(op), '5050']], promises='P81', absent=['42P01'] * bool(code),
+                            forbidden='P21 P81' if code and not is_unknown(code) else None)

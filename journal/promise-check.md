@@ -95,6 +95,22 @@
 | e1a2d8f3 | 614 | 10 | 10,053 | Held |
 | 2881d981 | 615 | 8 | 2,360 | Held |
 | e4e5ae61 | 701 | 19 | 7,615 | Held |
+| 41dac5cf | 801 | | | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5 and by one of this release at version 4; [see below](#the-upgrades-in-seeds-801-904-and-911) |
+| 41dac5cf | 802, 803, 804 | | | Held |
+| 41dac5cf | 805 | | | **Broken**: P30, twice; [see below](#the-exchanges-in-seeds-805-and-908) |
+| 41dac5cf | 806, 807, 808 | | | Held |
+| 3cd12ced | 901 | 17 | 5,656 | Held |
+| 3cd12ced | 902 | 13 | 9,871 | Held |
+| 3cd12ced | 903 | 16 | 9,700 | Held |
+| 3cd12ced | 904 | 30 | 9,868 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5; [see below](#the-upgrades-in-seeds-801-904-and-911) |
+| 3cd12ced | 905 | 11 | 13,030 | Held |
+| 3cd12ced | 906 | 11 | 7,589 | Held |
+| 3cd12ced | 907 | 15 | 16,809 | Held |
+| 3cd12ced | 908 | 20 | 3,849 | **Broken**: P30, eight times; [see below](#the-exchanges-in-seeds-805-and-908) |
+| 3cd12ced | 909 | 4 | 5,013 | Held |
+| 3cd12ced | 910 | 18 | 4,764 | Held |
+| 5287bc1e | 911 | 20 | 7,616 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5; [see below](#the-upgrades-in-seeds-801-904-and-911) |
+| 5287bc1e | 912 | 9 | 5,099 | **Broken**: P27, 140 times. The cluster stayed at version 4, where a write that was rolled back stays `done`: `outcome-rolled-back-write-done-at-version-4`. |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -176,6 +192,20 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 614 | 70 | sessions, churn, names, moments, lent, heirs, founded, file.parquet | aimed (3), pause, kill, lost replies, damage |
 | 615 | 40 | stops, ledger, founded | all coordinators (2), kill |
 | 701 | 100 | ledger, sessions, iceberg, folder, orders, swap, slow, stops, lent | |
+| 901 | 120 | | |
+| 902 | 100 | ledger, sessions, swap, churn, names, moments, lent, heirs | aimed (3), pause, lost replies, kill, all coordinators, damage, drain |
+| 903 | 100 | folder, file.parquet, s3-folder, s3-file.parquet, iceberg, founded, foreign, deletes | bad store (2), aimed (2), pause, kill, isolate, wrong clock, backup |
+| 904 | 40 | orders, columns, swap, values, sessions, churn, names | the default, after `--upgrade-from` 9b87dbd5 with `--once-finalized sessions,night,churn,names` |
+| 905 | 100 | ledger, imports, days, ordered, folder, file.parquet, iceberg, placement | power cut, full disk, hung disk, rack power cut, dead disk, long hang |
+| 906 | 100 | ledger, slow, swap, exports | amnesia, time travel, deep amnesia, long outage |
+| 907 | 60 | revoked, intruder, rights, stops, ledger | stranger, flood, all coordinators, rivals, poison |
+| 908 | 100 | heavy, pages, reuse, orders | add worker (3), garbled blocks, one worker, worker disk, flicker, rolling restart, with `--tls` |
+| 909 | 80 | stops, placement, hostile, reuse, lent, values, ledger | none, with `--no-automatic-layouts` |
+| 910 | 60 | | one way, cut, empty disk, old disk, failing writes, lossy links, slow links, cut clients, two workers, no majority, blackout, garbled blocks |
+| 911 | 30 | as 904 | as 904, with `--once-finalized churn` |
+| 912 | 80 | ledger, sessions, swap, values | aimed (3), pause, lost replies, kill, all coordinators, with `-Dstowage.version.newest=4` |
+
+The records of seeds 801 to 808 were lost with their machine, and with them their options and counts. From seed 902 on, runs that name faults had `--each-fault`.
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
 One's coordinator was cut off. The other two lost a worker, and at least one of those had sent rows already. P9 allows that.
@@ -212,6 +242,28 @@ It was the first upgrade with the workload `churn`, and it ended before any coor
 Their UPDATEs of a table that had been replaced by its own copy then filled two workers' heaps, [as in seed 401](bugs/job-update-of-many-files-fills-heap.md). The one with the old build ended, and came back.
 **The one with the new build did neither**, which is [a bug of its own](bugs/job-worker-with-full-heap-lingers.md).
 
+## The upgrades in seeds 801, 904 and 911
+Seed 801 had 57 breaching requests, all before the upgrade was finalized. Coordinators of 9b87dbd5 served 53, and no change to this release reaches those.
+The other four were [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md) on new coordinators at cluster version 4, as in seed 404. That was a bug of this release, since a cluster may stay at version 4, and 1f28b012 fixed it.
+Seeds 904 and 911 had 5 and 65 breaching requests, and every sending of each went to a coordinator of 9b87dbd5. Seed 912 ran the fix with all nodes at version 4, and no write was dropped.
+
+## The exchanges in seeds 805 and 908
+A join of tables with fitting layouts had one exchange. In seed 805 it was an `Align`, both times within a second of a worker's kill. In seed 908 eight of 100 such jobs had one,
+each while a worker was away or blocks were being garbled. Their plans were not kept; those that were looked at had moved between 3 and 486 KB, where the naive plan moves over 2 MB. Their answers were right, and no job had an exchange while the cluster was well, there or in seed 909.
+
+The verdict was not eased, so such runs fail. **It was not counted as a bug of the system.** When no worker that can be reached holds both inputs of a partition, the job must move that partition, wait, or fail.
+P50 wants it to go on, and the agreed design says that "if one partition has no common holder, only that one is read remotely".
+
+## Requests that the check does not send
+Three runs with other clients and another verdict used the check's cluster and faults: seeds 951 and 952 at 3cd12ced, and 953 at 5287bc1e, with 36 faults and 8,917 requests.
+
+- **Held:** 1,174 keyed COPYs whose consumer took files, folders and `_SUCCESS` away at once were each delivered once. Writes that read a listing and a busy table saw one moment, and lost no race.
+  No repeat of a transaction that dropped the source of its temporary tables reached a published namesake. Joins, sorts and groupings that spilled 4 GB were right while their scratch files were damaged 52 times (P6).
+- **Held, on a small cluster:** the workers' cores were idle 1.2 s after a cancel, a timeout or a lost client (P44), automatic layouts kept a budget of 10% (P36), and no query waited over 1.4 s when two of four workers were killed under its second layout (P34).
+- **Broken:** P24 by `outcome-cancelled-execute-repeat-told-other-job` in seed 951, and P25 and P73 by `outcome-lost-transaction-export-uses-key` in seed 953. Both were seen in the list of errors, and then repeated by scripts.
+  Cancelling 29 forms of keyed write at random steps then led to [`outcome-error-after-savepoint-then-published`](bugs/outcome-error-after-savepoint-then-published.md) (P21, P22).
+- Seed 951 also reported an exchange in every join, which was its own slip: it counted the gathering of `count(*)`. Seed 952 asked for rows, and none of its 203 joins had one.
+
 ## Changes to the check
 - **The form `driver`** (BEGIN, a key, an INSERT, COMMIT) took the INSERT for the step that publishes. That was the bug `outcome-keyed-transaction-split`: a key
   names the whole transaction. Now COMMIT publishes. The check's keeper, who did not write that change, found it right and stricter: rows that are seen before COMMIT
@@ -246,3 +298,7 @@ Their UPDATEs of a table that had been replaced by its own copy then filled two 
   - *Seed 515.* **It is as strict.** The new condition changes only cases in which the verdict ended with an exception. 53000 was never compared with PostgreSQL's errors, and a refusal must still give a time to try again, or have a fault.
     A new forged record shows that the rows of such a write would be caught.
 - **Added from seed 603 on, and run only when named:** the workloads of `together.py`, for listings beside rows (P3, P67), temporary views (P75), replaced users (P72, P85) and Iceberg's CREATE (P81). Each has a forged record that is caught.
+- **From seed 901 on,** `moments` no longer excuses 40001, `heirs` expects a division by zero only where it sent one and then demands it, `lent` requires that a refused DROP left its table and that a view ends with its session,
+  and a last reading of `lent` or `founded` that fails is a breach. `--each-fault` and `--once-finalized` are new.
+  The check's next keeper, who did not write this, **found it stricter**: it removes no judgement, runs without the new options make the same choices, and its five new forged records were caught, in the records of seeds 902 and 903.
+  `--once-finalized` sends less during an upgrade, so a run with it does not replace one without.

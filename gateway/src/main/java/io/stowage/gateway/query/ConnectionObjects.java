@@ -63,7 +63,7 @@ final class ConnectionObjects {
     return new StatementPortal(
         client,
         this,
-        new PreparedSqlStatement(statement, List.of(), client.session().timeZone()),
+        new PreparedSqlStatement(statement, List.of(), client.session().timeZone(), false),
         parameters,
         ValueFormatCodes.TEXT);
   }
@@ -173,7 +173,8 @@ final class ConnectionObjects {
             prepare.types().stream()
                 .map(type -> Optional.of(type.withModifier(PgType.NO_MODIFIER)))
                 .toList(),
-            client.session().timeZone());
+            client.session().timeZone(),
+            true);
 
     var _ = prepared.parameterTypes(prepared.describe(client.session(), true));
     statements.put(

@@ -55,7 +55,8 @@ final class ExtendedQueryProtocol {
     }
     client.session().requireAccepted(parsed.getFirst());
     PreparedSqlStatement prepared =
-        new PreparedSqlStatement(parsed.getFirst(), declared, client.session().timeZone());
+        new PreparedSqlStatement(
+            parsed.getFirst(), declared, client.session().timeZone(), !name.isEmpty());
     statements.put(
         name,
         prepared,

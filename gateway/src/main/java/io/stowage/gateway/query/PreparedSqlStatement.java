@@ -43,6 +43,7 @@ final class PreparedSqlStatement {
   private final SqlStatement statement;
   private final List<Optional<PgType>> declared;
   private final SqlTimeZone preparedIn;
+  private final boolean isNamed;
 
   /**
    * The types that the parameters were first found to have. The client encodes its values for them.
@@ -53,7 +54,11 @@ final class PreparedSqlStatement {
   private Optional<HashCode> announced = Optional.empty();
 
   PreparedSqlStatement(
-      SqlStatement statement, List<Optional<PgType>> declared, SqlTimeZone preparedIn) {
+      SqlStatement statement,
+      List<Optional<PgType>> declared,
+      SqlTimeZone preparedIn,
+      boolean isNamed) {
+    this.isNamed = isNamed;
     this.preparedIn = preparedIn;
     this.statement = statement;
     SqlStatement explained =
@@ -162,10 +167,20 @@ final class PreparedSqlStatement {
       throws IOException {
     announced = result.map(PreparedSqlStatement::announcementOf);
     if (result.isPresent()) {
-      out.fields(result.get(), formats);
+      out.fields(result.get().stream().map(this::asAnnounced).toList(), formats);
     } else {
       out.signal(BackendMessageWriter.EmptyMessage.NO_DATA);
     }
+  }
+
+  /**
+   * A NUMERIC's scale depends on the parameters and the tables of each run. JDBC keeps the first
+   * description of a named statement and rounds later values to it, so that one states no scale.
+   */
+  private ResultColumn asAnnounced(ResultColumn column) {
+    return isNamed && column.type().base() == PgBaseType.NUMERIC
+        ? new ResultColumn(column.name(), column.type().withModifier(PgType.NO_MODIFIER))
+        : column;
   }
 
   void requireAsAnnounced(List<ResultColumn> result) {

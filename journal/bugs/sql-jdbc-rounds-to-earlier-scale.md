@@ -1,0 +1,16 @@
+# JDBC rounded a statement's numbers to the scale of its fifth run
+
+**Scripts.** `sql-jdbc-rounds-to-earlier-scale`
+
+**Found by.** A tester of the clients and connectors.
+
+**How it showed.** With the driver's defaults, `sum(n * ?)` with 0.125 gave 0 from the sixth run on, if the fifth had had a whole factor. A plain column was rounded likewise after its table was replaced by one with more places. 9b87dbd5 did so too.
+
+**Cause.** Every NUMERIC of a result was described with its scale, which depends on the parameters' values and on the tables. From the fifth run the driver uses a named statement, keeps its description, and rounds to that scale.
+
+**Fix.** A named statement describes its NUMERICs without a scale, as PostgreSQL does for all that it computes. An unnamed one is described at each run, and keeps its scales, which `stowage export` needs.
+Failing with 0A000 when a scale changes was rejected, since drivers do not prepare again within a transaction.
+
+**Test.** `SessionValuesTest.aStatementThatHasRunOftenDoesNotRoundToAnEarlierScale`.
+
+**Cost.** The metadata of a named statement has no precision and scale, also for a declared column, where PostgreSQL gives them.

@@ -19,10 +19,12 @@ import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -37,6 +39,13 @@ final class SessionSettings {
 
   /** What the client sent when it connected, and so what RESET goes back to. */
   private final Map<String, String> atLogin = new HashMap<>();
+
+  /**
+   * The hashes of the names that the client has given to settings of its own. As in PostgreSQL,
+   * those stay known when their values are gone. Once this is full, every such name counts as
+   * known.
+   */
+  private final Set<Integer> ownNames = new HashSet<>();
 
   /**
    * The values at one moment, to which a rollback can return.
@@ -113,6 +122,9 @@ final class SessionSettings {
 
   private void change(SettingDefinition setting, Optional<String> value, boolean isSaidLocal) {
     boolean local = isSaidLocal || SettingDefinition.DEFAULTS_OF_MODES.containsKey(setting);
+    if (setting.isClientsOwn() && ownNames.size() < MOST_SETTINGS) {
+      ownNames.add(setting.name().hashCode());
+    }
     if (!local || start.isPresent()) {
       present = present.with(setting.name(), value, local);
     }
@@ -264,6 +276,11 @@ final class SessionSettings {
     String value = present.values().get(setting.name());
     if (value != null) {
       return value;
+    }
+    if (setting.isClientsOwn()
+        && ownNames.size() < MOST_SETTINGS
+        && !ownNames.contains(setting.name().hashCode())) {
+      throw SettingDefinition.unknown(setting.name());
     }
     SettingDefinition initial = SettingDefinition.DEFAULTS_OF_MODES.get(setting);
     return initial != null ? get(initial) : atLogin.getOrDefault(setting.name(), setting.initial());

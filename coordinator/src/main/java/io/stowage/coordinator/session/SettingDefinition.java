@@ -117,17 +117,26 @@ record SettingDefinition(
           READ_ONLY,
           DEFAULT_READ_ONLY);
 
-  /** A name with a dot in it is the client's own, and may hold anything. */
   static SettingDefinition named(String name) {
     return ALL.stream()
         .filter(setting -> setting.name.equalsIgnoreCase(name))
         .findFirst()
-        .or(() -> name.contains(".") ? Optional.of(free(name, "")) : Optional.empty())
-        .orElseThrow(
+        .or(
             () ->
-                new StowageException(
-                    SqlState.UNDEFINED_OBJECT,
-                    "there is no setting \"%s\"; SHOW ALL lists them".formatted(name)));
+                Optional.of(free(name.toLowerCase(Locale.ROOT), ""))
+                    .filter(SettingDefinition::isClientsOwn))
+        .orElseThrow(() -> unknown(name));
+  }
+
+  static StowageException unknown(String name) {
+    return new StowageException(
+        SqlState.UNDEFINED_OBJECT,
+        "there is no setting \"%s\"; SHOW ALL lists them".formatted(name));
+  }
+
+  /** A name with a dot in it is the client's own, and may hold anything. */
+  boolean isClientsOwn() {
+    return name.contains(".");
   }
 
   String accept(String value) {

@@ -13,7 +13,9 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -56,7 +58,9 @@ public final class LocalClusterFolder {
 
   /** Returns one URL for each coordinator, including the password. */
   public List<URI> urls() throws IOException {
-    String password = ClusterSecrets.read(secrets()).adminPassword();
+    String password =
+        URLEncoder.encode(ClusterSecrets.read(secrets()).adminPassword(), StandardCharsets.UTF_8)
+            .replace("+", "%20");
     return config().nodes(NodeRole.COORDINATOR).stream()
         .map(
             entry ->

@@ -79,7 +79,7 @@ final class ExternalFileOrder {
     return TokenCursor.of(statement).takeUntil(_ -> false).stream()
         .filter(token -> token.kind() == SqlToken.Kind.STRING)
         .map(SqlToken::value)
-        .filter(text -> text.matches("(?s)(?:s3a?://\\w|file:/|/\\w).*"))
+        .filter(text -> text.matches("(?s)(?:s3a?://\\w|file:/|/+[^/\\s]).*"))
         .flatMap(text -> canonical(text.split("[*?\\[{]", 2)[0]).stream())
         .toList();
   }

@@ -39,9 +39,15 @@ public final class JobDependencyGraph {
    * @param needs the jobs that write its input or its target
    * @param follows the jobs that only read what this job changes, or that see it in system tables
    * @param readers those of the first kind
+   * @param turn the jobs of any file that must have ended, however, because this one or they read
+   *     system tables
    */
   public record JobWithDependencies(
-      ScriptJob job, Set<Integer> needs, Set<Integer> follows, Set<Integer> readers) {
+      ScriptJob job,
+      Set<Integer> needs,
+      Set<Integer> follows,
+      Set<Integer> readers,
+      Set<Integer> turn) {
     /**
      * The jobs without which this one must not run. It would read or write the wrong rows, or
      * change those that another has yet to read, once it is corrected and the night is resumed.
@@ -245,14 +251,23 @@ public final class JobDependencyGraph {
   private List<JobWithDependencies> steps() {
     List<JobWithDependencies> steps = new ArrayList<>();
     Map<Integer, Integer> positions = new HashMap<>();
+    int lastSystemReader = -1;
     for (int job : topologicalOrder(IntStream.range(0, jobs.size()).boxed().toList())) {
       positions.put(job, steps.size());
+      // A reader of system tables runs alone. This follows the final order, so it adds no cycle.
+      int end = systemReaders.contains(job) ? steps.size() : lastSystemReader + 1;
+      Set<Integer> turn =
+          IntStream.range(Math.max(lastSystemReader, 0), end).boxed().collect(Collectors.toSet());
+      if (systemReaders.contains(job)) {
+        lastSystemReader = steps.size();
+      }
       steps.add(
           new JobWithDependencies(
               jobs.get(job),
               needs(job).stream().map(positions::get).collect(Collectors.toSet()),
               follows(job).stream().map(positions::get).collect(Collectors.toSet()),
-              earlierReaders(job).stream().map(positions::get).collect(Collectors.toSet())));
+              earlierReaders(job).stream().map(positions::get).collect(Collectors.toSet()),
+              turn));
     }
     return steps;
   }

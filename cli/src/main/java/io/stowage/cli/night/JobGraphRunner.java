@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,7 +46,8 @@ public record JobGraphRunner(
         List<CompletableFuture<JobEndState>> needed =
             step.prerequisites().stream().map(endStates::get).toList();
         CompletableFuture<?>[] awaited =
-            Stream.concat(step.needs().stream(), step.follows().stream())
+            Stream.of(step.needs(), step.follows(), step.turn())
+                .flatMap(Set::stream)
                 .map(endStates::get)
                 .toArray(CompletableFuture<?>[]::new);
         endStates.add(

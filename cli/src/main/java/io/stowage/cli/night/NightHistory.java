@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,12 +50,25 @@ public final class NightHistory {
   public NightHistory(String name, List<ScriptJob> jobs, Map<String, EarlierJob> states) {
     this.name = name;
     this.states = new TreeMap<>(states);
+    requireNoOlderKeys(jobs);
     Hasher hasher = Hashing.murmur3_128().newHasher();
     for (ScriptJob job : jobs) {
       hasher.putString(job.identity(), UTF_8);
       job.settings().forEach(setting -> hasher.putString(setting.text(), UTF_8));
     }
     edition = Long.toHexString(hasher.hash().asLong());
+  }
+
+  /** The release before version 5 made its keys otherwise, so its jobs would all run again. */
+  private void requireNoOlderKeys(List<ScriptJob> jobs) {
+    Set<String> keys = new HashSet<>(keysAfter(name + "/"));
+    jobs.forEach(job -> job.key().ifPresent(keys::remove));
+    if (keys.stream().anyMatch(key -> key.substring(name.length() + 1).matches("[0-9a-f]{32}"))) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the night %s was begun by an earlier release's command; resume it with that command"
+              .formatted(name));
+    }
   }
 
   String keyOf(ScriptJob job) {

@@ -203,6 +203,31 @@ final class JobDependencyGraphTest {
         .containsExactly("a [] []", "sizes [] [0]", "b [] [1]");
   }
 
+  @Test
+  void aQueryOfSystemTablesRunsAloneButNeedsNoOtherFileToSucceed() {
+    List<JobWithDependencies> steps =
+        steps(
+            NO_VIEWS,
+            "TRUNCATE a; TRUNCATE b",
+            "CREATE OR REPLACE TABLE sizes AS TABLE system.tables",
+            "TRUNCATE c");
+
+    assertThat(steps)
+        .extracting(JobWithDependencies::turn)
+        .containsExactly(Set.of(), Set.of(), Set.of(0, 1), Set.of(2));
+    assertThat(steps).allMatch(step -> step.prerequisites().isEmpty());
+  }
+
+  @Test
+  void aUrlIsTheSameWithTwoSlashes() {
+    assertThat(
+            steps(
+                NO_VIEWS,
+                "COPY t TO '//lake/n.parquet'; CREATE TABLE a AS SELECT * FROM read_parquet('/lake/n.parquet')"))
+        .extracting(JobWithDependencies::needs)
+        .containsExactly(Set.of(), Set.of(0));
+  }
+
   private static List<JobWithDependencies> steps(Multimap<String, String> views, String... files) {
     List<ScriptJob> jobs = new ArrayList<>();
     for (int file = 0; file < files.length; file++) {

@@ -110,7 +110,7 @@ public final class ImportTableCommand extends CliSubcommand {
     ExternalFilesImport general =
         new ExternalFilesImport(
             connection,
-            files.stream().map(ClusterLocations::urlOf).toList(),
+            files,
             columnOptions,
             Map.of(
                 "header",

@@ -2,7 +2,9 @@ package io.stowage.cli.transfer;
 
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -18,7 +20,30 @@ public final class ClusterLocations {
     return ExternalUrls.canonical(
         pathOrUrl.contains("://")
             ? pathOrUrl
-            : Path.of(pathOrUrl).toAbsolutePath().normalize().toString());
+            : resolved(Path.of(pathOrUrl).toAbsolutePath()).toString());
+  }
+
+  /** The URL of the folder where the names in a path begin, such as the working folder. */
+  static String startOf(String pathOrUrl) {
+    Path path = pathOf(pathOrUrl);
+    while (path != null && path.getNameCount() > 0 && !path.endsWith("..")) {
+      path = path.getParent();
+    }
+    return urlOf(path == null ? "" : path.toString());
+  }
+
+  /** After a link, {@code ..} is the folder above the link's target, as for every other program. */
+  private static Path resolved(Path absolute) {
+    Path parent = absolute.getParent();
+    if (parent == null) {
+      return absolute;
+    }
+    Path path = resolved(parent).resolve(absolute.getFileName());
+    try {
+      return path.endsWith("..") ? path.toRealPath() : path;
+    } catch (IOException _) {
+      throw new StowageException(SqlState.UNDEFINED_FILE, "there is no folder " + path);
+    }
   }
 
   /** The path on this machine, as it was written unless that was as a URL. */

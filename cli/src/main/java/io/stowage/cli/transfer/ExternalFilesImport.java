@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  */
 public final class ExternalFilesImport {
   private final Connection connection;
+  private final List<String> files;
   private final List<String> urls;
   private final boolean onWorkers;
   private final Map<String, String> columnOptions;
@@ -38,17 +39,18 @@ public final class ExternalFilesImport {
   /**
    * Creates an import of files whose format is not yet known.
    *
-   * @param urls canonical
+   * @param files paths or URLs, as the user gave them
    * @param columnOptions the options that both functions take
    */
   public ExternalFilesImport(
       Connection connection,
-      List<String> urls,
+      List<String> files,
       Map<String, String> columnOptions,
       Map<String, String> csvOptions)
       throws SQLException {
     this.connection = connection;
-    this.urls = urls;
+    this.files = files;
+    this.urls = files.stream().map(ClusterLocations::urlOf).toList();
     this.onWorkers = ClusterLocations.areForWorkers(connection, urls, Privilege.SELECT);
     this.columnOptions = columnOptions;
     this.csvOptions = csvOptions;
@@ -68,8 +70,7 @@ public final class ExternalFilesImport {
       throws SQLException, IOException {
     return onWorkers
         ? update("CREATE TABLE %s %s AS SELECT * FROM %s".formatted(table, layout, call))
-        : new SplitReadingImporter(ExternalTable.ofLocalFiles(call))
-            .into(connection, table, layout, progress);
+        : new SplitReadingImporter(localFiles(call)).into(connection, table, layout, progress);
   }
 
   /**
@@ -118,8 +119,7 @@ public final class ExternalFilesImport {
             .collect(Collectors.joining(", ", table + " (", ")"));
     return onWorkers
         ? update("INSERT INTO %s SELECT * FROM %s".formatted(into, typed))
-        : new SplitReadingImporter(ExternalTable.ofLocalFiles(typed))
-            .append(connection, into, progress);
+        : new SplitReadingImporter(localFiles(typed)).append(connection, into, progress);
   }
 
   /** Those that are a NUMERIC without a scale, whose values must not be rounded on their way. */
@@ -178,10 +178,15 @@ public final class ExternalFilesImport {
     return new ExternalTableName(ExternalTableName.READ_CSV, urls, options);
   }
 
+  private ExternalTable localFiles(ExternalTableName call) {
+    return ExternalTable.ofLocalFiles(
+        call, files.stream().map(ClusterLocations::startOf).distinct().toList());
+  }
+
   private List<Field> fieldsOf(ExternalTableName call) throws SQLException {
     return onWorkers
         ? TableExporter.fieldsOf(connection, "SELECT * FROM " + call)
-        : ExternalTable.ofLocalFiles(call).table().fields();
+        : localFiles(call).table().fields();
   }
 
   private long update(String sql) throws SQLException {

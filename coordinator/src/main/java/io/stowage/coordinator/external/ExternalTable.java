@@ -36,10 +36,13 @@ public interface ExternalTable {
    */
   List<ExternalFile> files(Scan scan);
 
-  /** Opens files of this machine for a client, which needs no location to read its own. */
-  static ExternalTable ofLocalFiles(ExternalTableName call) {
+  /**
+   * Opens files of this machine for a client, which needs no location to read its own. Only folders
+   * below one of the {@code starts} add columns.
+   */
+  static ExternalTable ofLocalFiles(ExternalTableName call, List<String> starts) {
     return ListedFilesTable.open(
-        call, call.urls(), LocalFiles.LOCATION, false, ListingLimit.UNTIMED);
+        call, call.urls(), LocalFiles.LOCATION, starts, false, ListingLimit.UNTIMED);
   }
 
   /** The least input that is worth a task of its own. */

@@ -187,6 +187,8 @@ public final class ExternalTableResolver {
       }
     }
     return CancellableIo.call(
-        () -> ListedFilesTable.open(call, urls, location, trustsClaims, nanos));
+        () ->
+            ListedFilesTable.open(
+                call, urls, location, List.of(location.url()), trustsClaims, nanos));
   }
 }

@@ -8,6 +8,7 @@ import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.plan.Scan;
@@ -50,6 +51,7 @@ final class ListedFilesTable implements ExternalTable {
   private final ExternalSchemaInference schema;
   private final Optional<HivePartitionColumns> folders;
   private final Location location;
+  private final List<String> starts;
   private final List<Field> fields = new ArrayList<>();
   private final List<ExternalColumn> columns = new ArrayList<>();
   private final List<ExternalFile> files;
@@ -59,11 +61,13 @@ final class ListedFilesTable implements ExternalTable {
       ExternalTableName call,
       ExternalReadOptions options,
       Location location,
+      List<String> starts,
       List<StoredObject> objects,
       boolean maySplitText,
       LongSupplier nanos) {
     this.options = options;
     this.location = location;
+    this.starts = starts;
     this.schema = new ExternalSchemaInference(location, objects, options, nanos);
     this.folders =
         options.hivePartitioning()
@@ -92,11 +96,17 @@ final class ListedFilesTable implements ExternalTable {
             estimate(schema.rowsIn(bytes)));
   }
 
-  /** {@code maySplitText} is false once a CSV file has been cut within a row. */
+  /**
+   * Lists the files, and reads as many as it takes to know their columns.
+   *
+   * @param starts the folders below which the names of folders add columns
+   * @param maySplitText false once a CSV file has been cut within a row
+   */
   static ExternalTable open(
       ExternalTableName call,
       List<String> urls,
       Location location,
+      List<String> starts,
       boolean maySplitText,
       LongSupplier nanos) {
     ExternalReadOptions options = ExternalReadOptions.of(call);
@@ -104,6 +114,7 @@ final class ListedFilesTable implements ExternalTable {
         call,
         options,
         location,
+        starts,
         ExternalFileLister.list(location, urls, nanos),
         maySplitText,
         nanos);
@@ -194,9 +205,16 @@ final class ListedFilesTable implements ExternalTable {
     return folders.map(HivePartitionColumns::fields).orElse(List.of());
   }
 
-  /** The folders of the location's own URL name no columns. */
+  /** The folders above a start, such as those of the location's own URL, name no columns. */
   private String pathOf(StoredObject object) {
-    return object.url().substring(location.url().length());
+    return object
+        .url()
+        .substring(
+            starts.stream()
+                .filter(start -> ExternalUrls.isUnder(object.url(), start))
+                .mapToInt(String::length)
+                .max()
+                .orElse(0));
   }
 
   private Map<Integer, Value> constantsOf(StoredObject object) {

@@ -284,6 +284,48 @@ final class CommandOutcomesTest {
     assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"EXECUTE p", "EXPLAIN ANALYZE DELETE FROM t"})
+  void anIndirectWriteThatIsLeftUncommittedFails(String write) {
+    assertThat(cluster.stowage("sql", "-c", "PREPARE p AS DELETE FROM t; BEGIN; " + write).failed())
+        .contains("has no COMMIT");
+  }
+
+  @Test
+  void aSecondCopyDoesNotTakeTheEndOfInputForNoRows() {
+    assertThat(
+            inShell(
+                    "printf '2\\n\\\\.\\n3\\n' | $0 sql -c 'COPY t FROM STDIN' -c 'COPY archive FROM STDIN'")
+                .failed())
+        .contains("an earlier COPY has read all of standard input");
+  }
+
+  @Test
+  void anImportReadsItsPathAsItWasGiven() throws Exception {
+    Path releases = folder.resolve("k=7/releases");
+    Files.createDirectories(releases.resolve("1"));
+    Files.writeString(releases.resolve("rates.csv"), "note\nnew\n");
+    Files.writeString(releases.resolveSibling("rates.csv"), "note\nold\n");
+    Files.createSymbolicLink(releases.resolveSibling("current"), releases.resolve("1"));
+    cluster.execute("CREATE TABLE rates (note text, k int DEFAULT 1)");
+
+    inShell(
+            "cd '%s' && $0 import --append rates rates.csv current/../rates.csv"
+                .formatted(releases.getParent()))
+        .succeeded();
+
+    assertThat(cluster.column("SELECT note || k FROM rates")).containsExactly("new1", "old1");
+  }
+
+  @Test
+  void aNightThatTheReleaseBeforeBeganIsNotRunAgain() throws Exception {
+    cluster.execute("SET job_key = 'mon_day%/" + "5e".repeat(16) + "'; INSERT INTO t VALUES (2)");
+
+    assertThat(monday("INSERT INTO t VALUES (2)").failed())
+        .contains("an earlier release's command");
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
+  }
+
   @Test
   void aScriptThatLeavesItsWritesUncommittedFails() throws SQLException {
     assertThat(cluster.stowage("sql", "-c", "BEGIN; DELETE FROM t; SELECT 1").failed())

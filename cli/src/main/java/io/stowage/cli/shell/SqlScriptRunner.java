@@ -5,14 +5,20 @@ import io.stowage.cli.progress.JobProgressBar;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import java.io.Console;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
@@ -21,6 +27,8 @@ public final class SqlScriptRunner {
   private final BaseConnection connection;
   private final PrintWriter out;
   private final JobProgressBar progress;
+  private final Map<String, SqlStatement> prepared = new HashMap<>();
+  private boolean hasReadInput;
   private boolean hasUncommittedWrites;
   private OutputFormat format;
 
@@ -58,14 +66,38 @@ public final class SqlScriptRunner {
     switch (statement) {
       case SqlStatement.CopyOut _ -> connection.getCopyAPI().copyOut(sql, out);
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
-          report("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
+          report("COPY " + connection.getCopyAPI().copyIn(sql, takeInput()));
       case SqlStatement.Select _ when connection.getTransactionState() == TransactionState.IDLE ->
           stream(sql);
       default -> execute(sql);
     }
     hasUncommittedWrites =
         connection.getTransactionState() != TransactionState.IDLE
-            && (hasUncommittedWrites || !statement.changes().isEmpty());
+            && (hasUncommittedWrites || writes(statement));
+    if (statement instanceof SqlStatement.OnConnection(_, ConnectionCommand.Prepare prepare)) {
+      prepared.put(prepare.name(), prepare.statement());
+    }
+  }
+
+  private boolean writes(SqlStatement statement) {
+    return switch (statement) {
+      case SqlStatement.Explain explain -> explain.analyze() && writes(explain.statement());
+      case SqlStatement.OnConnection(_, ConnectionCommand.Execute(String name, _)) ->
+          prepared.containsKey(name) && writes(prepared.get(name));
+      default -> !statement.changes().isEmpty();
+    };
+  }
+
+  /** A COPY reads a file or pipe to its end, so a second one would find no rows. */
+  private InputStream takeInput() {
+    if (hasReadInput
+        && Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an earlier COPY has read all of standard input; give each COPY a command of its own");
+    }
+    hasReadInput = true;
+    return System.in;
   }
 
   /** Call it after the last script. Closing the connection undoes what is not committed. */

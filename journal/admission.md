@@ -71,8 +71,8 @@ has a part of the smallest worker's memory to give out, in proportion to the num
 
 - A job within an equal share of that part never waits. Otherwise a query on a small table would wait behind a sort that takes
   hours.
-- Heavier jobs start strictly in the order of their arrival, when they fit. Letting smaller ones overtake would pack better, and
-  starve the largest.
+- Heavier jobs start in the order of their arrival, when they fit. Letting smaller ones overtake would pack better, and
+  starve the largest. Only a user who has a heavy job running is overtaken, by those who have none.
 - One that does not fit starts when no other heavy job runs, and spills. A wrong estimate thus costs time, and never fails a job.
 - A second attempt does not wait: other jobs' commits may be deferred to it while they hold their memory, which would deadlock.
 

@@ -1,7 +1,9 @@
 package io.stowage.coordinator.admission;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 
 /**
@@ -9,12 +11,18 @@ import java.util.concurrent.CountDownLatch;
  * has started. A light job, which needs no more than an equal share, never waits. Heavy jobs start
  * in order of arrival, each as soon as it fits or no other heavy job is running. So no job starves,
  * and one that is larger than the whole memory runs without other heavy jobs, and spills.
+ *
+ * <p>A user who has a heavy job running lets those go first who have none. Otherwise that user's
+ * next job could keep them from memory that is free, for as long as the first one runs.
  */
 public final class MemoryAdmissionController {
   private final Deque<MemoryClaim> waiting = new ArrayDeque<>();
+
+  /** Has each user once for each of their running heavy jobs. */
+  private final List<String> heavyUsers = new ArrayList<>();
+
   private AdmissionCapacity capacity;
   private long taken;
-  private int heavyJobs;
 
   public MemoryAdmissionController(AdmissionCapacity capacity) {
     this.capacity = capacity;
@@ -22,12 +30,14 @@ public final class MemoryAdmissionController {
 
   /** One attempt's part of the memory. */
   public final class MemoryClaim implements AutoCloseable {
+    private final String user;
     private final long bytes;
     private final boolean heavy;
     private final CountDownLatch granted = new CountDownLatch(1);
     private boolean closed;
 
-    private MemoryClaim(long memoryEstimate) {
+    private MemoryClaim(String user, long memoryEstimate) {
+      this.user = user;
       bytes = Math.min(memoryEstimate, capacity.memory());
       heavy = memoryEstimate > capacity.memory() / capacity.jobs();
     }
@@ -56,8 +66,8 @@ public final class MemoryAdmissionController {
   }
 
   /** Asks for the memory that {@link JobMemoryEstimator} expects a job to need. */
-  public synchronized MemoryClaim claim(long memoryEstimate) {
-    MemoryClaim claim = new MemoryClaim(memoryEstimate);
+  public synchronized MemoryClaim claim(String user, long memoryEstimate) {
+    MemoryClaim claim = new MemoryClaim(user, memoryEstimate);
     if (claim.heavy) {
       waiting.add(claim);
       grantInTurn();
@@ -68,8 +78,8 @@ public final class MemoryAdmissionController {
   }
 
   /** Grants the memory at once, even if it does not fit. */
-  public synchronized MemoryClaim claimWithoutWaiting(long memoryEstimate) {
-    MemoryClaim claim = new MemoryClaim(memoryEstimate);
+  public synchronized MemoryClaim claimWithoutWaiting(String user, long memoryEstimate) {
+    MemoryClaim claim = new MemoryClaim(user, memoryEstimate);
     grant(claim);
     return claim;
   }
@@ -80,15 +90,25 @@ public final class MemoryAdmissionController {
   }
 
   private void grantInTurn() {
-    while (!waiting.isEmpty()
-        && (heavyJobs == 0 || taken + waiting.element().bytes <= capacity.memory())) {
-      grant(waiting.remove());
+    while (!waiting.isEmpty()) {
+      MemoryClaim next =
+          waiting.stream()
+              .filter(claim -> !heavyUsers.contains(claim.user))
+              .findFirst()
+              .orElse(waiting.element());
+      if (!heavyUsers.isEmpty() && taken + next.bytes > capacity.memory()) {
+        return;
+      }
+      waiting.remove(next);
+      grant(next);
     }
   }
 
   private void grant(MemoryClaim claim) {
     taken += claim.bytes;
-    heavyJobs += claim.heavy ? 1 : 0;
+    if (claim.heavy) {
+      heavyUsers.add(claim.user);
+    }
     claim.granted.countDown();
   }
 
@@ -97,7 +117,9 @@ public final class MemoryAdmissionController {
       waiting.remove(claim);
     } else if (!claim.closed) {
       taken -= claim.bytes;
-      heavyJobs -= claim.heavy ? 1 : 0;
+      if (claim.heavy) {
+        heavyUsers.remove(claim.user);
+      }
     }
     claim.closed = true;
     grantInTurn();

@@ -182,11 +182,12 @@ final class JobLifecycle {
     boolean claims =
         !request.jobSettings().isMaintenance() && StatementRequest.isJob(request.statement());
     long memoryEstimate = claims ? planned.memoryEstimate() : 0;
+    String user = request.jobSettings().user().name();
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
     try (MemoryAdmissionController.MemoryClaim memory =
         jobClient.hasBegun()
-            ? context.memoryAdmission().claimWithoutWaiting(memoryEstimate)
-            : context.memoryAdmission().claim(memoryEstimate)) {
+            ? context.memoryAdmission().claimWithoutWaiting(user, memoryEstimate)
+            : context.memoryAdmission().claim(user, memoryEstimate)) {
       if (!memory.isGranted()) {
         Optional<JobRecord> first = jobClient.submit();
         if (first.isPresent()) {

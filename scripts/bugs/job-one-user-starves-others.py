@@ -9,6 +9,7 @@ from _store import wait_for
 from harness import Session, cluster, expect_equal, main
 
 JOBS = 12
+UNFINISHED = "SELECT count(*) FROM system.jobs WHERE user_name = 'ann' AND state IN ('queued', 'running')"
 
 
 def reproduce():
@@ -16,12 +17,13 @@ def reproduce():
         admin = c.session()
         admin.run("CREATE USER ann PASSWORD 'p'", "CREATE USER bob PASSWORD 'p'")
         bob = c.session(0, 'bob', 'p')
-        bob.run('CREATE TABLE small AS SELECT i FROM generate_series(1, 100) g(i)', "SET statement_timeout = '300s'")
+        bob.run('CREATE TABLE small AS SELECT i FROM generate_series(1, 100) g(i)', "SET statement_timeout = '40s'")
         url = c.url(0, 'ann', 'p')
         for _ in range(JOBS):
             threading.Thread(target=Session(url).outcome, args=["SELECT count(*) FROM generate_series(1, 1000000000000) g(i) WHERE md5(i::text) < '0'"], daemon=True).start()
-        assert wait_for(lambda: admin.rows("SELECT count(*) FROM system.jobs WHERE user_name = 'ann' AND state IN ('queued', 'running')") == [(JOBS,)], 60)
+        assert wait_for(lambda: admin.rows(UNFINISHED) == [(JOBS,)], 60)
         expect_equal("bob's sum of 100 rows ends beside ann's jobs", bob.outcome('SELECT sum(i) FROM small'), [(5050,)])
+        assert admin.rows(UNFINISHED) == [(JOBS,)]
 
 
 main(reproduce)

@@ -116,12 +116,17 @@ public final class TaskSlotPool implements AutoCloseable {
     }
   }
 
-  /** Gives a thread to each attempt and user that has none, and has waited since the last call. */
+  /**
+   * Gives a thread to each waiting user who has none, and to each attempt that has none and has
+   * waited since the last call.
+   */
   public synchronized void relieveStarvedAttempts() {
-    for (QueuedWork work : queued().filter(it -> it.arrival() < arrivalsAtLastLook).toList()) {
+    for (QueuedWork work : queued().toList()) {
       for (Owner owner : work.owners()) {
-        if (served.putIfAbsent(owner, 1) == null) {
-          inOrder(owner instanceof Owner.User ? spareThreads : extraThreads, work.attempt())
+        boolean isUser = owner instanceof Owner.User;
+        boolean isDue = isUser || work.arrival() < arrivalsAtLastLook;
+        if (isDue && served.putIfAbsent(owner, 1) == null) {
+          inOrder(isUser ? spareThreads : extraThreads, work.attempt())
               .execute(() -> runUntilServed(owner));
         }
       }

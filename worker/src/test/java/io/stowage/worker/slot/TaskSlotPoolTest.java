@@ -49,7 +49,7 @@ class TaskSlotPoolTest {
   }
 
   @Test
-  void aUserWhoHasWaitedLongRunsBesideOneWhoHoldsEverySlotAndExtraThread() {
+  void aUserWhoHasNoThreadRunsBesideOneWhoHoldsEverySlotAndExtraThread() {
     CompletableFuture<Void> release = new CompletableFuture<>();
     Semaphore started = new Semaphore(0);
     try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
@@ -67,7 +67,6 @@ class TaskSlotPoolTest {
       slots.relieveStarvedAttempts();
       started.acquireUninterruptibly();
       var other = CompletableFuture.runAsync(() -> {}, slots.of(9, "bob"));
-      slots.relieveStarvedAttempts();
       slots.relieveStarvedAttempts();
       try {
         assertThat(other).succeedsWithin(Duration.ofSeconds(30));

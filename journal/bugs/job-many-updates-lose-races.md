@@ -10,4 +10,4 @@
 
 **Test.** `ConcurrentWritesTest.lostRacesCountOnlyOnceTheOlderWritersHaveEnded`. The script held, and was removed.
 
-**Cost.** A job that keeps losing to the COMMITs of transactions, which wait for nobody, goes on trying for as long as an older writer of its table runs.
+**Cost.** A job that keeps losing to the COMMITs of [older transactions](job-transactions-starve-update.md) goes on trying for as long as an older writer of its table runs.

@@ -27,6 +27,19 @@ public record TransactionCommitter(Namespace names) {
         "the transaction's rows are no longer on two live machines; send it again when more workers are up");
   }
 
+  /** The error of a COMMIT that is to be sent again until an older job has ended. */
+  public static StowageException deferredTo(long job) {
+    return new StowageException(
+        SqlState.OBJECT_IN_USE,
+        "job %d is still changing a table of this transaction; send it again when that has ended"
+            .formatted(job));
+  }
+
+  /** Whether the transaction has its own copy of the published object with this name. */
+  public boolean replaces(String name) {
+    return names.transaction().filter(open -> open.names().contains(name)).isPresent();
+  }
+
   /**
    * The different holders of the files that only the transaction has, all of which must be safe
    * before it is published.

@@ -162,6 +162,10 @@ final class JobCommandProcessor {
         && holderOfKey(run.submission(), now).isEmpty()) {
       throw TransactionCommitter.tooFewReplicas();
     }
+    Optional<JobRecord> awaited = awaitedBy(committer, run.submission());
+    if (awaited.isPresent() && holderOfKey(run.submission(), now).isEmpty()) {
+      throw TransactionCommitter.deferredTo(awaited.get().id());
+    }
     if (committer.isLost()
         && run.submission().key().isPresent()
         && nodes.clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION) {
@@ -531,8 +535,33 @@ final class JobCommandProcessor {
                 (attempt.purpose() == JobPurpose.COMPACTION
                         && rival.purpose() != JobPurpose.COMPACTION
                         && rival.readsTarget())
-                    || (other.id() < job.id() && rival.turn() > 0 && rival.purpose().isForUser()))
+                    || goesBefore(other, job.id()))
         .isPresent();
+  }
+
+  private static boolean goesBefore(JobRecord other, long job) {
+    return other.id() < job
+        && other.liveAttempt().filter(it -> it.turn() > 0 && it.purpose().isForUser()).isPresent();
+  }
+
+  /**
+   * A COMMIT likewise waits for such a job, if it would make that start yet again. It is as old as
+   * its transaction's last write, so later jobs cannot keep it waiting. Before cluster version 5
+   * those writes are not recorded, and it waits for nobody.
+   */
+  private Optional<JobRecord> awaitedBy(TransactionCommitter committer, JobSubmission commit) {
+    long lastWrite = commit.transaction().map(jobStore.privateWrites()::lastJobOf).orElse(0L);
+    return jobStore.unfinished().stream()
+        .filter(other -> goesBefore(other, lastWrite))
+        .filter(
+            other ->
+                other
+                    .liveAttempt()
+                    .filter(JobAttempt::readsTarget)
+                    .flatMap(JobAttempt::target)
+                    .filter(committer::replaces)
+                    .isPresent())
+        .findFirst();
   }
 
   /** A split would fail such a transaction. The system's own can be tried again later instead. */

@@ -54,6 +54,11 @@ final class PrivateWriteLog {
     }
   }
 
+  /** The youngest write of an open transaction, or zero. */
+  long lastJobOf(long transaction) {
+    return jobsOfOpen.get(transaction).stream().mapToLong(job -> job).max().orElse(0);
+  }
+
   void notePublished(long transaction) {
     jobsOfOpen.removeAll(transaction).forEach(transactions::remove);
   }

@@ -52,9 +52,14 @@ record OutputCommitter(
   private static final Duration LONGEST_DEFERRAL = Duration.ofSeconds(1);
   private static final Duration DEFERRAL_TIME = Duration.ofHours(1);
 
+  /** The pauses of a commit that waits for an older writer of its table. */
+  static RetryBackoff newDeferrals() {
+    return new RetryBackoff(FIRST_DEFERRAL, LONGEST_DEFERRAL, DEFERRAL_TIME);
+  }
+
   AttemptOutcome publish(TableChange written, Optional<StatementRows.InMemory> answer) {
     TableChange change = awaitReplicas(written);
-    RetryBackoff deferrals = new RetryBackoff(FIRST_DEFERRAL, LONGEST_DEFERRAL, DEFERRAL_TIME);
+    RetryBackoff deferrals = newDeferrals();
     int recopies = 0;
     Set<WorkerId> failedTargets = ConcurrentHashMap.newKeySet();
     while (true) {

@@ -33,7 +33,7 @@ import java.util.Optional;
 
 /**
  * Runs the jobs that the catalog executes as one schema command. They need no worker and skip the
- * queue, so a COMMIT never waits behind other jobs.
+ * queue, so a COMMIT never waits for a place.
  */
 record SchemaStatementRunner(
     CoordinatorContext context, StatementRequest request, StatementCancellation cancellation) {
@@ -97,11 +97,13 @@ record SchemaStatementRunner(
   }
 
   /**
-   * A COMMIT waits while repair copies the transaction's files, if workers have died. A view is
-   * bound again if its columns have changed since.
+   * A COMMIT waits while repair copies the transaction's files, if workers have died, and for an
+   * older job that keeps losing races for one of its tables. A view is bound again if its columns
+   * have changed since.
    */
   private JobRecord send(JobCatalogClient jobClient) {
     RetryBackoff backoff = new RetryBackoff(FIRST_PAUSE, LONGEST_PAUSE, context.patience());
+    RetryBackoff deferrals = OutputCommitter.newDeferrals();
     while (true) {
       SchemaCommand command = cancellation.polled(() -> context.inPlanningTime(this::command));
       try {
@@ -110,6 +112,13 @@ record SchemaStatementRunner(
         }
         return jobClient.runSchemaCommand(command);
       } catch (StowageException e) {
+        if (e.state() == SqlState.OBJECT_IN_USE) {
+          if (deferrals.pauseUnlessExhausted(cancellation)) {
+            continue;
+          }
+          throw new StowageException(
+              SqlState.SERIALIZATION_FAILURE, String.valueOf(e.getMessage()), e);
+        }
         boolean mayPass =
             e.state() == SqlState.INSUFFICIENT_RESOURCES
                 || e.state() == SqlState.SERIALIZATION_FAILURE;

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConcurrentWritesTest extends InMemoryClusterTestBase {
   private static final String INSERT =
       "INSERT INTO t SELECT i, 0 FROM generate_series(1001, 2000) g(i)";
+  private static final String UPDATE = "UPDATE t SET v = -1 WHERE k = 1";
 
   @Test
   void aResplitBetweenPlanningAndBeginCausesAReplan() {
@@ -115,7 +120,39 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     assertThat(rowsInPlace("t")).isEqualTo("3000");
   }
 
-  /** The job loses to COMMITs, which wait for nobody, as it would to a long queue of older jobs. */
+  @Test
+  void aStreamOfTransactionsCannotStarveAnUpdate() {
+    makeT("PARTITIONED BY HASH (k)");
+    InMemoryTestCluster.TestCoordinator loader = cluster.addCoordinator(0);
+    AtomicInteger deferrals = new AtomicInteger();
+    loader.interceptor =
+        (_, call) -> {
+          try {
+            return call.get();
+          } catch (StowageException e) {
+            deferrals.addAndGet(e.state() == SqlState.OBJECT_IN_USE ? 1 : 0);
+            throw e;
+          }
+        };
+    List<CompletableFuture<String>> commits = new ArrayList<>();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof JobCatalogCommand.Commit) {
+            SessionTestClient session = loader.connect("bob");
+            session.run("BEGIN; INSERT INTO t VALUES (0, 0)");
+            commits.add(session.start("COMMIT"));
+            // A COMMIT that waits has been tried more than once.
+            InMemoryTestCluster.eventually(() -> commits.getLast().isDone() || deferrals.get() > 1);
+            loader.connect("bob").run("BEGIN; CREATE OR REPLACE TABLE u AS TABLE t; COMMIT");
+          }
+          return call.get();
+        };
+    assertThat(client.run(UPDATE)).isEqualTo("UPDATE 1");
+    assertThat(commits).map(CompletableFuture::join).containsExactly("COMMIT", "COMMIT");
+    assertThat(client.run("SELECT count(*), min(v) FROM t")).isEqualTo("1002|-1");
+  }
+
+  /** The job loses to the COMMITs of older transactions, as to a long queue of older jobs. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostRacesCountOnlyOnceTheOlderWritersHaveEnded(boolean behindAnother) {
@@ -134,21 +171,24 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
       older = slow.connect("bob").start(INSERT);
       reached.join();
     }
-    SessionTestClient other = elsewhere();
-    AtomicInteger races = new AtomicInteger();
+    InMemoryTestCluster.TestCoordinator loader = cluster.addCoordinator(0);
+    Deque<SessionTestClient> transactions = new ArrayDeque<>();
+    for (int i = 0; i < 70; i++) {
+      transactions.add(loader.connect("bob"));
+      transactions.getLast().run("BEGIN; INSERT INTO t VALUES (0, 0)");
+    }
     cluster.first().interceptor =
         (request, call) -> {
-          if (request instanceof JobCatalogCommand.Commit && races.incrementAndGet() <= 70) {
-            other.run("BEGIN; INSERT INTO t VALUES (0, 0); COMMIT");
+          if (request instanceof JobCatalogCommand.Commit && !transactions.isEmpty()) {
+            transactions.remove().run("COMMIT");
           }
           return call.get();
         };
-    String update = "UPDATE t SET v = -1 WHERE k = 1";
     try {
       if (behindAnother) {
-        assertThat(client.run(update)).isEqualTo("UPDATE 1");
+        assertThat(client.run(UPDATE)).isEqualTo("UPDATE 1");
       } else {
-        assertThat(client.error(update)).startsWith("40001").contains("64 races");
+        assertThat(client.error(UPDATE)).startsWith("40001").contains("64 races");
       }
     } finally {
       released.complete(true);

@@ -3,6 +3,8 @@ package io.stowage.catalog.placement;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
@@ -73,6 +75,18 @@ public record ClusterTopology(
           .ifPresent(worker -> machines.add(worker.spec().machine()));
     }
     return machines;
+  }
+
+  /** Refuses a drain after which no write could be published. */
+  public void requireEnoughMachinesWithout(WorkerId worker) {
+    List<WorkerId> others =
+        up().stream().map(RegisteredWorker::id).filter(id -> !id.equals(worker)).toList();
+    if (liveMachines(others).size() < Copyset.SAFE_COPIES) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "without %s, too few machines are up to keep two copies; add a worker first"
+              .formatted(worker));
+    }
   }
 
   /**

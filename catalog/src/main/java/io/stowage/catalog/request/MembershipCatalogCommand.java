@@ -74,9 +74,15 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
   /**
    * Takes a worker out of its copysets, so that repair empties it; or, with {@code leaving} false,
    * lets it back in.
+   *
+   * @param checked whether to refuse if fewer than two other machines are up
    */
-  record Drain(WorkerId worker, boolean leaving)
-      implements MembershipCatalogCommand<RegisteredWorker> {}
+  record Drain(WorkerId worker, boolean leaving, boolean checked)
+      implements MembershipCatalogCommand<RegisteredWorker> {
+    public Drain(WorkerId worker, boolean leaving) {
+      this(worker, leaving, false);
+    }
+  }
 
   /**
    * Reassigns the copyset places of workers that have not served for this long. Replies with the

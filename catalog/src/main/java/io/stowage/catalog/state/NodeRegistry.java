@@ -244,6 +244,9 @@ final class NodeRegistry {
     if (worker.leaving() == command.leaving()) {
       return worker;
     }
+    if (command.checked()) {
+      topology().requireEnoughMachinesWithout(worker.id());
+    }
     RegisteredWorker marked =
         new RegisteredWorker(
             worker.spec(),

@@ -4,6 +4,7 @@ import static io.stowage.catalog.client.CatalogTestDriver.partitioned;
 import static io.stowage.catalog.client.CatalogTestDriver.spec;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.TableChange;
@@ -55,6 +56,19 @@ class ReplicaTrackerTest {
     assertThat(garbage(w(2), onDisk).unlisted()).containsExactly(replaced, current);
     s.cancel(reader.job());
     assertThat(garbage(w(0), onDisk).dead()).containsExactly(replaced, uncommitted, unpublished);
+  }
+
+  @Test
+  void aDrainThatWouldLeaveOneMachineIsRefused() {
+    IntStream.of(0, 1, 2, 2)
+        .forEach(i -> catalog.call(new MembershipCatalogCommand.Drain(w(i), true, true)));
+    assertThatThrownBy(() -> catalog.call(new MembershipCatalogCommand.Drain(w(3), true, true)))
+        .hasMessageContaining("too few machines");
+    assertThat(catalog.topology().up()).hasSize(2);
+
+    s.kill(w(4));
+    catalog.call(new MembershipCatalogCommand.Drain(w(0), false));
+    assertThat(catalog.topology().up()).hasSize(2);
   }
 
   @Test

@@ -3,17 +3,15 @@ package io.stowage.cli.maintenance;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobState;
-import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
@@ -31,15 +29,10 @@ public record WorkerDrain(Catalog catalog, WorkerId worker) {
 
   public void begin() {
     ClusterTopology topology = catalog.topology();
-    List<WorkerId> others =
-        topology.up().stream().map(RegisteredWorker::id).filter(id -> !id.equals(worker)).toList();
-    if (topology.liveMachines(others).size() < Copyset.SAFE_COPIES) {
-      throw new StowageException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "without %s, too few machines are up to keep two copies; add a worker first"
-              .formatted(worker));
-    }
-    catalog.call(new MembershipCatalogCommand.Drain(worker, true));
+    topology.requireEnoughMachinesWithout(worker);
+    // The catalog checks again, since another drain may come in between.
+    boolean checked = topology.clusterVersion() >= SoftwareRelease.CHECKED_DRAINS_VERSION;
+    catalog.call(new MembershipCatalogCommand.Drain(worker, true, checked));
   }
 
   public void undo() {

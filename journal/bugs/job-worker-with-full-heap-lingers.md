@@ -13,5 +13,6 @@ A first form read the heap's use in the deciding thread. That takes the heap's l
 Under G1, which coordinators and catalog members use, the halt itself can wait while the collections go on. With their flags, JVMs that were filled in this way ended after 13 and 40 s, at their first OutOfMemoryError.
 
 **Test.** `FullHeapWatchdogTest` fills a JVM of its own with each of the workers' two collectors, and checks the decision on given figures. The script stays, since only it shows that a real node starts the watchdog.
+Under load the worker ended after 44 s of its 60, with more than two runnable threads for each core, and after 41 s on four cores that it shared with four busy loops besides. The unit tests have three minutes for 2.4 s.
 
 **Cost.** Two threads in each node. A worker that might have got an OutOfMemoryError after minutes of collecting, and lost only a task, now exits. A node that is kept from running by nothing but `System.gc()` for 24 s may exit too.

@@ -125,7 +125,7 @@ public final class CatalogState {
     originState = image.head.originState();
     nodes = new NodeRegistry(image.head.nodes(), sequence);
     garbageHints = new GarbageHintLog(image.head.garbageHints(), sequence);
-    tables = new TableMetadataStore(image.lineages, garbageHints::add);
+    tables = new TableMetadataStore(image.lineages, garbageHints::add, nodes::clusterVersion);
     definitions = new ObjectDefinitionStore(image.schemas.definitions());
     accessControl =
         new AccessControl(

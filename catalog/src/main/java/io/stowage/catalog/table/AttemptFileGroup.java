@@ -166,29 +166,39 @@ public final class AttemptFileGroup {
    * A file as a part of a table with this layout. If the layout has lost its partition key or its
    * subpartitioning to a DROP COLUMN since the file was written, so has the file.
    */
-  DataFile file(int index, Layout layout) {
+  DataFile file(int index, Layout layout, Optional<Scheme> formerCuts) {
     DataFile file = file(index);
     if (edges.isPresent() && layout.partitioning() instanceof TablePartitioning.Unpartitioned) {
-      file = file.unrouted(slice(index, layout));
+      file = file.unrouted(slice(index, layout, formerCuts));
     }
     return layout.subpartitioning().isEmpty() && file.subpartition().isPresent()
         ? file.inSubpartition(Optional.empty())
         : file;
   }
 
-  /** The slice that a file is in, or its partition if the layout has no slices. */
-  int slice(int index, Layout layout) {
+  /**
+   * The slice that a file is in, or its partition if the layout has no slices.
+   *
+   * @param formerCuts see {@link TableVersion#formerCuts}
+   */
+  int slice(int index, Layout layout, Optional<Scheme> formerCuts) {
     int first = columns.first[index];
     if (edges.isEmpty()) {
       return layout.partitioning() instanceof TablePartitioning.Partitioned ? 0 : first;
     }
     return switch (layout.partitioning()) {
-      case TablePartitioning.Partitioned partitioned ->
-          edges.get().interval(first).from().map(partitioned.slices()::partitionOf).orElse(0);
-      case TablePartitioning.Unpartitioned(int partitions) ->
-          (int) ((long) first * partitions / edges.get().partitions());
+      case TablePartitioning.Partitioned partitioned -> partitionIn(partitioned.slices(), index);
+      case TablePartitioning.Unpartitioned(int partitions) -> {
+        long position = formerCuts.map(cuts -> partitionIn(cuts, index)).orElse(first);
+        yield (int) (position * partitions / formerCuts.orElse(edges.get()).partitions());
+      }
       case TablePartitioning.Replicated _ -> 0;
     };
+  }
+
+  private int partitionIn(Scheme scheme, int index) {
+    RoutingInterval interval = edges.orElseThrow().interval(columns.first[index]);
+    return interval.from().map(scheme::partitionOf).orElse(0);
   }
 
   /** The rows that a file was written with. */

@@ -114,7 +114,8 @@ public final class ManifestPager {
         if (room <= 0) {
           return Optional.of(from.at(from.part(), attempt, i));
         }
-        files.add(version.deletionVectors().attach(group.file(i, layout), versionSet::group));
+        DataFile file = group.file(i, layout, version.formerCuts());
+        files.add(version.deletionVectors().attach(file, versionSet::group));
         room -= MetadataSize.inMessage(files.getLast());
       }
     }

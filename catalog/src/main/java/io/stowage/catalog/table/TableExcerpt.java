@@ -2,6 +2,7 @@ package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.TableChange;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
@@ -91,7 +92,8 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
             groups,
             version
                 .deletionVectors()
-                .replacing(before.deletionVectors(), changed.deletionVectors()));
+                .replacing(before.deletionVectors(), changed.deletionVectors()),
+            version.formerCuts());
     Optional<TablePart> rewritten = partWithOtherFiles(change);
     boolean inTable = rewritten.equals(Optional.of(TablePart.WHOLE));
     Table table = changed.table();
@@ -122,7 +124,8 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
         changed.number(),
         files,
         counter.vectors(),
-        layoutFiles);
+        layoutFiles,
+        Optional.empty());
   }
 
   private static Optional<TablePart> partWithOtherFiles(TableChange change) {
@@ -135,7 +138,10 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
   }
 
   /** Counts rows from the groups' arrays, without an object for each file. */
-  private record RowCounter(LongFunction<AttemptFileGroup> groups, DeletionVectorIndex vectors) {
+  private record RowCounter(
+      LongFunction<AttemptFileGroup> groups,
+      DeletionVectorIndex vectors,
+      Optional<Scheme> formerCuts) {
     TableStatistics count(StoredFileSet files, Layout layout, TableStatistics ofFields) {
       Map<Integer, long[]> sliceRows = new HashMap<>();
       int count = 0;
@@ -143,7 +149,7 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
         AttemptFileGroup group = groups.apply(ofAttempt.getKey());
         BitSet indexes = ofAttempt.getValue();
         for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1), count++) {
-          sliceRows.computeIfAbsent(group.slice(i, layout), _ -> new long[1])[0] +=
+          sliceRows.computeIfAbsent(group.slice(i, layout, formerCuts), _ -> new long[1])[0] +=
               group.rows(i) - deletedRows(group, i);
         }
       }

@@ -16,6 +16,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -55,11 +57,14 @@ public final class TableMetadataStore {
   private final Map<String, Long> sizes = new HashMap<>();
 
   private final LongConsumer onLoss;
+  private final IntSupplier clusterVersion;
   private long heapBytes;
 
   /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
-  public TableMetadataStore(Map<String, TableVersionSet> stored, LongConsumer onLoss) {
+  public TableMetadataStore(
+      Map<String, TableVersionSet> stored, LongConsumer onLoss, IntSupplier clusterVersion) {
     this.onLoss = onLoss;
+    this.clusterVersion = clusterVersion;
     stored.forEach(this::store);
   }
 
@@ -233,18 +238,24 @@ public final class TableMetadataStore {
             .orElseThrow();
     List<AttemptFileGroup> written = newGroupsOfAllParts(changed);
     TableVersionSet known = withGroupsOf(from, changed, written);
-    return withVersion(
-        to,
-        excerpt.completed(TableVersion.of(changed, number, known::group), change, known::group),
-        written);
+    TableVersion next =
+        excerpt.completed(TableVersion.of(changed, number, known::group), change, known::group);
+    return withVersion(to, asSuccessorIn(known, next), written);
   }
 
   private TableVersionSet withPublished(String key, TableManifest manifest, long number) {
     List<AttemptFileGroup> written = newGroupsOfAllParts(manifest);
-    return withVersion(
-        key,
-        TableVersion.of(manifest, number, withGroupsOf(key, manifest, written)::group),
-        written);
+    TableVersionSet known = withGroupsOf(key, manifest, written);
+    TableVersion next = TableVersion.of(manifest, number, known::group);
+    return withVersion(key, asSuccessorIn(known, next), written);
+  }
+
+  private TableVersion asSuccessorIn(TableVersionSet known, TableVersion next) {
+    return known
+        .current()
+        .filter(_ -> clusterVersion.getAsInt() >= SoftwareRelease.FORMER_CUTS_VERSION)
+        .map(current -> next.after(current, known::group))
+        .orElse(next);
   }
 
   private TableVersionSet withGroupsOf(

@@ -1,6 +1,8 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.Maps;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
@@ -9,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -35,13 +38,16 @@ public final class TableVersion {
   private final StoredFileSet files;
   private final DeletionVectorIndex deletionVectors;
   private final SortedMap<String, LayoutFileSets> layouts;
+  private final Optional<Scheme> formerCuts;
 
   TableVersion(
       Table table,
       long number,
       StoredFileSet files,
       DeletionVectorIndex deletionVectors,
-      Map<String, LayoutFileSets> layouts) {
+      Map<String, LayoutFileSets> layouts,
+      Optional<Scheme> formerCuts) {
+    this.formerCuts = formerCuts.map(MetadataInterner::scheme);
     this.table = table.with(MetadataInterner.layout(table.layout()));
     this.number = number;
     this.files = files;
@@ -63,7 +69,8 @@ public final class TableVersion {
             layout ->
                 new LayoutFileSets(
                     asSet.apply(layout.files()),
-                    StoredFileSet.of(layout.remainder().stream(), groups))));
+                    StoredFileSet.of(layout.remainder().stream(), groups))),
+        Optional.empty());
   }
 
   /** The same with only some of its files, for listing those. The counts are still of all. */
@@ -74,7 +81,8 @@ public final class TableVersion {
         files.among(wanted),
         deletionVectors,
         Maps.transformValues(
-            layouts, layout -> new LayoutFileSets(layout.files.among(wanted), layout.remainder)));
+            layouts, layout -> new LayoutFileSets(layout.files.among(wanted), layout.remainder)),
+        formerCuts);
   }
 
   /** The table, with all its second layouts, whether or not they can be read just now. */
@@ -92,7 +100,37 @@ public final class TableVersion {
 
   /** The same state under another name, as if it were published now. */
   TableVersion copiedAs(String name, long newNumber) {
-    return new TableVersion(table.named(name), newNumber, files, deletionVectors, layouts);
+    return new TableVersion(
+        table.named(name), newNumber, files, deletionVectors, layouts, formerCuts);
+  }
+
+  /**
+   * The ranges that the table had when DROP COLUMN took a partition key from it, while it has files
+   * from that time. They give those files their partitions, which keeps an ordered table in order.
+   * The files' own edges cannot, since they differ before and after a split.
+   */
+  Optional<Scheme> formerCuts() {
+    return formerCuts;
+  }
+
+  /** The same state, with the {@link #formerCuts} that it needs as the successor of another. */
+  TableVersion after(TableVersion previous, LongFunction<AttemptFileGroup> groups) {
+    if (!(table.layout().partitioning() instanceof TablePartitioning.Unpartitioned)) {
+      return this;
+    }
+    Optional<Scheme> cuts =
+        previous
+            .table
+            .layout()
+            .ranges()
+            .filter(ranges -> !ranges.scheme().isOpen())
+            .map(TablePartitioning.Partitioned::cuts)
+            .or(previous::formerCuts)
+            .filter(
+                _ ->
+                    files.positions().keySet().stream()
+                        .anyMatch(attempt -> groups.apply(attempt).edges.isPresent()));
+    return new TableVersion(table, number, files, deletionVectors, layouts, cuts);
   }
 
   /** The heap that it takes, without its schemes and the groups of its files. */

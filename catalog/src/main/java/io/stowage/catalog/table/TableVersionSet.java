@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Streams;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
@@ -49,8 +50,9 @@ public final class TableVersionSet {
   public long heapBytes() {
     if (heapBytes < 0) {
       Stream<Scheme> schemes =
-          Stream.concat(
+          Streams.concat(
               versions().stream().map(TableVersion::table).flatMap(MetadataSize::schemesOf),
+              versions().stream().flatMap(version -> version.formerCuts().stream()),
               groups.values().stream().flatMap(group -> group.edges.stream()));
       heapBytes =
           MetadataSize.sum(versions(), TableVersion::heapBytes)
@@ -78,13 +80,12 @@ public final class TableVersionSet {
     return files.map(this::group, AttemptFileGroup::file);
   }
 
-  private Stream<DataFile> files(StoredFileSet files, Layout layout) {
-    return files.map(this::group, (group, index) -> group.file(index, layout));
-  }
-
   /** A version's own files, oldest first, with their deletion vectors. */
   Stream<DataFile> dataFiles(TableVersion version) {
-    return files(version.files(), version.table().layout())
+    Layout layout = version.table().layout();
+    return version
+        .files()
+        .map(this::group, (group, index) -> group.file(index, layout, version.formerCuts()))
         .map(file -> version.deletionVectors().attach(file, this::group));
   }
 

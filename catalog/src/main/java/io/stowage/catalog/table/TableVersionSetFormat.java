@@ -62,6 +62,7 @@ public final class TableVersionSetFormat {
                       .addDeletionVectorsBuilder()
                       .setFile(TableMessageCodec.encode(file))
                       .setVector(TableMessageCodec.encode(vector)));
+      version.formerCuts().map(LayoutMessageCodec::encode).ifPresent(message::setFormerCuts);
       if (version.number() != version.table().dataVersion()) {
         message.setNumber(version.number());
       }
@@ -164,7 +165,10 @@ public final class TableVersionSetFormat {
           message.hasNumber() ? message.getNumber() : table.dataVersion(),
           files(message.getMembersMap()),
           DeletionVectorIndex.of(vectors, attempt -> Objects.requireNonNull(groups.get(attempt))),
-          layouts);
+          layouts,
+          message.hasFormerCuts()
+              ? Optional.of(LayoutMessageCodec.decode(message.getFormerCuts()))
+              : Optional.empty());
     }
 
     private static StoredFileSet files(Map<Long, ByteString> bits) {

@@ -20,25 +20,29 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A change must make the same of an excerpt as older members make of the whole manifest. */
 class TableExcerptTest {
   private static final Scheme SCHEME = Scheme.hash(List.of(DataType.BIGINT), 3);
   private static final Layout LAYOUT = CatalogTestDriver.partitioned(SCHEME);
+  private static final IntSupplier NEWEST = SoftwareRelease.CURRENT::newestVersion;
   private static final FileId NO_FILE = new FileId(0, 0, 0);
 
   private final Random random = new Random(1);
   private final List<Long> losses = new ArrayList<>();
   private final List<Long> expectedLosses = new ArrayList<>();
-  private TableMetadataStore tables = new TableMetadataStore(Map.of(), losses::add);
-  private final TableMetadataStore expected = new TableMetadataStore(Map.of(), expectedLosses::add);
+  private TableMetadataStore tables = new TableMetadataStore(Map.of(), losses::add, NEWEST);
+  private final TableMetadataStore expected =
+      new TableMetadataStore(Map.of(), expectedLosses::add, NEWEST);
   private long attempt = 1;
   private int task;
 
@@ -74,7 +78,9 @@ class TableExcerptTest {
           var saved = new TableVersionSetFormat.Encoder().encode(tables.versionsOf("t"));
           tables =
               new TableMetadataStore(
-                  Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)), losses::add);
+                  Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)),
+                  losses::add,
+                  NEWEST);
         }
       }
     }

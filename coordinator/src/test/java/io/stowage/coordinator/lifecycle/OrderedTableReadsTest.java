@@ -2,6 +2,12 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.state.CatalogImage;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.table.DataFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -29,6 +35,37 @@ class OrderedTableReadsTest extends ExternalFilesTestBase {
       }
     }
     assertInOrder(lines);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void aTableThatWasSplitStaysInOrderWithoutItsLastPartitionKey(String sending) throws IOException {
+    run(
+        """
+        CREATE TABLE days PARTITIONED BY RANGE (day, id) PARTITIONS 4 AS
+        SELECT i / 100 AS day, i AS id, i AS n FROM generate_series(1, 30000) i ORDER BY day, id;
+        ALTER TABLE days SPLIT PARTITION 0""");
+    String table = "days";
+    for (String change :
+        List.of(
+            "ALTER TABLE days DROP COLUMN id",
+            "DELETE FROM days WHERE n < 3000 AND n % 2 = 0",
+            "ALTER TABLE days ADD LAYOUT by_n PARTITIONED BY HASH (n)",
+            "ALTER TABLE days COMPACT",
+            "ALTER TABLE days RENAME TO renamed")) {
+      run(sending.formatted(change));
+      table = change.contains("RENAME") ? "renamed" : table;
+      List<Integer> days = run("SELECT day FROM " + table).lines().map(Integer::valueOf).toList();
+      assertThat(days).as(change).hasSizeGreaterThan(28_000).isSorted();
+    }
+
+    var snapshot = new ByteArrayOutputStream();
+    cluster.catalogImage().writeTo(snapshot);
+    var member =
+        new CatalogState(CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
+    assertThat(member.read(new CatalogQuery.ReadManifest(table)).orElseThrow().files())
+        .map(DataFile::partition)
+        .isEqualTo(cluster.manifest(table).files().stream().map(DataFile::partition).toList());
   }
 
   @Test

@@ -78,6 +78,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which the catalog refuses a drain that leaves one machine. */
   public static final int CHECKED_DRAINS_VERSION = 5;
 
+  /** The cluster version from which a table remembers its ranges after losing a partition key. */
+  public static final int FORMER_CUTS_VERSION = 5;
+
   /** The cluster version from which a backup keeps its files from being deleted. */
   public static final int BACKUP_PINS_VERSION = 5;
 

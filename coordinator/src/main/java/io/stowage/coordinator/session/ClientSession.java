@@ -144,6 +144,11 @@ public final class ClientSession implements AutoCloseable {
     return settings.searchPath();
   }
 
+  /** The statement with the schemas that its unqualified names mean now. */
+  public SqlStatement withNamesResolved(SqlStatement statement) {
+    return timeZone().apply(() -> resolve(statement).statement());
+  }
+
   /** How long the client may stay silent now. */
   public Optional<Duration> idleLimit() {
     return settings

@@ -3,6 +3,7 @@ package io.stowage.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -125,7 +126,9 @@ final class HttpConnectionHandler extends SimpleChannelInboundHandler<FullHttpRe
               target.parameters(),
               Optional.ofNullable(message.headers().get(HttpHeaderNames.AUTHORIZATION)),
               message.headers().get(HttpHeaderNames.CONTENT_TYPE, ""),
-              message.content().toString(UTF_8),
+              Optional.of(message.content())
+                  .filter(body -> ByteBufUtil.isText(body, UTF_8))
+                  .map(body -> body.toString(UTF_8)),
               client,
               channel.pipeline().get(SslHandler.class) != null));
     } catch (IllegalArgumentException _) {

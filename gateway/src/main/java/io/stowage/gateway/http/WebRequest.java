@@ -5,14 +5,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** One HTTP request, received whole. Its body is read as UTF-8. */
+/**
+ * One HTTP request, received whole.
+ *
+ * @param body empty if it is not UTF-8
+ */
 public record WebRequest(
     String method,
     String path,
     Map<String, List<String>> query,
     Optional<String> authorization,
     String contentType,
-    String body,
+    Optional<String> body,
     InetAddress client,
     boolean encrypted) {
   public Optional<String> parameter(String name) {

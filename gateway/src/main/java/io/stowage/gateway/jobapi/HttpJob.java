@@ -227,7 +227,7 @@ final class HttpJob {
   }
 
   /** Whether the statement's effect would silently end with this job. */
-  private static boolean needsSession(SqlStatement statement) {
+  private boolean needsSession(SqlStatement statement) {
     return switch (statement) {
       case SqlStatement.OnConnection _,
           SqlStatement.Begin _,
@@ -237,8 +237,16 @@ final class HttpJob {
           SqlStatement.SetSetting _,
           SqlStatement.ResetSetting _ ->
           true;
-      default -> statement.changes().stream().anyMatch(ObjectNames::isTemporary);
+      default ->
+          session.searchPath().contains(ObjectNames.TEMPORARY_SCHEMA)
+              ? session.onBehalfOf(
+                  statement, () -> isTemporary(session.withNamesResolved(statement)))
+              : isTemporary(statement);
     };
+  }
+
+  private static boolean isTemporary(SqlStatement statement) {
+    return statement.changes().stream().anyMatch(ObjectNames::isTemporary);
   }
 
   private void fetchPage(ResultRowStream rows) {

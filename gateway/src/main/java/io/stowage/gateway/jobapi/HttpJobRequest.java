@@ -47,6 +47,9 @@ record HttpJobRequest(String sql, List<ParameterValue> parameters, Map<String, S
           for (Map.Entry<String, JsonNode> setting : value.properties()) {
             if (setting.getKey().equalsIgnoreCase(JOB_KEY)) {
               keys.add(text(setting.getValue()));
+            } else if (setting.getKey().equalsIgnoreCase("transaction_read_only")) {
+              // The job's transaction begins only after its settings have been made.
+              settings.put("default_transaction_read_only", text(setting.getValue()));
             } else {
               settings.put(setting.getKey(), text(setting.getValue()));
             }

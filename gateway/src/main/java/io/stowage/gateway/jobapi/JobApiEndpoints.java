@@ -109,14 +109,21 @@ public final class JobApiEndpoints {
           SqlState.INVALID_PARAMETER_VALUE, "send the job with Content-Type: application/json");
     }
     Duration wait = waitOf(request);
-    HttpJobRequest submitted = HttpJobRequest.of(JobApiJson.parse(request.body()));
+    String body =
+        request
+            .body()
+            .orElseThrow(
+                () ->
+                    new StowageException(
+                        SqlState.CHARACTER_NOT_IN_REPERTOIRE, "the request is not UTF-8"));
+    HttpJobRequest submitted = HttpJobRequest.of(JobApiJson.parse(body));
     String handle = jobs.open(account);
     HttpJob job = jobs.find(handle, account.user());
     // The text is held twice, as the body and as the statement.
     job.start(
         submitted,
         MessageMemoryEstimator.of(
-            2L * request.body().length(),
+            2L * body.length(),
             submitted.parameters().size()
                 + submitted.settings().size()
                 + submitted.sql().chars().filter(letter -> letter == ';').count()));

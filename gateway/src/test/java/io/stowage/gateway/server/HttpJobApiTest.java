@@ -107,6 +107,20 @@ final class HttpJobApiTest {
   }
 
   @Test
+  void aBodyThatIsNotUtf8IsRefused() throws IOException {
+    assertThat(raw(submission(ADMIN, "{\"sql\": \"INSERT INTO t SELECT 'Müller'\"}")))
+        .startsWith("HTTP/1.1 400")
+        .contains("22021");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"transaction_read_only", "default_transaction_read_only"})
+  void aReadOnlyJobCannotWrite(String setting) {
+    String job = "{\"sql\": \"DROP TABLE t\", \"settings\": {\"%s\": \"on\"}}".formatted(setting);
+    assertThat(call("POST", "/api/jobs?wait=30", ADMIN, job).at("/error/code")).isEqualTo("25006");
+  }
+
+  @Test
   void answersCountUntilTheyHaveBeenSent() throws Exception {
     backend.shiftingName = "\u0001".repeat(2_000_000);
     String job = call("POST", "/api/jobs", ADMIN, "{\"sql\": \"SELECT n FROM shifting\"}").job();

@@ -29,4 +29,8 @@
 
 The script's `total * total` has 29 whole digits and 32 places once a quotient has filled `total`. Rounding any of these would bring back wrong answers, and keeping their digits needs a wider type.
 
+A last hunt measured how near ordinary work comes to these limits. It ran 3,750 generated queries and writes over prices, weights, rates and bytes, on 9b87dbd5, on this release and on PostgreSQL 15.
+Twelve that the other two answered fail with 22003 here. Two multiply a stored column by 0.453592 for the second time. Ten combine three or more values, such as `(kg / price) / (n * bytes)`.
+None of them has a fix that neither rounds nor merely moves the limit. The hunt also showed [the last digits of a quotient](sql-last-digits-differ.md) at their worst: a sum of what is divided by `price / bytes`, which keeps few digits, was off by 0.06%.
+
 **Test.** `stakes` and `fortunes` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`; `SessionStatementsTest.aProductThatGivesUpItsSparePlacesDoesNotRoundAFactor`. The script is expected to fail.

@@ -244,9 +244,12 @@ public record StatementBinder(
   /** The columns that a view's readers get. */
   List<Field> resultOf(View view) {
     var environment = new BindingEnvironment(tables, List.of(), now, user);
-    LogicalQuery plan =
-        new SinkOperatorBuilder(cluster, storesTypeDetails)
-            .result(AnalyzedQuery.of(view, environment));
+    AnalyzedQuery query = AnalyzedQuery.of(view, environment);
+    // The placeholder for a view that a repeated transaction could not create has no real query.
+    if (query.fields().size() != view.fields().size()) {
+      return view.fields();
+    }
+    LogicalQuery plan = new SinkOperatorBuilder(cluster, storesTypeDetails).result(query);
     return ((ResultSink) plan.root().operator()).fields();
   }
 

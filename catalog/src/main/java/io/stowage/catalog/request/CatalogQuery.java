@@ -219,7 +219,8 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
       implements CatalogQuery<List<OvergrownTable>> {}
 
   /**
-   * Which of these files the worker may delete. Nothing, while collection is suspended.
+   * Which of these files the worker may delete. While collection is suspended, only revoked
+   * replicas of live files.
    *
    * @param since the {@code asOf} of its last answer
    */

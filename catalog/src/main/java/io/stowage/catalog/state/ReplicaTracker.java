@@ -166,9 +166,6 @@ final class ReplicaTracker {
         unlisted.add(file);
       }
     }
-    if (suspended) {
-      return new GarbageFileList(sequence.last(), List.of(), List.of(), unlisted, List.of());
-    }
     Map<String, Long> oldestReader = new HashMap<>();
     liveAttempts
         .values()
@@ -187,9 +184,23 @@ final class ReplicaTracker {
                         .noneMatch(
                             table -> oldestReader.getOrDefault(table, Long.MAX_VALUE) < copy.at()))
             .map(RevokedReplica::file)
+            .filter(this::mayLoseRevokedReplica)
             .limit(MAX_REVOKED)
             .toList();
-    return new GarbageFileList(sequence.last(), dead, unread, unlisted, suspects);
+    return suspended
+        ? new GarbageFileList(sequence.last(), List.of(), unread, unlisted, List.of())
+        : new GarbageFileList(sequence.last(), dead, unread, unlisted, suspects);
+  }
+
+  /**
+   * While no holder of a live file serves, its revoked replica may be the last. Otherwise that goes
+   * even if collection is suspended, or repair could never use its worker again.
+   */
+  private boolean mayLoseRevokedReplica(FileId file) {
+    return tables
+        .holders(file)
+        .map(holders -> holders.stream().anyMatch(nodes.topology()::serves))
+        .orElse(!suspended);
   }
 
   /**

@@ -144,6 +144,33 @@ class ReplicaTrackerTest {
   }
 
   @Test
+  void whileCollectionIsSuspendedAWorkerCanStillGetAFileBack() {
+    FileId file = s.write("t", w(0), w(1), w(2), w(3));
+    FileId dropped = s.write("u", w(0), w(1), w(2), w(3));
+    catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(true));
+    assertThat(dropSurplus(w(3), now(), file) + dropSurplus(w(3), now(), dropped)).isEqualTo(2);
+    s.commit(s.start("u"), new TableChange.Drop());
+
+    GarbageFileList verdict = garbage(w(3), List.of(file, dropped));
+    assertThat(verdict.dead()).isEmpty();
+    assertThat(verdict.revoked()).containsExactly(file);
+    catalog.call(new ReplicaCatalogCommand.ConfirmDiscarded(copies(w(3), verdict.asOf(), file)));
+    catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(copies(w(3), now(), file))));
+    assertThat(holders("t")).contains(w(3));
+  }
+
+  @Test
+  void aRevokedReplicaIsKeptWhileNoHolderServes() {
+    FileId file = s.write("t", w(0), w(1), w(2), w(3));
+    assertThat(dropSurplus(w(3), now(), file)).isOne();
+    List.of(w(0), w(1), w(2)).forEach(s::kill);
+    assertThat(garbage(w(3), List.of(file)).revoked()).isEmpty();
+
+    s.join(spec(0, "m0"), List.of(file));
+    assertThat(garbage(w(3), List.of(file)).revoked()).containsExactly(file);
+  }
+
+  @Test
   void aDamagedCopyIsKeptWhileItsOtherHoldersAreAway() {
     FileId file = s.write("t", w(0), w(1));
     s.kill(w(1));

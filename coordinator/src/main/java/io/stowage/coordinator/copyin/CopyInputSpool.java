@@ -8,6 +8,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.sql.statement.CopyOptions;
@@ -37,6 +38,7 @@ public final class CopyInputSpool implements AutoCloseable {
   private static final long SPARE_DISK_BYTES = 256 << 20;
 
   private final ResultRowFormat.Copy format;
+  private final List<Field> columns;
   private final TempSpaceTracker.UserAllowance allowance;
   private final AtomicLong charged = new AtomicLong();
   private final CopyInputSplitter splitter;
@@ -48,7 +50,10 @@ public final class CopyInputSpool implements AutoCloseable {
   private long bytesSinceCheck;
 
   public CopyInputSpool(
-      Path folder, CopyOptions options, TempSpaceTracker.UserAllowance allowance) {
+      Path folder,
+      CopyOptions options,
+      List<Field> columns,
+      TempSpaceTracker.UserAllowance allowance) {
     if (!options.forceNull().isEmpty() || !options.forceNotNull().isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -56,6 +61,7 @@ public final class CopyInputSpool implements AutoCloseable {
     }
 
     this.format = ResultFormat.formOf(options, List.of());
+    this.columns = List.copyOf(columns);
     this.allowance = allowance;
     this.splitter = CopyInputSplitter.of(options, CHUNK_BYTES);
     try {
@@ -75,6 +81,11 @@ public final class CopyInputSpool implements AutoCloseable {
     } catch (IOException _) {
       // The first COPY makes the folder, and reports any trouble with it.
     }
+  }
+
+  /** The columns that the client was asked for. None if the COPY can only repeat an earlier one. */
+  public List<Field> columns() {
+    return columns;
   }
 
   public void write(ByteBuffer bytes) {

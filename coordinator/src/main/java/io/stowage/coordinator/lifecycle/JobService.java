@@ -41,6 +41,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.ExecutionEngine;
@@ -435,8 +436,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
           context.snapshot(request.statement(), request.jobSettings(), Instant.now());
       snapshot.requireSchemaOfTarget(
           request.statement(), context.catalogFor(request.jobSettings()));
-      int columns = snapshot.inputFields(request.statement()).size();
-      return receive(request, options, columns, cancellation);
+      return receive(request, options, snapshot.inputFields(request.statement()), cancellation);
     } catch (CatalogUnreachableException e) {
       throw e;
     } catch (StowageException e) {
@@ -461,21 +461,22 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       if (e.state() != SqlState.INVALID_PARAMETER_VALUE || failure.state() == e.state()) {
         throw e;
       }
-      return receive(request, options, 0, cancellation);
+      return receive(request, options, List.of(), cancellation);
     }
   }
 
   private StatementReply receive(
       StatementRequest request,
       CopyOptions options,
-      int columns,
+      List<Field> columns,
       StatementCancellation cancellation) {
     return new StatementReply.CopyIn(
-        columns,
+        columns.size(),
         new CopyInReceiver(
             new CopyInputSpool(
                 spools,
                 options,
+                columns,
                 tempSpace.accountFor(context.tempQuotaOf(request.jobSettings().user()))),
             cancellation,
             spool -> ((StatementReply.Done) admit(request, Optional.of(spool), cancellation)).tag(),

@@ -3,6 +3,8 @@ package io.stowage.coordinator.statement;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.copyin.CopyInputLoader;
 import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableManifest;
@@ -12,6 +14,7 @@ import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Plans COPY FROM and CREATE TABLE FROM: the input is loaded into a temporary table, and an
@@ -29,7 +32,7 @@ record CopyFromPlanner(
   PlannedStatement plan(CopyInputSpool spool) {
     SqlStatement.Planned write = asWrite();
     targets.check(write);
-    List<Field> fields = snapshot.inputFields(statement);
+    List<Field> fields = fieldsOf(spool);
     snapshot.requireTwoMachines(write.writes().orElseThrow());
     return new PlannedStatement(
         new JobReadWriteSet(List.of(), write.writes()),
@@ -48,6 +51,34 @@ record CopyFromPlanner(
                   write, query, attemptContext.run(plan, loaded, loader.tasks()), attemptContext),
               StatementRows.NONE);
         });
+  }
+
+  /**
+   * Without a list of columns, the input is for those that the table had when the COPY began.
+   * Columns that were added since come after them, and get their defaults.
+   */
+  private List<Field> fieldsOf(CopyInputSpool spool) {
+    List<Field> now = snapshot.inputFields(statement);
+    List<Field> then = spool.columns();
+    if (!(statement instanceof SqlStatement.CopyIn copy)
+        || !copy.columns().isEmpty()
+        || then.isEmpty()) {
+      return now;
+    }
+    if (now.size() < then.size()
+        || !IntStream.range(0, then.size()).allMatch(i -> isSame(then.get(i), now.get(i), i))) {
+      throw new StowageException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the columns of table \"%s\" were changed during this COPY, so it stored nothing; check them, and send it again"
+              .formatted(copy.table()));
+    }
+    return now.subList(0, then.size());
+  }
+
+  /** A renamed column has an identity. Those of a table that was replaced have only positions. */
+  private static boolean isSame(Field then, Field now, int position) {
+    return then.identityAt(position).id() == now.identityAt(position).id()
+        && (now.identity().isPresent() || then.name().equals(now.name()));
   }
 
   private SqlStatement.Planned asWrite() {

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConcurrentWritesTest extends InMemoryClusterTestBase {
@@ -219,6 +220,32 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     } while (!writers.stream().allMatch(CompletableFuture::isDone));
     assertThat(writers).map(CompletableFuture::join).doesNotContainNull();
     assertThat(rowsInPlace("t")).isEqualTo("21000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ALTER TABLE sums ADD tax INT DEFAULT 7;                       1|119|100|7
+          ALTER TABLE sums RENAME gross TO total;                       1|119|100
+          CREATE OR REPLACE TABLE sums (id INT, gross INT, net INT);    1|119|100
+          ALTER TABLE sums DROP gross, ADD tax INT;                     40001
+          ALTER TABLE sums DROP net;                                    40001
+          CREATE OR REPLACE TABLE sums (id INT, net INT, gross INT);    40001
+          """)
+  void aCopyFillsOnlyTheColumnsThatItBeganWith(String change, String expected) {
+    client.run("CREATE TABLE sums (id INT, gross INT, net INT)");
+    SessionTestClient other = elsewhere();
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run(change));
+    try {
+      client.copy("COPY sums FROM STDIN (FORMAT csv)", "1,119,100\n");
+    } catch (StowageException e) {
+      assertThat(e.state().code()).isEqualTo(expected);
+      assertThat(other.run("SELECT count(*) FROM sums")).isEqualTo("0");
+      return;
+    }
+    assertThat(other.run("TABLE sums")).isEqualTo(expected);
   }
 
   @Test

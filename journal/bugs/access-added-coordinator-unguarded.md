@@ -2,6 +2,8 @@
 
 **Scripts.** `access-loopback-session-relayed`, which now starts one coordinator and adds the second.
 
+**Found by.** [A review of the later fixes about rights](access-later-review.md).
+
 **How it showed.** After `up --coordinators 2` on a running cluster, the new coordinator was killed, and another account could listen on its port and [relay logins](access-loopback-session-relayed.md).
 
 **Cause.** A coordinator got the ports to guard as an argument when it started, and shared its own only if there were others then.

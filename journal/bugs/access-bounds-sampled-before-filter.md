@@ -2,6 +2,8 @@
 
 **Scripts.** None; found beside `access-granted-table-carries-bounds`.
 
+**Found by.** [A later review of the fixes about rights](access-review.md).
+
 **How it showed.** An owner made a range table of two rows by `... EXCEPT ...`, and granted it. Its layout had keys of the rows that were taken away.
 
 **Cause.** One range exchange served both the grouping and the write, so the bounds were sampled below the filter.

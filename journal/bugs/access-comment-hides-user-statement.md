@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the hunt](access-hunt.md) found it.
 
+**Found by.** [A hunt in rights](access-hunt.md).
+
 **How it showed.** `ALTER /* new */ USER u PASWORD 'x'` failed, and `sql_text` kept all of it.
 
 **Cause.** A text that does not parse [is cut](access-keys-in-job-text.md) at ALTER USER only if nothing but spaces is between the words.

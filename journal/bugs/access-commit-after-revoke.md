@@ -2,6 +2,8 @@
 
 **Scripts.** `access-commit-after-revoke`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After BEGIN and DELETE, the right was taken away by REVOKE ON ALL TABLES, REVOKE USAGE or NOSUPERUSER, and COMMIT still deleted the rows.
 
 **Cause.** COMMIT compared only the owner and the grants that name the object itself.

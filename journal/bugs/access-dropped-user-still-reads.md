@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was a lead.
 
+**Found by.** The review before the fixes began, as a lead.
+
 **How it showed.** After DROP USER, the open session could list who else was connected, and FETCH from its cursors.
 
 **Cause.** Neither asked the catalog anything, and only the catalog knows that a user is gone.

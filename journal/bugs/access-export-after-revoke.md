@@ -2,6 +2,8 @@
 
 **Scripts.** `access-export-after-revoke`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A slow COPY replaced a report seconds after a REVOKE or a DROP USER had returned. Iceberg writes did the same.
 
 **Cause.** The right was checked only when the job was planned.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-files-open-to-all`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Under a umask of 022, the locations' keys could be read from a backup or the catalog's log, and the tables' rows from the workers' files.
 
 **Cause.** Only the secrets file was given permissions.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](access-last-review.md) found it.
 
+**Found by.** [A review of the last fixes about rights](access-last-review.md).
+
 **How it showed.** With INSERT on a location in a file system, she sent `COPY ... TO 'out/_SUCCESS'`. The next COPY to `out` got 40003 and stayed `running`, and the folder kept its `_INCOMPLETE`. Not even admin could cancel
 the job, or drop the location without CASCADE. She made 70 such jobs in a minute and a half, and their retries filled the coordinator's log. A folder `._SUCCESS.x.pending` did the same to a COPY that had to be undone.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](access-last-review.md) found it.
 
+**Found by.** [A review of the last fixes about rights](access-last-review.md).
+
 **How it showed.** Admin made a schema with a table, and gave her the schema. She dropped it, made both anew, and read what he then inserted. A table from before cluster version 5 was as unprotected.
 Meanwhile his INSERT into her table was refused for good once he had had one of that name, although he had dropped it himself, or rolled its creation back.
 

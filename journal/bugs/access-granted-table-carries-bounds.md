@@ -2,6 +2,8 @@
 
 **Scripts.** `access-granted-table-carries-bounds`
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** An owner copied two rows of a closed table and granted SELECT on the copy, whose layout had keys of the other rows. A new table with declared bounds took such keys as its slices,
 and a reader's copy of it showed them. A table that grew with a sibling, and one that was given to another owner, did the same.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None; caused by the fix of `access-granted-table-carries-bounds`.
 
+**Found by.** [A review of the later fixes about rights](access-later-review.md).
+
 **How it showed.** A user who could read a range table, and a table made from it, got no `pruned` scan of the second, and no rows in her job were moved to any table's ranges. So did the owner of such a table once admin had replaced it.
 
 **Cause.** Borrowed bounds were hidden from everybody but the user who took them.

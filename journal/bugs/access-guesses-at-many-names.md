@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review found it beside `access-password-guessing`.
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** With more than 64 names waiting, every login from the address was refused with 57P03. On loopback, or behind a pooler, that is every user.
 
 **Cause.** A right password had to take its turn among the address's wrong ones.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-http-login-lockout`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Wrong passwords from 127.0.0.1 made logins from 127.0.0.9 wait or fail with 503.
 
 **Cause.** All addresses shared eight queues, chosen by their last three bits.

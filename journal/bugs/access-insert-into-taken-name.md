@@ -2,6 +2,8 @@
 
 **Scripts.** `access-insert-into-taken-name`
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** Admin's job was CREATE TABLE IF NOT EXISTS and an INSERT. A user had created that table, and read the salaries. With a GRANT to PUBLIC she got ordinary users' rows too.
 
 **Cause.** The CREATE succeeded, so its sender took the table for his own.

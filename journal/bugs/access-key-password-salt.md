@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was an open problem.
 
+**Found by.** Not recorded.
+
 **How it showed.** Admin's `SET job_key = 'add ann'; CREATE USER ann PASSWORD ...` had the same salt on every cluster. Guesses could be hashed before a backup was stolen.
 
 **Cause.** The salt was made of the user, the key and the masked text.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-keys-in-job-text`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A CREATE LOCATION with a comment or a wrong word among its first words, or a key passed to `read_csv`, stayed in `sql_text` in full.
 
 **Cause.** The pattern at which a text that does not parse is cut knew too few words, and a text that parses is not cut at all.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; a lead of [a review](storage-later-review.md).
 
+**Found by.** [A review of the later fixes to storage and limits](storage-later-review.md), as a lead.
+
 **How it showed.** A user made a table from a CSV file whose column had a name of 3 million letters, and then tables and schemas of that name. Each of her jobs on such a table kept the whole name in the history of jobs, which is limited
 in bytes. The catalog stayed up through 200 statements with that name.
 

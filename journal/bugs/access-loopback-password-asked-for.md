@@ -2,6 +2,8 @@
 
 **Scripts.** `access-loopback-password-asked-for`
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** The whole cluster is down. A process on the coordinator's port asks for the password in the clear, and psycopg2 sends admin's.
 
 **Cause.** The protocol lets the listener choose the way to log in.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-loopback-session-relayed`
 
+**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W15.
+
 **How it showed.** A process on a stopped coordinator's port relayed a client's login to another coordinator, and kept the session.
 
 **Cause.** Without TLS, nothing ties a SCRAM login to its connection, and to a coordinator the relay looks like any proxy. Anybody could take the port.

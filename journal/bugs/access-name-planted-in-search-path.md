@@ -2,6 +2,8 @@
 
 **Scripts.** None; found beside `access-insert-into-taken-name`.
 
+**Found by.** [A later review of the fixes about rights](access-review.md).
+
 **How it showed.** Admin had `search_path = public, pay`, and inserted into his own `pay.run` as `run`. A user created `public.run`, and got the rows. So she did with a schema on the path that did not exist yet.
 
 **Cause.** The first table of a name won, whoever had made it.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-names-can-be-squatted`.
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A user created `pay_run`, and read the salaries after admin's CREATE OR REPLACE of it. A user created the schema `ann`, and so answered the queries of ann, whose search path began with `"$user"`. No administrator could prevent either.
 
 **Cause.** A replaced table keeps its owner, `"$user"` meant any schema of that name, and the right to create could not be revoked.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-loopback-session-relayed`; part of `access-loopback-password-asked-for`.
 
+**Found by.** Not recorded.
+
 **How it showed.** A local cluster has one coordinator by default. When that was killed, another account could listen on its ports although all other nodes ran, and clients that reconnected sent it their password on request.
 
 **Cause.** Only coordinators [guarded each other's ports](access-loopback-session-relayed.md).

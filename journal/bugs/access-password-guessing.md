@@ -2,6 +2,8 @@
 
 **Scripts.** `access-password-guessing`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** One address had 400 wrong passwords judged at once, and no log had a word of it.
 
 **Cause.** Only the HTTP port slowed failures, and neither port logged them.

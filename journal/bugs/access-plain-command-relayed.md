@@ -2,6 +2,8 @@
 
 **Scripts.** `access-plain-command-relayed`
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** A process of `nobody` on a stopped coordinator's port relayed the command's login, and created a superuser.
 
 **Cause.** The commands logged in to whatever listened there.

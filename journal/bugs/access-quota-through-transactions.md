@@ -2,6 +2,8 @@
 
 **Scripts.** `access-quota-through-transactions`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Eight transactions each created a table `t` within the limit, renamed it and committed. Appends in several transactions did the same.
 
 **Cause.** Of all the copies of one name, only the largest was counted.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-shared-name-taken-first`
 
+**Found by.** [A review of the later fixes about rights](access-later-review.md).
+
 **How it showed.** A user takes a table's name and grants it to everybody, and another ordinary user's CREATE TABLE IF NOT EXISTS and INSERT fill it. Or she makes a schema that his search path names, and so also answers
 his queries. Or admin replaces her table or view by a statement that has the values written in it. Or she swaps two of her schemas, each with a table of admin's under the same name, of which she may read one.
 

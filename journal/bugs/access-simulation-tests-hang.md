@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](access-last-review.md) met it.
 
+**Found by.** [A review of the last fixes about rights](access-last-review.md).
+
 **How it showed.** After `SimulationTest`, `StaleLayoutSimulationTest` waited to enter `SimulationRunner`, whose monitor no thread held.
 
 **Cause.** The runner's methods were `synchronized`, and the thread that calls them also carries the simulated virtual threads. The JVM takes a carrier's monitors for those of the virtual thread that parks on it.

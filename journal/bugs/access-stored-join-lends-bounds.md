@@ -2,6 +2,8 @@
 
 **Scripts.** None; found beside `access-view-stored-values`.
 
+**Found by.** [A later review of the fixes about rights](access-review.md).
+
 **How it showed.** `visits` had a stored join with the closed `people`, by range of `people.pin`. A user with SELECT on `visits` and on a view of the join copied the view, and read pins in her copy's layout.
 
 **Cause.** Bounds were hidden if a closed table had a range layout. This one is a layout of the open table.

@@ -2,6 +2,8 @@
 
 **Scripts.** Three of the four cases that `access-shared-name-taken-first` had.
 
+**Found by.** [A review of the later fixes about rights](access-later-review.md). [A hunt](access-hunt.md) added the second table on the search path.
+
 **How it showed.** She read the salaries that admin inserted after (1) he had replaced her table by an empty one; (2) she had dropped her schema with his table in it, and made both anew; (3) she had made a schema
 that his search path named. And the refusal of [a name that she planted in public](access-name-planted-in-search-path.md) looked only at the next table on the path, which could be hers too.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-symlink-race`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A user who could write to a location's folder swapped a subfolder for a link to the nodes' folder, again and again, and
 `read_csv` soon returned the secrets file. Listing, creating, publishing and deleting had the same gap. A link in the place of the location's
 own folder needed no race at all.

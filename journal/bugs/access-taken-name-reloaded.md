@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review found it beside `access-names-can-be-squatted`.
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** Admin's CREATE OR REPLACE of a user's table handed her the rows of a closed location or of `system.jobs`. So did one of an empty table, followed by an INSERT.
 
 **Cause.** The catalog compared her rights only with the tables that the job had pinned.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-taken-name-still-replaced`
 
+**Found by.** [A second review of the later fixes](second-review.md).
+
 **How it showed.** Admin replaced her table by a query with LIMIT 0, and then inserted the salaries. Or the query named `pg_views` without its schema, or had its values written in it.
 
 **Cause.** The earlier fix asked where the job's rows came from. No list of sources can be complete, since the rows may come with any later statement.

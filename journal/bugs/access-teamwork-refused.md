@@ -2,6 +2,8 @@
 
 **Scripts.** None; caused by the fixes of `access-taken-name-still-replaced` and `access-insert-into-taken-name`.
 
+**Found by.** [A review of the later fixes about rights](access-later-review.md).
+
 **How it showed.** Each of these failed with 42501, though it ran before and, where it exists, runs in PostgreSQL: a second user's CREATE SCHEMA IF NOT EXISTS or CREATE TABLE IF NOT EXISTS on what the first had
 granted him; a name in a shared schema that a later schema of the path has too; and admin's run of a night of CREATE OR REPLACE that an ordinary user had run before.
 

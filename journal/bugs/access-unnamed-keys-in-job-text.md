@@ -2,6 +2,8 @@
 
 **Scripts.** `access-unnamed-keys-in-job-text`
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** `read_csv('s3://b/day.csv', 'id', 'key')`, the same with `read_parquet`, and `read_csv('s3://id:' || 'key' || '@b/day.csv')` failed with 22023, and `sql_text` kept the key.
 
 **Cause.** A credential was known by the word before it, or by a whole URL in one string. These texts have neither, and they parsed.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the hunt](access-hunt.md) found it. The fix of `sql-huge-column-takes-spare-places` caused it.
 
+**Found by.** [A hunt in rights](access-hunt.md).
+
 **How it showed.** She stored `salary * c` from the view with CREATE TABLE AS. The new column had 7 places if a hidden row had a large salary, and more than ten if not, and an error names that number. She chooses `c`, so bisection gives her the greatest salary.
 
 **Cause.** `MagnitudeEstimator` reads the least and greatest values of the tables. Those [were hidden from the optimizer](access-view-statistics-steer-plan.md), but this estimate is made while binding.

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-view-rows`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A condition that overflows only if a guess about a hidden row is right, or the scan's row count in EXPLAIN ANALYZE, answered any question about that row. The figures of the reader's own job in `system.jobs` did so too.
 
 **Cause.** A view left no trace in the plan, so the reader's conditions moved below the view's own, and its plan was shown to whoever could run it.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review found it.
 
+**Found by.** [A review of the fixes about rights](access-review.md).
+
 **How it showed.** A join of the view under `salary > x` moved 150,000 bytes for one x and none for a larger one, although both matched no row. The point at which
 it changed followed the greatest salary, that of a hidden row. `bonus = x` likewise told whether x was frequent among the hidden rows.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `access-view-stored-values`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** EXPLAIN printed the keys that a second layout omits. CREATE TABLE AS from a view of ten rows inherited the range bounds of the whole table, which its owner then read in `system.tables`.
 
 **Cause.** EXPLAIN needed only the rights of running the statement, and a write recorded whichever scheme its plan delivered.

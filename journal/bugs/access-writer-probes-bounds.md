@@ -2,6 +2,8 @@
 
 **Scripts.** `access-writer-probes-bounds`
 
+**Found by.** [A review of the later fixes about rights](access-later-review.md).
+
 **How it showed.** She inserts two rows at a time, and sees from `system.tables.files` whether a bound lies between them. Twenty such statements spell out a key of six digits.
 
 **Cause.** Her rows are stored by the bounds, in one file for each partition that they reach.

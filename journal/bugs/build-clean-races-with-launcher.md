@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** Not recorded.
+
 **How it showed.** The build failed now and then.
 
 **Cause.** The launcher built into each module's `target`, which that module's `clean` could be deleting at the same time.

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-cli-mangles-arguments`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Under cron, `--param KEEP=Zürich` reached the cluster with replacement characters, and a DELETE took the row that it should have kept.
 
 **Cause.** The JVM decodes arguments by the locale, which was ASCII. A piped script that was not UTF-8 was changed in the same way.

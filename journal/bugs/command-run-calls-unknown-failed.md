@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** The review before the fixes began, as a lead.
+
 **How it showed.** Read from the code: when its retries ran out, a job that may have been published was printed as `failed`.
 
 **Cause.** Every error that reached `JobGraphRunner` counted as a failure, also one of the last connection attempt after an unanswered sending.

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-run-destroys-before-reading`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `CREATE TABLE backup AS TABLE t; CREATE OR REPLACE TABLE t ...` gave the backup the new rows. So did a DROP or a TRUNCATE, and a table of the same name in another schema.
 
 **Cause.** A reader that was listed before a table's creation waited for that table's last writer, whatever that did and in whichever file it stood. Under a search path, names were compared without their schemas.

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-run-drops-statements`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** EXECUTE, ROLLBACK TO and DISCARD ALL were left out, SET LOCAL outlasted its transaction, and the night exited with 0.
 
 **Cause.** The statements that were neither jobs nor refused fell through.

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-run-ignores-transactions`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After a failed `INSERT INTO archive SELECT ... FROM inbox`, the DELETE or TRUNCATE of `inbox` was published, within a transaction or not.
 
 **Cause.** BEGIN and COMMIT were dropped. A writer waited for the earlier readers, but ran however they had ended.

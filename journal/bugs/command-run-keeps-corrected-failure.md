@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the review](command-review.md) found it.
 
+**Found by.** [A review of the fixes to the commands](command-review.md).
+
 **How it showed.** An INSERT failed on a missing table. The file gained a `SET search_path` or a `CREATE TABLE` above it, and the resumed night reported the old error.
 
 **Cause.** A job's key is made of its own words, and a key keeps its failure. The settings cannot be part of the key, since a job that is done would then run again after any new SET.

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-run-misses-view-inputs`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The report had the old rows if a view in between was hidden from the user, or if the table's schema had been renamed. A table's DROP overtook that of its view.
 
 **Cause.** `system.view_inputs` ended at a hidden view. `ScriptObjectUse` did not follow the renames of schemas, and did not relate the change of a view to its inputs.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review of the fixes found it.
 
+**Found by.** [A review of the fixes to the commands](command-review.md).
+
 **How it showed.** With `CREATE TABLE a AS TABLE base` in one file and `CREATE OR REPLACE TABLE base AS ... FROM base` in the next, `a` got the new rows. At 9b87dbd5 it got the old ones. Three cases of `JobDependencyGraphTest` failed.
 
 **Cause.** [The new ordering](command-run-destroys-before-reading.md) looked for a cycle through each reader by itself, and no longer for any use of the old rows.

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-run-repeats-night`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Rows were doubled if the file was named `./night.sql` the second time, or had gained a statement at its top.
 
 **Cause.** A job's key hashed the path as it was typed, and the statement's position.

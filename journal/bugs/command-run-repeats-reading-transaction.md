@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the review](outcome-later-review.md) found it.
 
+**Found by.** [A review of the later fixes to outcomes](outcome-later-review.md).
+
 **How it showed.** `BEGIN; TABLE t; COMMIT; DROP TABLE t` was run again under its name. The transaction failed with 42P01, and all that followed it was skipped.
 
 **Cause.** A transaction without writes has no COMMIT job, so nothing was kept under its key.

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-run-resumed-reader-sees-later-rows`
 
+**Found by.** [A review of the fixes to the commands](command-review.md).
+
 **How it showed.** `INSERT INTO archive SELECT ... FROM t` failed on a misspelled column, and the `INSERT INTO t` after it ran. When the night was corrected and resumed, the archive got that row too.
 The same happened if it was the table's name that was misspelled, or if the job was added later.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `command-run-skips-respelled-job`
 
+**Found by.** [A second review of the later fixes](second-review.md).
+
 **How it showed.** The file gained a `SET search_path` and was reformatted. The night reported success, and the table of the new schema stayed empty.
 
 **Cause.** The fix of [`command-run-cannot-resume`](command-run-cannot-resume.md) asked only whether the key's job was done. The error about the text hid that the settings differed too.

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** The review before the fixes began, as a lead.
+
 **How it showed.** One night could give two answers on two machines.
 
 **Cause.** The JDBC driver starts its session in the JVM's zone.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was [a recorded cost](external-slow-planning-refuses-import.md).
 
+**Found by.** Not recorded.
+
 **How it showed.** With a clock that stalls, as that of a loaded or paused coordinator does, 1,000 small local files were refused with 54000.
 
 **Cause.** The limits on listing and on opening files went by wall time alone.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-cancelled-export-unknown-for-good`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Its own client got 57014, and every repeat 40003.
 
 **Cause.** The catalog was never told when publishing began.

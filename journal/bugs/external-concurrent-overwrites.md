@@ -2,6 +2,8 @@
 
 **Scripts.** `external-concurrent-overwrites`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A reader got the rows of both, or a confirmed folder had no `_SUCCESS`.
 
 **Cause.** OVERWRITE took the marker of a COPY that was still running.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-consumed-output-published-again`
 
+**Found by.** [A second review of the fixes of publishing](external-last-review.md).
+
 **How it showed.** A consumer waits for `_SUCCESS`, as the documents ask, and takes everything in the folder. The coordinator is killed before it has told the catalog. The job ran again and was confirmed.
 
 **Cause.** The next owner found neither files nor markers, which is also how the folder looks before the first step.

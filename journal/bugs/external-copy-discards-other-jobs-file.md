@@ -2,6 +2,8 @@
 
 **Scripts.** `external-copy-discards-other-jobs-file`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A COPY to `report.csv.gz` failed with 58P01 when one to `report.csv` ended.
 
 **Cause.** The URL was used as a prefix.

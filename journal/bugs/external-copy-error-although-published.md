@@ -2,6 +2,8 @@
 
 **Scripts.** `external-copy-error-although-published`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A lost answer gave 58P01, and a refused deletion 42501.
 
 **Cause.** Any error but 58030 was taken as proof that nothing had appeared.

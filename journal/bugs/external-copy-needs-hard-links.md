@@ -2,6 +2,8 @@
 
 **Scripts.** `external-copy-needs-hard-links`
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** It failed with 58030 once its query had run. [The fix for a full disk](external-full-disk-spoils-export.md) caused it.
 
 **Cause.** `_INCOMPLETE` was published only by a link.

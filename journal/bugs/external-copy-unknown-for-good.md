@@ -2,6 +2,8 @@
 
 **Scripts.** `external-copy-unknown-for-good`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The folder also kept `_INCOMPLETE`.
 
 **Cause.** 40003 was recorded as the outcome, and nobody looked at the store again.

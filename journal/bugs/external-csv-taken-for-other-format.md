@@ -2,6 +2,8 @@
 
 **Scripts.** None. The refusal was old for the files that planning opens, and [had spread to all](external-other-format-read-as-nulls.md).
 
+**Found by.** [A review of the later fixes to external files](external-later-review.md).
+
 **How it showed.** `PAR1,1` was refused as Parquet. After a COPY of a text that starts with U+FEFF to a URL, `read_csv` gave it without that character.
 
 **Cause.** Formats were recognized by too few bytes. Readers skip a byte order mark, and the writer did not quote one.

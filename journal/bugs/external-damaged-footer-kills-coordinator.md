@@ -2,6 +2,8 @@
 
 **Scripts.** `external-damaged-footer-kills-coordinator`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A file of 1.3 GB claimed a footer of 1.2 GB. A page that claimed two billion values ran each worker out of memory.
 
 **Cause.** Both numbers were believed.

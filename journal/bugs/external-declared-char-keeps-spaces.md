@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the hunt](external-hunt.md) found it.
 
+**Found by.** [A hunt in external files](external-hunt.md).
+
 **How it showed.** A CHAR(3) that COPY had written as CSV came back from `types => 'c CHAR(3)'` as a TEXT with trailing spaces, and so was not equal to `'a'`. A NUMERIC 1.5 came back as 1.5000000000000000.
 
 **Cause.** The options kept only the type, and not what a table's column says besides.

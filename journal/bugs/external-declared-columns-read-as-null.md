@@ -2,6 +2,8 @@
 
 **Scripts.** `external-declared-columns-read-as-null`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With all types declared and more than 32 files, a third column of two files, and a column spelled `ID`, were NULL.
 
 **Cause.** Only 32 files were opened, and a name that none of them had was passed over.

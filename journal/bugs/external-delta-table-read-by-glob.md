@@ -2,6 +2,8 @@
 
 **Scripts.** `external-delta-table-read-by-glob`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `sales/day=1` and `flat/part-*.parquet` gave the rows of removed files.
 
 **Cause.** A log was seen only if it lay within the listed prefix.

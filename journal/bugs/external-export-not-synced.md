@@ -2,6 +2,8 @@
 
 **Scripts.** `external-export-not-synced`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** No sync followed the deletion of `_INCOMPLETE`, or the creation of a folder.
 
 **Cause.** The store synced only after a rename.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-false-claim-fails-job`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A file in the wrong bucket, or a cut within quotes, gave 22012 before another task found the claim false.
 
 **Cause.** Only the error of the task that found it out had the job planned again.

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** A COPY began at cluster version 4, where its publication is not recorded. At version 5, CANCEL JOB, or a failure after a takeover, said that it had published nothing.
 
 **Cause.** The catalog took the lack of a record as proof for every job.

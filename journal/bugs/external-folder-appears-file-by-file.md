@@ -2,6 +2,8 @@
 
 **Scripts.** `external-folder-appears-file-by-file`
 
+**Found by.** [The audit of the weaker promises](../weaker-promises.md).
+
 **How it showed.** [The audit of the weaker promises](../weaker-promises.md) tried what is left of W4. A loop that listed `*.parquet` saw some of the files.
 
 **Cause.** The files [get their names one by one](../external-output.md#publishing). Stowage's own readers heed the marker `_INCOMPLETE`, and others need not.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the final audit](../final-audit.md) found it.
 
+**Found by.** [The final audit](../final-audit.md).
+
 **How it showed.** After `COPY ... TO 'out/_INCOMPLETE/x'`, reading `out` failed with 55000. In a file system every COPY to `out` failed too, with 55006, also with OVERWRITE, so no statement could put it right.
 
 **Cause.** The folder was taken for the marker of its name. [An earlier fix](access-folder-named-like-marker.md) had reserved only `_SUCCESS`.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-full-disk-spoils-export`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** An empty `_INCOMPLETE` stayed behind.
 
 **Cause.** The marker was created and then written.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-glob-reads-half-published`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A COPY finished between the listing and the look for `_INCOMPLETE`.
 
 **Cause.** A listing takes time, and the marker was looked for only once, afterwards. The same held for a large folder in a file system.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-gzip-rest-ignored`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A file of 200 rows gave 100, with no error.
 
 **Cause.** The JDK's reader takes a header that it cannot read for the end.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; `IcebergEvolutionTest` found it.
 
+**Found by.** [A hunt in external files](external-hunt.md), with `IcebergEvolutionTest`.
+
 **How it showed.** A table has equality deletes in some partitions. Another engine removes the partition field and drops its column. After the next INSERT, rows of other partitions with the same keys are gone.
 
 **Cause.** An append merges the manifests of older specs. The library has no type for a dropped column's partition values, and writes them as NULL. Partitions that differed only in them become one, in the table's own metadata.

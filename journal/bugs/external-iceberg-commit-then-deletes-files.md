@@ -2,6 +2,8 @@
 
 **Scripts.** `external-iceberg-commit-then-deletes-files`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The answer to its commit was lost, and so was the connection that should have read the table afterwards.
 
 **Cause.** The library's repetition of the commit was refused, and a failure to read the table was taken for no snapshot. A REST catalog's 503 did the

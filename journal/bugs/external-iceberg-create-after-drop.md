@@ -2,6 +2,8 @@
 
 **Scripts.** `external-iceberg-create-after-drop`, which is open, and `external-iceberg-jdbc-create-after-drop`
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** The coordinator is paused as it writes the table's metadata. Another finishes the job, another engine drops the table, and the first wakes.
 
 **Cause.** The only condition that an Iceberg catalog checks for a new table is that its name is free, and it keeps no trace of a dropped one.

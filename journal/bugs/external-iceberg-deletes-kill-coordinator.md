@@ -2,6 +2,8 @@
 
 **Scripts.** `external-iceberg-deletes-kill-coordinator`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** EXPLAIN of a table with 5,000 data files and 1,000 delete files ended the coordinator.
 
 **Cause.** Each of the five million pairs had its own description of the delete file, and nothing counted them.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-iceberg-equality-deletes`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Keys in nanoseconds deleted their neighbours. A key that only the partition gave deleted nothing once its column was excluded or
 dropped.
 

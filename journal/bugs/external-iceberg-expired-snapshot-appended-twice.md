@@ -2,6 +2,8 @@
 
 **Scripts.** `external-iceberg-expired-snapshot-appended-twice`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The coordinator died after the commit, another engine expired the snapshot, and the new owner ran the job again.
 
 **Cause.** No snapshot of the job was taken to mean no commit.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the hunt](external-hunt.md) found it.
 
+**Found by.** [A hunt in external files](external-hunt.md).
+
 **How it showed.** In a table partitioned by `truncate(10, i)`, `WHERE i >= -2147483648` gave no rows. So did the like for BIGINT, and `at < '294000-01-01'` under `hour(at)`.
 A row with such a time was confirmed, and then missed by `at > '10000-01-01'`.
 

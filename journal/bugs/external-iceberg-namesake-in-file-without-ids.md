@@ -2,6 +2,8 @@
 
 **Scripts.** None; it is a sibling of [the pruning by a namesake](external-iceberg-time-travel-pruning.md).
 
+**Found by.** [A second review of the fixes to external files](external-review.md#a-second-review).
+
 **How it showed.** A table had a file without field ids. After `a` was renamed and `b` took its name, the first read as NULL and the second had its values.
 
 **Cause.** In such a file a column was always looked for under its current name too, whatever the table's name mapping said.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-iceberg-time-travel-pruning`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After a column had been given the name of a dropped one, a filter on the older snapshot returned no rows.
 
 **Cause.** Iceberg's library binds the names of a filter to the newest schema when the chosen snapshot is also the current one.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-iceberg-uuid-lost`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** CREATE TABLE AS was confirmed, the UUIDs read as NULL, and later columns held the values of earlier ones.
 
 **Cause.** Only INSERT refused the types that cannot be written. A new table dropped them from its list of columns, but not from its rows.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-input-silently-changed`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** HEADER MATCH matched nothing, a stray carriage return made a row, long numbers were rounded, the second of two columns of one name
 vanished, and a date of -infinity got a year.
 

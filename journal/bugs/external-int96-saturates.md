@@ -2,6 +2,8 @@
 
 **Scripts.** `external-int96-saturates`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Two different days gave one timestamp.
 
 **Cause.** The arithmetic saturated.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-lost-answer-fails-write`
 
+**Found by.** [A second review of the fixes to external files](external-review.md#a-second-review) met the failure, and [a later one](external-later-review.md) proved its cause.
+
 **How it showed.** `scripts/publishing-faults` failed three times, each at the answer to a completed upload. Dropping that answer gave the same error for `_INCOMPLETE`, and for each of the five files of an Iceberg CREATE. Nothing was published.
 
 **Cause.** The S3 client repeats the request, and the store then knows no such upload.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; the guarantees listed six cases, where they had once promised that a key always resolves.
 
+**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W4.
+
 | Case | Now | Test |
 |---|---|---|
 | The snapshot is expired and its files are rewritten | Fixed. The commit also sets a table property. A later commit removes it only once the job has ended, so a table without it has not had the commit, which is then made. | `IcebergWriteTest.aJobAppendsOnceAlthoughItsTableIsRewrittenAndItsSnapshotsExpire` |

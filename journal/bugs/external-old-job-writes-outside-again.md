@@ -2,6 +2,8 @@
 
 **Scripts.** `external-old-job-writes-outside-again`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Monday's report replaced Tuesday's, with no statement from any client.
 
 **Cause.** The backup's unfinished jobs were taken over like any others.

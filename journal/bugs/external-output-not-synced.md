@@ -2,6 +2,8 @@
 
 **Scripts.** `external-output-not-synced`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A power cut could have taken away a confirmed Iceberg table or export.
 
 **Cause.** Nothing synced them.

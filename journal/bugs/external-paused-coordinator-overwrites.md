@@ -2,6 +2,8 @@
 
 **Scripts.** `external-paused-coordinator-overwrites`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Another coordinator finished its job, a later COPY was confirmed, and the folder then went back to the older rows.
 
 **Cause.** Nothing fenced an attempt that had not yet written its marker.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-pending-file-taken`. It was caused by [the witness](external-taken-file-published-again.md).
 
+**Found by.** [A review of the later fixes to external files](external-later-review.md).
+
 **How it showed.** The pending file was deleted just before it was published, and the empty witness was not. The COPY succeeded, and the URL had the old file or none.
 
 **Cause.** A witness without its file was taken to mean that the file had appeared. But the store is then the same whether the file appeared and was taken away, or was deleted unpublished.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-planning-ignores-timeout`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A statement with a timeout of one second ran for minutes.
 
 **Cause.** Planning only polls for cancellation, and was blocked in a socket.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-planning-many-files`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 3,000 files behind 50 ms each took 15 s.
 
 **Cause.** Every footer was read, in three requests.

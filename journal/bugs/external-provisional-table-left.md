@@ -2,6 +2,8 @@
 
 **Scripts.** `external-provisional-table-left`. It was caused by [the rename](external-iceberg-create-after-drop.md).
 
+**Found by.** [A review of the later fixes to external files](external-later-review.md).
+
 **How it showed.** The coordinator is killed between creating the table `_stowage_...` and recording the publication, and the job then fails.
 
 **Cause.** Only a job that has published drops what its earlier attempts have left.

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** A file of 5 kB in the encoding DELTA_BYTE_ARRAY took all of a heap of 1 GB before its read failed.
 
 **Cause.** Each value repeats a prefix of the one before, and no header counts those bytes.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-short-chunk-hangs-workers`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A page that ended four bytes beyond its chunk made each worker spin until it was declared dead.
 
 **Cause.** The library's reader loops for ever on such a page, on the threads that also send heartbeats.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-silent-store-stalls-iceberg`.
 
+**Found by.** [A second review of the fixes of publishing](external-last-review.md).
+
 **How it showed.** One query waited for manifests in a store that did not answer. A SELECT, an INSERT and a CREATE in another location then waited too, until it answered again.
 
 **Cause.** The library reads and writes the manifests of all tables in one pool, with a thread for each core.

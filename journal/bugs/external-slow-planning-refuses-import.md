@@ -2,6 +2,8 @@
 
 **Scripts.** `external-slow-planning-refuses-import`
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** By reading: `stowage import` of 1,000 files in a slow store sends the query that the script's control sees refused with 54000, with advice that it cannot follow. A running job met the same limit when a coordinator that had not seen its files took it over.
 
 **Cause.** [The limit](external-planning-many-files.md) is one of wall time, held for every attempt, and could not be lifted.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-store-ignores-conditions`
 
+**Found by.** Not recorded.
+
 **How it showed.** The deletion of the old `_SUCCESS` was delayed until another coordinator had finished the job, and then deleted the new one. A late deletion of
 `_INCOMPLETE` could likewise have let readers see half of a later COPY.
 

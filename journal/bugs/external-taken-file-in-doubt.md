@@ -2,6 +2,8 @@
 
 **Scripts.** `external-taken-file-in-doubt`, which is open. It was caused by [the fix for a false confirmation](external-pending-file-taken.md), which is kept, since that was worse.
 
+**Found by.** [A review of the fixes of publishing](external-last-review.md).
+
 **How it showed.** The file appears and is taken, and its coordinator dies, is paused or loses the catalog at any time before the job has ended.
 
 **Cause.** The coordinator had seen the file appear, but left no trace of that. The next one found only that things were missing, which a deletion explains too.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-taken-file-published-again`
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** The store completes the upload, a consumer removes the file, and the coordinator is killed. The next one publishes the file a second time.
 
 **Cause.** The URL is as it was before, and the pending file is gone, which is also so after an earlier owner has discarded it.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was caused by running a job again whose first publishing [ends undone](external-pending-file-taken.md), which was an error before.
 
+**Found by.** [A review of the fixes of publishing](external-last-review.md).
+
 **How it showed.** All files had appeared, and a consumer that does not wait for `_SUCCESS` took one. The others were deleted, and the job ran again and was confirmed, so those rows were delivered twice.
 If a COPY of another cluster finished the folder and then replaced it, the first ran again and replaced that newer output.
 

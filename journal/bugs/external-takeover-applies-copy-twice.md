@@ -2,6 +2,8 @@
 
 **Scripts.** `external-takeover-applies-copy-twice`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Its coordinator died after publishing, and the next ran the query on the job's own output.
 
 **Cause.** Nothing told the new owner that the job had published.

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** [A review of the fixes of publishing](external-last-review.md).
+
 **How it showed.** In a file system, the pending file was deleted and the old file's time was changed just before publishing. The COPY succeeded, and the URL had the old rows.
 
 **Cause.** Once the pending file was gone, any new version at the URL was taken for the job's own.

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-taken-file-published-again`
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** Its coordinator was paused before publishing, the old file's time was changed, and the next owner confirmed the job with the old rows in place.
 
 **Cause.** Any change of the file's version was taken to mean that the job had published.

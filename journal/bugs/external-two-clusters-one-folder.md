@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** [A review of the fixes to external files](external-review.md).
+
 **How it showed.** Two jobs with OVERWRITE wrote one folder, one of them through a symbolic link. In one of 131 rounds one was confirmed, the other failed, and `_INCOMPLETE` stayed. Two clusters can do the same.
 
 **Cause.** The second job took the first one's marker, and so had no whole output to go back to when it failed.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-aggregate-over-spilled-join-fills-heap`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With 25,000 matches among 250 MB of rows, the task ran out of heap on each worker in turn.
 
 **Cause.** `AggregateInputPartitioner` kept its first batches as they came. Each kept the hash table of one partition of the join alive.

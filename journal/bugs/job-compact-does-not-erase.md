@@ -2,6 +2,8 @@
 
 **Scripts.** `job-compact-does-not-erase`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A deleted value stayed in a file that a second layout did not cover, and in a stored join of another table.
 
 **Cause.** One job takes only files that the same layouts cover, 20,000 at most, and changes only its own table.

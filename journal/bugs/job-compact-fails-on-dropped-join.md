@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review of the fixes found it.
 
+**Found by.** [A review of the fixes to jobs](job-review.md).
+
 **How it showed.** Beside a client that added and dropped a stored join, 8 of 501 COMPACTs of its partner failed with 42704, after their work had been published.
 
 **Cause.** `DeletedRowEraser` listed the stale joins, and then had each emptied. The system drops its own stale joins at just such a time.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was a lead of the review.
 
+**Found by.** [A review of the fixes to jobs](job-review.md), by reading.
+
 **How it showed.** In the catalog's test, two files that one task had written into an unpartitioned table lay on different workers, and repair saw nothing to do. Only a worker that has both can compact them.
 
 **Cause.** Repair kept each file of an unpartitioned table around its own holders.

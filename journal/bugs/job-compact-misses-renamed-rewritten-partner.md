@@ -2,6 +2,8 @@
 
 **Scripts.** `job-compact-misses-renamed-rewritten-partner`
 
+**Found by.** [A review of the fixes to jobs](job-review.md).
+
 **How it showed.** After `SET PARTITIONED BY`, `RENAME TO`, DELETE and COMPACT of a stored join's partner, the deleted value was still on two workers' disks 30 s later. After either change alone it was erased.
 
 **Cause.** `DeletedRowEraser` knows a partner by the name or the layout version that the join recorded, and both have changed.

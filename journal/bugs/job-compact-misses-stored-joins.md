@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review of the fixes found it.
 
+**Found by.** [A review of the fixes to jobs](job-review.md).
+
 **How it showed.** After `BEGIN; DELETE FROM p ...; ALTER TABLE p COMPACT; COMMIT`, a stored join with `p` as its partner kept its files. So it did if `p` had been renamed.
 
 **Cause.** The join is emptied by a job of the system, for which it is not stale until the COMMIT. And a join knows its partner by the name that it had.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-compact-then-rename-keeps-rows`
 
+**Found by.** [A second review of the later fixes](second-review.md).
+
 **How it showed.** See the script, and [the review that found it](second-review.md).
 
 **Cause.** coordinator/.../session/TransactionWrites.java, repeatErasure, runs the COMPACT again under the name that it had, and ignores its error.

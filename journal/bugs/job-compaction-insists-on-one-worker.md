@@ -2,6 +2,8 @@
 
 **Scripts.** `job-compaction-insists-on-one-worker`
 
+**Found by.** [A review of the last fixes to storage](storage-last-review.md).
+
 **How it showed.** Among changes under faults, a COMPACT of an unpartitioned table failed with 53000 while one worker could call no other. With two files that only one worker held both of,
 it failed in the same way when that worker's disk was full, and was still running after 100 s when it hung.
 

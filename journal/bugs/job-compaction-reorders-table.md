@@ -2,6 +2,8 @@
 
 **Scripts.** `job-compaction-reorders-table`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** One worker lacked the deletion vector of the first of two files. That file was purged alone, and its replacement went to the end.
 
 **Cause.** `CompactionFileSelector` divided what one task had written by the holders of each file. It also set aside single files that could not be replaced.

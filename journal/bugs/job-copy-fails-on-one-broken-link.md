@@ -2,6 +2,8 @@
 
 **Scripts.** `job-copy-fails-on-one-broken-link`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A COPY of 25 MB into a partitioned table failed with 53000 while two of six workers could not reach each other.
 
 **Cause.** Each chunk has one holder, which was given up as soon as one reader reported it. Every attempt dealt the chunks to all workers again.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-copy-waits-for-hung-worker`
 
+**Found by.** [A review of the fixes to jobs](job-review.md), by reading.
+
 **How it showed.** A hung disk had blocked the only core of one worker of three. A COPY of 25 MB was still running after 100 s.
 
 **Cause.** `CopyInputLoader` waited for a chunk for as long as its worker sent heartbeats.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-exists-cross-joins`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 200,000 rows each did not end in 30 s.
 
 **Cause.** Both equalities went up into the semi join, and nothing derived one for the join below it.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is the sibling of `job-false-deaths-fail-job` for coordinators.
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md).
+
 **How it showed.** Two coordinators were paused in turn under one long write, four times in all, and came back each time. The job failed with 58000.
 
 **Cause.** The catalog counted every takeover as a death.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-false-deaths-fail-job`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Four workers were paused in turn under one task, and came back. The job failed with 58000.
 
 **Cause.** Nothing took a death back when the same process registered again.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; this was a lead.
 
+**Found by.** The review before the fixes began, as a lead.
+
 **How it showed.** 600,000 rows of 101 columns in 3,000 partitions became 13,080 files, and nothing bounded that number.
 
 **Cause.** A writer that is short of memory ends files early. `OutputFileLimits` counted each partition and subpartition once, and only for subpartitioned

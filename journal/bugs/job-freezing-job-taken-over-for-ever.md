@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was a lead of [a review](storage-later-review.md).
 
+**Found by.** [A review of the later fixes to storage and limits](storage-later-review.md), as a lead.
+
 **How it showed.** In a test of the catalog, a job's coordinator was declared dead and returned a hundred times, and the job never became a suspect.
 
 **Cause.** [Every death was taken back](job-false-coordinator-deaths-fail-job.md) when the same process registered again. A job that stalls a coordinator, for example by nearly filling

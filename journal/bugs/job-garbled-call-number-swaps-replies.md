@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is what was left of [`job-garbled-reply-loses-rows`](job-garbled-reply-loses-rows.md), and [a review](storage-last-review.md) found it.
 
+**Found by.** [A second review of the last fixes to storage](storage-last-review.md).
+
 **How it showed.** Without TLS, the lowest bit of the call's number was flipped in 134 replies of workers, while 24 sessions ran queries. Three answers were wrong, two of them with the sum of another session's query.
 75 statements waited until they were cancelled.
 

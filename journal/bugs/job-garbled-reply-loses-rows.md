@@ -2,6 +2,8 @@
 
 **Scripts.** `job-garbled-reply-loses-rows`
 
+**Found by.** [The promise check](../promise-check.md), with seed 513.
+
 **How it showed.** In [the promise check's seed 513](../promise-check.md#the-garbled-messages-in-seed-513) two queries failed with XX000. In the script, two changed bytes make a query count 202 of 300 groups.
 In a third case, one byte was changed in 671 packets between four workers without TLS. Of 1,423 joins of a table with 60 partitions, ten gave too few rows, and one failed with XX000.
 A changed byte can announce a partition of no rows, which its reader skips, or ask for another partition. P6 says that damage never gives an empty partition or other rows.

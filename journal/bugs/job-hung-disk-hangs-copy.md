@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review of the fixes found it.
 
+**Found by.** [A review of the fixes to jobs](job-review.md).
+
 **How it showed.** With every fsync of one worker of four blocked, a COPY of 20 MB was still running after 200 s. Ten other writes had gone round that worker.
 
 **Cause.** The task was seen to hang, but its chunk has one holder, so it could not be run elsewhere.

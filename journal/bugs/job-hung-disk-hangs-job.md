@@ -2,6 +2,8 @@
 
 **Scripts.** `job-hung-disk-hangs-job`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A query of a table with one file ran for ever while one of three holders could not open it.
 
 **Cause.** A speculative copy needed other tasks of the stage to have ended.

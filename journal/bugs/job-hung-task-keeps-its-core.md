@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is what was left of `job-hung-disk-hangs-job`.
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md), by reading.
+
 **How it showed.** A task on a worker of one core hung at a named pipe, and its attempt was ended. The worker ran no task after that.
 
 **Cause.** A thread that is blocked in the kernel cannot be stopped, and the worker has one for each core.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-join-with-empty-input-runs-on`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A count of zero took minutes on a table of seven rows.
 
 **Cause.** Every stage ran once its inputs were ready.

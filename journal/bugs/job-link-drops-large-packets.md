@@ -2,6 +2,8 @@
 
 **Scripts.** `job-link-drops-large-packets`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With packets of over 1,400 bytes dropped between two workers, a short write took 180 s.
 
 **Cause.** Pings are small and succeeded, and the call was sent on nine connections in turn, each of which fell silent for 20 s.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-many-exchanges-fill-heap`
 
+**Found by.** [A hunt in storage](storage-hunt.md).
+
 **How it showed.** A table of 10 MB in 620 ranges was joined to itself eight times, on three workers of 600 MB. All three were declared dead, and were still away when the cluster was stopped half a minute later.
 Twelve joins of two tables at once did the same.
 

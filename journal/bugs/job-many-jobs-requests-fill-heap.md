@@ -2,6 +2,8 @@
 
 **Scripts.** None, since it needs 6 GB of workers and minutes. It is what was left of [`job-many-exchanges-fill-heap`](job-many-exchanges-fill-heap.md).
 
+**Found by.** [A review of the last fixes to storage](storage-last-review.md).
+
 **How it showed.** 48 sessions joined a table of 200,000 rows in 380 ranges to itself, on four workers of 1,500 MB and six cores, behind a link of 60 Mbit/s. 38 ran at once.
 Each worker held about a million requests, and collected garbage with a full heap. After 200 s, 45 jobs had no answer.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-many-updates-lose-races`
 
+**Found by.** [The audit of the weaker promises](../weaker-promises.md).
+
 **How it showed.** [The audit of the weaker promises](../weaker-promises.md) tried W1's limit of 64 lost races. Of 150 UPDATEs of different rows of one table, 5 failed, with no fault.
 
 **Cause.** [Seniority](../job-retry.md#starvation) lets the oldest job win, so the n-th may lose n races. Each counts towards the limit, although the job is bound to get its turn.

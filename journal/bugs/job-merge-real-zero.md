@@ -2,6 +2,8 @@
 
 **Scripts.** `job-merge-real-zero`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A column that the statement did not assign changed.
 
 **Cause.** `TargetKeyEqualities` took equal REALs for identical.

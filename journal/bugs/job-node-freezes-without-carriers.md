@@ -2,6 +2,8 @@
 
 **Scripts.** None. It probably explains [seed 306](../promise-check.md#the-worker-that-froze-in-seed-306), but that run took no stacks, so this is not proved.
 
+**Found by.** [The promise check](../promise-check.md) met a frozen worker with seed 306. Who reproduced this deadlock is not recorded.
+
 **How it showed.** A worker of two cores fell silent a second after its start, while it ran much of its code for the first time. A small program freezes JDK 25.0.3 in the same way, every time.
 
 **Cause.** A thread that loads or initializes a class waits for a monitor, which is passed to a virtual thread first. That one needs a carrier. Virtual threads that wait for a class keep theirs, so

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-one-broken-link-fails-writes`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With the link between two of three workers cut, each end had the other given up, and the job failed with 53000 in every attempt.
 
 **Cause.** A failed fetch was held against the holder alone, which was then lost for all readers and as a source of files.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-ordered-table-read-out-of-order`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A large partition that was written as two files came back as the first part of both, and then the second part of both.
 
 **Cause.** `LargeScanSplitter` gave each task the same portion of every file.

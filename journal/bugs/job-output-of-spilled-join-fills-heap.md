@@ -2,6 +2,8 @@
 
 **Scripts.** `job-output-of-spilled-join-fills-heap`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A write that succeeded with one core ran out of heap with two.
 
 **Cause.** `AsyncTaskOutputWriter` collected batches that kept whole hash tables alive.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-partitions-multiply`
 
+**Found by.** [The promise check](../promise-check.md), with seed 401.
+
 **How it showed.** The promise check's seed 401. A table of a few thousand rows went from 13 partitions to about 300 in one `CREATE OR REPLACE TABLE lb AS SELECT ... FROM lb`. Each later write added up to 300 files,
 and [an UPDATE then took the workers down](job-update-of-many-files-fills-heap.md). In the script, 6 partitions became 36, 339 and 1,739. 9b87dbd5 does the same.
 

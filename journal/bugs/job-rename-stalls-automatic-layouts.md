@@ -2,6 +2,8 @@
 
 **Scripts.** `job-rename-stalls-automatic-layouts`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Every round of choosing layouts ended in an ArrayIndexOutOfBoundsException.
 
 **Cause.** A demand for a join was tied to the newest version of its two tables, which an older partner does not change.

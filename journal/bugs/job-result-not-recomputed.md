@@ -2,6 +2,8 @@
 
 **Scripts.** `job-result-not-recomputed`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A cursor got 58030 after a worker was paused or killed.
 
 **Cause.** The result was a fixed list of task outputs, and nothing could compute one again.

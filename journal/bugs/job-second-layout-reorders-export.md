@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is a sibling of `job-ordered-table-read-out-of-order`.
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md).
+
 **How it showed.** A table made with ORDER BY got a second layout. `COPY t TO 'url'`, which `export` to a location sends too, then wrote the rows in the layout's order. `SELECT * FROM t LIMIT 10`
 returned the layout's first rows if the layout had one partition.
 

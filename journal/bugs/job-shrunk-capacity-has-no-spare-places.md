@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is a case of [`job-long-tasks-starve-other-users`](job-long-tasks-starve-other-users.md), which [a review](storage-last-review.md) found.
 
+**Found by.** [A second review of the last fixes to storage](storage-last-review.md).
+
 **How it showed.** One user held all eight places, and the capacity fell to four, as it does when a worker of two cores is lost. No other user got a place, however long he waited.
 
 **Cause.** Every job beyond the capacity counted as being in a spare place, also one that had started before the capacity shrank, or that was taken over.

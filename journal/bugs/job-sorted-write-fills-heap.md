@@ -2,6 +2,8 @@
 
 **Scripts.** `job-sorted-write-fills-heap`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 5,000 partitions sorted by texts of 192 KB ran every worker out of heap.
 
 **Cause.** Each open file keeps its last sort key, which was not counted.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-stored-join-self-join`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Under the naive planner the query failed with XX000.
 
 **Cause.** The joins of two aliases had the same read of the stored join, and the wrong one was put back.

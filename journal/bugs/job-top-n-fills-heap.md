@@ -2,6 +2,8 @@
 
 **Scripts.** `job-top-n-fills-heap`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The first 10,000 rows, 6,000 of them of 48 KB, were never found on workers of 250 MB.
 
 **Cause.** `TopNOperator` collected the rows to keep in a list without a reservation.

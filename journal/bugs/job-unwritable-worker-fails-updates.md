@@ -2,6 +2,8 @@
 
 **Scripts.** `job-unwritable-worker-fails-updates`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** An UPDATE, and a write that reads a WITH query twice, failed with 58030 in every attempt.
 
 **Cause.** The writing task read a task output in place, so no other worker could take it over.

@@ -2,6 +2,8 @@
 
 **Scripts.** `job-update-of-many-files-fills-heap`
 
+**Found by.** [The promise check](../promise-check.md), with seed 401.
+
 **How it showed.** The promise check's seed 401, after [a table's partitions had multiplied](job-partitions-multiply.md). One worker logged that it was out of memory, and four more spent two minutes collecting garbage
 with full heaps. They neither ended nor reported themselves healthy. No answer was wrong. In the script one UPDATE of 16,000 rows in 8,000 files has all six workers declared dead, with no fault.
 

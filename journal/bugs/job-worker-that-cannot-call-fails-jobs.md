@@ -2,6 +2,8 @@
 
 **Scripts.** `job-worker-that-cannot-call-fails-jobs`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A join failed with 53000 while one worker of four could open no connection.
 
 **Cause.** The worker that reported a failed fetch was always believed, and got the task again.

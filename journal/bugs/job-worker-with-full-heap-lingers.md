@@ -2,6 +2,8 @@
 
 **Scripts.** `job-worker-with-full-heap-lingers`
 
+**Found by.** [The promise check](../promise-check.md), with seed 607.
+
 **How it showed.** In [the promise check's seed 607](../promise-check.md#the-upgrade-in-seed-607), coordinators of 9b87dbd5 filled the heap of an upgraded worker. It collected garbage for two minutes, until the check gave up on it.
 Four workers had done the same in seed 401, but only what had filled their heaps was fixed. In the script, eight threads keep the heap full. With one such thread, the worker did end.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-catalog-filled-by-names`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** CREATE TABLE with a column name of 8 million letters killed a member of 400 MB at the sixteenth table, and at every restart.
 
 **Cause.** Names had no limit, and nothing counted the memory of a table's definition.

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-catalog-heap-filled-by-tiny-tables`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Each table took 8 MB in every member, and about 30 of them killed all three.
 
 **Cause.** The files of an attempt refer to a list of all bounds of the table's partitions and slices, and no limit counted it.

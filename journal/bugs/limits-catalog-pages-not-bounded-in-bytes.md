@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-catalog-pages-not-bounded-in-bytes`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Lists of repairs and of tables grew beyond the 64 MB of one message, and were asked for again and again.
 
 **Cause.** Their pages ended at a number of items, whatever their size.

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-coordinator-frozen`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With more such statements than cores, there was no login, no answer, no cancel and no /health. A PREPARE also ignored
 statement_timeout.
 

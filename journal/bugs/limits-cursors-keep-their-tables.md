@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-cursors-keep-their-tables`
 
+**Found by.** [A later attack on the limits of HTTP and sessions](limits-review.md).
+
 **How it showed.** One session declared cursors over a table with a DEFAULT of 6 MB, and the coordinator ran out of heap at the 34th.
 
 **Cause.** An open result keeps its tables' definitions and lists of files, to compute lost rows again. Only its pages were charged.

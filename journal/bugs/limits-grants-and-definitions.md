@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was a lead.
 
+**Found by.** The review before the fixes began, as a lead.
+
 **How it showed.** A user who granted 100,000 privileges on her own tables, or stored 128 MB of views, made GRANT or CREATE VIEW fail for everybody.
 
 **Cause.** Both limits were for the cluster only.

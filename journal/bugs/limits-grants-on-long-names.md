@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was found by the review of the limits.
 
+**Found by.** [A review of the fixes to limits](limits-review.md).
+
 **How it showed.** A user granted everything on 175 tables, whose names had 1,000 characters, to 100 users. That is within all limits. The next query of
 `system.grants` killed the member of 400 MB, and it ran out of heap again when it was restarted.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-health-port-fills-heap`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 250 connections, each with an unfinished request line of 370 KB, killed a catalog member of 320 MB.
 
 **Cause.** The JDK's server allows a head of 380 KB, and holds several times that for it.

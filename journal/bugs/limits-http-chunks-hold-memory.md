@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-http-chunks-hold-memory`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 250 connections with 1,000 chunks of one byte each held a gigabyte, and other users' queries failed with 58030.
 
 **Cause.** The aggregator counted each chunk's content, and kept the whole buffer in which it had arrived.

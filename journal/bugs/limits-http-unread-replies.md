@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-http-unread-replies`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Repeated requests with an unknown Expect header filled the heap with unsent replies, without a login.
 
 **Cause.** Netty's aggregator answers such requests by itself, before the handler that refuses pipelined requests.

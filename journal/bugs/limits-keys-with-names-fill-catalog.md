@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was found by reading; it takes some hundred thousand jobs on a cluster, and was not tried there.
 
+**Found by.** [A hunt in the catalog](catalog-hunt.md).
+
 **How it showed.** In a test of the catalog, one user's keys took 160 MB, and none was refused.
 
 **Cause.** Keys are limited by their number, since each had a fixed size of under 80 bytes. [Now a key keeps](outcome-key-ignores-resolved-names.md) up to 1,000 characters of names, and as many of types. One user's 500,000 keys

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-large-answers-at-once`
 
+**Found by.** [A review of the fixes to limits](limits-review.md).
+
 **How it showed.** A user makes 20 tables with a DEFAULT of 6 MB each, and names ten of them in a SELECT in each of 20 sessions. The member of 400 MB exits.
 It starts again, and loses nothing.
 

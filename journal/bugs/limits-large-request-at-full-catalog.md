@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-large-request-at-full-catalog`
 
+**Found by.** Not recorded.
+
 **How it showed.** With three members of 400 MB, a user filled her share with defaults of 12 MB and went on. A member ran out of heap at the fourth
 refusal.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-large-requests-at-once`
 
+**Found by.** [A review of the fixes to limits](limits-review.md).
+
 **How it showed.** One user sent a COMMENT of 3.9 MB in each of 40 sessions. Two of three members of 400 MB ran out of heap.
 
 **Cause.** [The limit on a request](limits-large-request-at-full-catalog.md) judged each one alone.

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-large-schema-stalls-catalog`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With 9,000 tables, ALTER SCHEMA RENAME between BEGIN and COMMIT took 75 s of every member's time.
 
 **Cause.** For each table, finding its views copied all the transaction's names and read every definition in the cluster.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. A review read it from the code.
 
+**Found by.** A review, by reading. Which one is not recorded.
+
 **How it showed.** A coordinator with less memory than the catalog could run out of heap in every round. And once the tables that have layouts came to 64 MB, every
 round failed with 54000, so that no layout of any user was built, refreshed or dropped.
 

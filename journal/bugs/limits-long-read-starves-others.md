@@ -2,6 +2,8 @@
 
 **Scripts.** None. A review read it from the code.
 
+**Found by.** A review, by reading. Which one is not recorded.
+
 **How it showed.** A statement keeps the permit for large reads until its plan has run. Meanwhile every read of more than 1 MB waited a minute, and failed with 53000.
 
 **Cause.** There was one permit, whatever the size of the read. Besides, each scan was weighed alone, so a statement with many scans had no limit.

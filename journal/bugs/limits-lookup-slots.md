@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-lookup-slots`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Every query of system.jobs or pg_catalog waited for ever, also the one with which a superuser would have ended them.
 
 **Cause.** Such queries have eight places on a coordinator, and one user could hold them all. Behind that was a second cause: a worker ran all their

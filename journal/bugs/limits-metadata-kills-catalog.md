@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-metadata-kills-catalog`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** About ten COMMENT statements of 12 MB killed all members, and again at each restart, because the statements were in the log.
 
 **Cause.** Nothing counted the memory of tables, and the limit on definitions was a fixed 128 MB of characters, whatever the heap.

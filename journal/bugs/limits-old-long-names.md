@@ -2,6 +2,8 @@
 
 **Scripts.** None. A review read it from the code.
 
+**Found by.** A review, by reading. Which one is not recorded.
+
 **How it showed.** Any text that had a name of more than 1,024 characters failed with 54000. So such a table could not be read, renamed or dropped, and a view whose text
 had such a name could not be read.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was a lead.
 
+**Found by.** [A review of the fixes to limits](limits-review.md), from [a lead](limits-leads.md).
+
 **How it showed.** A user who had filled her share of the catalog opened transactions that each copied one of her tables. They took what was left for
 others, and the reserve. Other users' statements then failed with 53400, also a DROP in a transaction.
 

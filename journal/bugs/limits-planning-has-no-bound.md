@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-planning-has-no-bound`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A join of 25 tables on 150 columns took 8 s, one on 1,500 outlasted its statement_timeout, and views that double 26 deep took 17 s
 to be refused.
 

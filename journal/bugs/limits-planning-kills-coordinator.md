@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-planning-kills-coordinator`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A view of 900 KB that one statement named 1,500 times killed a coordinator of 1 GB, and so did 100 sessions that each sent a list
 of 95,000 numbers.
 

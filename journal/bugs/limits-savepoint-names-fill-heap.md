@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-savepoint-names-fill-heap`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 85 savepoints with names of 8 million letters killed a coordinator of 1 GB.
 
 **Cause.** A transaction keeps up to 10,000 names. Names had no limit, and neither savepoints nor settings were charged to the session.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. A review read it from the code.
 
+**Found by.** A review, by reading. Which one is not recorded.
+
 **How it showed.** A statement that its own coordinator would have refused after 3 s, or planned in a hurry, could take minutes on the one that took it over.
 
 **Cause.** It ran on a virtual thread, whose processor time cannot be read.

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-unequal-members`
 
+**Found by.** Not recorded.
+
 **How it showed.** With a leader of 3 GB, tables were accepted until a follower of 400 MB ran out of heap, at the 102nd.
 
 **Cause.** The capacity in each log entry, and the limit on a request, came from the leader's own heap.

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-unread-catalog-results`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** About 50 sessions, each with an unread result of 19 MB, killed a coordinator of 1 GB.
 
 **Cause.** A result that the pool had refused was closed, but its session still reached it through its latest statement. Rows of system tables and of

@@ -2,6 +2,8 @@
 
 **Scripts.** `limits-unread-results-keep-their-tables`
 
+**Found by.** [A review of the later fixes to storage and limits](storage-later-review.md).
+
 **How it showed.** Sessions sent a query of a table with a DEFAULT of 6 MB, and read nothing. A coordinator of 500 MB exited at the 36th. A table with very many files takes as much.
 
 **Cause.** [The fix for cursors](limits-cursors-keep-their-tables.md) left out simple queries and unnamed portals. It also charged a result of one row for its whole table, so that a few

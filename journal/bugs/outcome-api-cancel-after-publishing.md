@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-api-cancel-after-publishing`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** An EXPLAIN ANALYZE of an INSERT was cancelled while its plan waited to be fetched.
 
 **Cause.** `HttpJob` failed every job that was ready.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-api-page-after-cancel`
 
+**Found by.** [The promise check](../promise-check.md), with seed 201.
+
 **How it showed.** In [the promise check](../promise-check.md), first with seed 201. A client cancelled an EXPLAIN ANALYZE of an INSERT, was told `ready`,
 fetched page 0, and got a definite error, although the rows were published.
 

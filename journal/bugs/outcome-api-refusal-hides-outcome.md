@@ -2,6 +2,8 @@
 
 **Scripts.** None; [an earlier review](outcome-review.md) read it from the code.
 
+**Found by.** [A later attack on the fixes to outcomes](outcome-review.md#a-later-attack-on-what-this-review-had-not-examined).
+
 **How it showed.** 53000, which says that nothing was published and allows a new key.
 
 **Cause.** The request's memory is reserved before its session has the key.

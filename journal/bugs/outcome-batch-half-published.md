@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-batch-half-published`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** asyncpg's `executemany` and pgJDBC's text of several statements kept the rows before the one that failed.
 
 **Cause.** Each Execute was a job by itself.

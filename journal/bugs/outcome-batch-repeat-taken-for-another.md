@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-batch-repeat-taken-for-another`
 
+**Found by.** [The promise check](../promise-check.md), with seed 411.
+
 **How it showed.** The promise check's seed 411, once. Two INSERTs before one Sync were cancelled while the first was being bound, and got 57014. The same bytes under the same key then got 22023, "a different statement".
 Both errors are definite, and nothing was published.
 

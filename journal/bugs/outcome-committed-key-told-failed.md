@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-committed-key-told-failed`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The repeat's query or Describe of a table that a skipped write would have made, or that the first sending had dropped, got 42P01.
 
 **Cause.** Only the errors of writes were checked against the key, and a query could take the key for itself.

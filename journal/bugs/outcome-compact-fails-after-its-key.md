@@ -2,6 +2,8 @@
 
 **Scripts.** None. `scripts/simulate 100000 10000` at be4e31f9 failed for several seeds, such as 103784, with "a key had two outcomes".
 
+**Found by.** [A long run](../long-runs.md) of the simulation.
+
 **How it showed.** One sending was cancelled by `statement_timeout` with 57014, and another succeeded.
 
 **Cause.** Once the COMPACT's own job has succeeded, `DeletedRowEraser` reads the table and may run further jobs, also in a repeat. Their errors were taken for the outcome of the key's job.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; both were leads, and were compared with PostgreSQL by hand.
 
+**Found by.** [A hunt in sessions, keys and transactions](outcome-hunt.md), which followed earlier leads.
+
 **How it showed.** Text input that ended in `a\` without a line feed stored `a\`, where PostgreSQL stores `a`. `COPY nowhere.t FROM STDIN` and `TO STDOUT` gave 42P01, where it gives 3F000.
 
 **Cause.** The tokenizer kept a backslash that had nothing to escape. COPY was counted among the statements that only change rows, which do not ask for the schema.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was a lead.
 
+**Found by.** The review before the fixes began, as a lead.
+
 **How it showed.** Each replaced one view by a query of the other, and then neither could be read.
 
 **Cause.** Only CREATE VIEW looked for a cycle, among the views that its session saw.

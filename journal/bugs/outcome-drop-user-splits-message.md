@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-drop-user-splits-message`
 
+**Found by.** [A review of the fixes to outcomes](outcome-review.md).
+
 **How it showed.** `DELETE FROM t; DROP USER nobody` gave 42704, and the rows were gone. So they were after `DELETE FROM t; DROP USER eve; SELECT 1 / 0`.
 
 **Cause.** DROP USER sees only what is published, so the message was committed before it, whatever came of it.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-execute-arguments-and-cursors`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `true` became `t`, 1.2345 was rounded to a parameter's precision, and a cursor WITH HOLD returned rows that were rolled back.
 
 **Cause.** The arguments' texts were parsed as the declared types, outside the session's time zone. Nothing closed held cursors.

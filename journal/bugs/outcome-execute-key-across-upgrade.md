@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-execute-key-across-upgrade`
 
+**Found by.** [A hunt in the catalog](catalog-hunt.md).
+
 **How it showed.** `EXECUTE p(7)` was committed under a key at version 4, and its repeat at version 5 got 22023.
 
 **Cause.** The key stands for the arguments' values at version 4, and [for their words](outcome-execute-of-now-told-other-job.md) from version 5.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-execute-not-atomic`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `EXECUTE put(1); EXECUTE put(NULL)` left the first row.
 
 **Cause.** `ImplicitTransactionRule` did not know what an EXECUTE names.

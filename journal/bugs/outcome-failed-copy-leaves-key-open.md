@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-failed-copy-leaves-key-open`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The error came from a COPY's input or from a result that had begun.
 
 **Cause.** Only errors that were thrown before the reply were recorded under the key.

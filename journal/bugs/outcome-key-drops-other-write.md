@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-key-drops-other-write`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The same text under another search path or time zone, into another session's temporary table, or in a transaction with other COPY
 rows, succeeded and stored nothing.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-key-ignores-resolved-names`
 
+**Found by.** [A review of the fixes to outcomes](outcome-review.md).
+
 **How it showed.** A table came to hide another on the search path, or a keyed transaction had filled a temporary table where another session has a published one.
 The same text under the same key then succeeded, and stored nothing.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was found by reading.
 
+**Found by.** [A hunt in the catalog](catalog-hunt.md).
+
 **How it showed.** In a session with a time zone, a keyed transaction made one write at version 4, and another and its COMMIT at version 5. Sent again, it got 22023, and the advice to choose another key.
 
 **Cause.** COMMIT recorded the settings of all its writes, and those from before version 5 had none, which reads as the defaults.

@@ -2,6 +2,8 @@
 
 **Scripts.** None, since it takes the release before. It was shown on a cluster with one coordinator of 9b87dbd5.
 
+**Found by.** [A hunt in the catalog](catalog-hunt.md).
+
 **How it showed.** `SET job_key`, BEGIN, one write and COMMIT were sent to the new coordinator, and then to the old one. That answered 22023, whose advice to choose another key would double the rows.
 
 **Cause.** A transaction with one write now counts as that write, and did so at version 4 too. For the older release, a key that is set before BEGIN always names the COMMIT.

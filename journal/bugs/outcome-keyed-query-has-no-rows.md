@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-keyed-query-has-no-rows`
 
+**Found by.** [The audit of the weaker promises](../weaker-promises.md).
+
 **How it showed.** [The audit of the weaker promises](../weaker-promises.md) tried what is left of W7. The repeat gets 0A000, "results are not kept".
 
 **Cause.** A result lives on the workers only until its client has read it or left.

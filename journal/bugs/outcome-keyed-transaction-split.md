@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-keyed-transaction-split`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With a driver that sends BEGIN by itself, the first write after `SET job_key` was published at once. A rollback did not undo it,
 and a repeat doubled the later writes.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-late-key`
 
+**Found by.** [A review of the fixes to outcomes](outcome-review.md).
+
 **How it showed.** `BEGIN`, `CREATE TABLE u`, `SET job_key`, `COMMIT` got 42P07 when it was sent again, as one batch of the extended protocol or as four messages.
 
 **Cause.** Until its key is known, a repeat is taken for a new transaction.

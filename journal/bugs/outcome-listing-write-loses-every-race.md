@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-listing-write-loses-every-race`
 
+**Found by.** [A review of the last fixes to sessions and keys](outcome-last-review.md).
+
 **How it showed.** With 2,000 tables, an INSERT that read all of `system.tables` and a table with 50 appends a second lost 64 races in 12 s.
 
 **Cause.** [The fix for mixed moments](outcome-system-query-mixes-moments.md) had Begin verify that the table was unchanged since before the listing, which is read while the job is planned.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-lost-temporary-table-told-missing`
 
+**Found by.** [The promise check](../promise-check.md), with seed 303.
+
 **How it showed.** In the promise check with seed 303: 42P01 for a valid statement that was under way when its coordinator was declared dead.
 
 **Cause.** Only the resolution of names asked whether the session's temporary tables had been lost. A job that was planned again found its table missing.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-lost-transaction-answers`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After its coordinator was paused, `to_regclass` gave NULL for a table that the transaction had made.
 
 **Cause.** Listings fell back on the published objects when the workspace was gone.

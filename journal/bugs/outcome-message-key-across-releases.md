@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-message-key-across-releases`, which is open.
 
+**Found by.** [A review of the last fixes to the catalog](catalog-last-review.md).
+
 **How it showed.** The repeat wrote nothing, but did not get the first outcome, and was advised to choose another key, which would double its rows.
 
 **Cause.** 9b87dbd5 runs such a message, or a batch, as separate jobs, and gives the key to the first alone. Now it is one transaction, whose COMMIT has the key.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-modes-ignored`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A READ ONLY transaction deleted rows, and one that archived and then deleted rows lost some.
 
 **Cause.** The parser threw the modes away, nothing read their settings, and each job took its own time.

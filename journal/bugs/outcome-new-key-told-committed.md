@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-new-key-told-committed`
 
+**Found by.** [A second review of the later fixes](second-review.md).
+
 **How it showed.** A repeat's query failed, so the COMMIT in its message was skipped and it stayed open. The client went on to its next job, which never ran, and was told not to send that job's work again.
 
 **Cause.** The refusal of a second key (25001) was settled by the outcome of the first.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](outcome-last-review.md) found the first case on a cluster, and the second by reading.
 
+**Found by.** [A review of the last fixes to sessions and keys](outcome-last-review.md).
+
 **How it showed.** A transaction dropped and created `eve`. While it was open the old `eve` created a table, which the transaction then wrote to. After COMMIT the new `eve` owned it.
 An overtaken sending that committed its temporary tables replaced the user once more, which took away what the first sending had granted.
 

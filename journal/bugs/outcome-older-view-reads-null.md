@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review of these fixes found it.
 
+**Found by.** [A review of the fixes to outcomes](outcome-review.md).
+
 **How it showed.** Read from the code: [the fix](outcome-view-loses-folded-column.md) marks the columns of new views only.
 
 **Cause.** A column that was gone and not marked as used was bound to NULL.

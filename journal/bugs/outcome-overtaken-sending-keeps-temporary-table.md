@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-overtaken-sending-keeps-temporary-table`
 
+**Found by.** [A review of the later fixes to outcomes](outcome-later-review.md), as what was left of a bug that [the promise check](../promise-check.md) found.
+
 **How it showed.** It is what was left of [a bug that the promise check found](outcome-overtaken-sending-told-unknown.md).
 
 **Cause.** The later sending's workspace had writes that must be kept and writes that must not, and a temporary table could have copied the rows of both sendings.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-overtaken-sending-told-unknown`, and `outcome-overtaken-sending-keeps-temporary-table` for what is left
 
+**Found by.** [The promise check](../promise-check.md), with seed 301.
+
 **How it showed.** In the promise check with seeds 301 and 351. Two sendings each created a temporary table, inserted from it and dropped it. The later COMMIT got 40003, and not the first outcome.
 
 **Cause.** [The fix for overtaken sendings](outcome-overtaken-sending.md) asked whether a temporary table had been written, and not whether any such write was left.

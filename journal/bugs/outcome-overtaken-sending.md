@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review of these fixes found it.
 
+**Found by.** [A review of the fixes to outcomes](outcome-review.md).
+
 **How it showed.** An earlier sending of a keyed transaction was committed while this one ran. Its temporary table was then empty, and its queries could see rows twice.
 
 **Cause.** One workspace held both the writes that had to be dropped and those that had to be kept.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-portal-takes-late-snapshot`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** asyncpg's cursor lacked rows that were deleted between its Bind and its first fetch.
 
 **Cause.** The query started at the first Describe or Execute.

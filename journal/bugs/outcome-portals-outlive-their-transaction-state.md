@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a hunt](outcome-hunt.md) found these by sending the same messages to PostgreSQL.
 
+**Found by.** [A hunt in sessions, keys and transactions](outcome-hunt.md).
+
 **How it showed.**
 - In a failed transaction, Execute gave the rows of an open portal, so a cursor had lost them after ROLLBACK TO. Parse and Bind succeeded, and EXECUTE gave 26000. All must give 25P02.
 - A write that was bound after a savepoint still ran after ROLLBACK TO. One that was bound before a SET of `search_path` wrote the table of the new path.

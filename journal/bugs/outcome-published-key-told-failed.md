@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-published-key-told-failed`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A repeated COPY that timed out got 57014, and a repeated INSERT whose source was gone got 42P01 from Describe.
 
 **Cause.** Errors from before a job is submitted were recorded without the key, or the catalog's answer about the key was dropped.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-rename-swallows-insert`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** One session renamed a table, copied it to the old name and dropped the original. A row that another session inserted in between was
 in no table afterwards.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-repeat-cannot-be-described`
 
+**Found by.** [A review of the fixes to outcomes](outcome-review.md).
+
 **How it showed.** It got 40003 with the words "has been committed", however often it was sent. Nothing was lost or doubled.
 
 **Cause.** The driver needs the parameters' types before it sends their values, and those are inferred from the table.

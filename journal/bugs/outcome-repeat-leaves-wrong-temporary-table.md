@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was left by [an earlier fix](outcome-repeat-skips-temporary-writes.md), and [a review](outcome-last-review.md) confirmed it on a cluster.
 
+**Found by.** [A review of the last fixes to sessions and keys](outcome-last-review.md).
+
 **How it showed.** `BEGIN; INSERT INTO stage TABLE source; DROP TABLE source; COMMIT` was sent again under its key. Everything succeeded, and the temporary `stage` was empty for the session's next job.
 
 **Cause.** The write cannot run, since the first sending dropped its source. It is acknowledged, or else no driver would reach the COMMIT.

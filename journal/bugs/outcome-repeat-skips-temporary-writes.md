@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a hunt](outcome-hunt.md) found the first case with random overlapping sendings, and the second by reading.
 
+**Found by.** [A hunt in sessions, keys and transactions](outcome-hunt.md).
+
 **How it showed.** After `DROP TABLE stage, source` in a repeat, the temporary `stage` was still there, and a later table of that name kept its old rows.
 An INSERT into a temporary table that was cancelled, timed out or lost its workers was answered with `INSERT 0 0`.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None; the review of these fixes found it.
 
+**Found by.** [A review of the fixes to outcomes](outcome-review.md).
+
 **How it showed.** A repeat's query failed, the rest of its message was skipped, and COMMIT gave 22023 for a committed transaction. An error from Describe, DECLARE or a
 dropped schema failed the repeat with 40003 however often it was sent.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-repeat-uncovers-published-table`
 
+**Found by.** [A second review of the last fixes to sessions, keys and the catalog](outcome-last-review.md).
+
 **How it showed.** A session's temporary `stage` hid a published `stage`. A repeat could not fill it, since the first sending had dropped its source. The session's next query read the published table, and its DELETE emptied it.
 
 **Cause.** [The repeat dropped such a table](outcome-repeat-leaves-wrong-temporary-table.md), and the name then found the next one on the search path.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-repeated-copy-told-failed`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The repeat was cancelled, or met a full disk, while its rows arrived.
 
 **Cause.** The key was looked up only once all the rows were there.

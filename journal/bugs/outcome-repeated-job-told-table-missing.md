@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-repeated-job-told-table-missing`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** psycopg 3 and asyncpg describe a statement before they execute it, and got 42P01.
 
 **Cause.** `ClientSession.describe` dropped the catalog's answer that the key had another job.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [the review](outcome-later-review.md) found both.
 
+**Found by.** [A review of the later fixes to outcomes](outcome-later-review.md).
+
 **How it showed.** `DROP SCHEMA eve CASCADE; DROP USER eve; CREATE USER eve; CREATE SCHEMA AUTHORIZATION eve` got 2BP01. And after a write and a DROP USER in one message,
 `BEGIN; SAVEPOINT p; CREATE USER eve; ROLLBACK TO p; COMMIT` succeeded, and created the user.
 

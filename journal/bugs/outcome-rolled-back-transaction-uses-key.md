@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-rolled-back-transaction-uses-key`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The woken coordinator recorded 40001 under the key, and every repeat got that.
 
 **Cause.** A lost workspace was an ordinary failure.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-rolled-back-write-stays-done`
 
+**Found by.** The author of [the list of promises](../../docs/promises.md#where-the-documents-promise-less), as its weak spot W8.
+
 **How it showed.** After BEGIN, INSERT and ROLLBACK the table had no such row, and the INSERT was `done`, like one that had been committed. This is W8 of [the promises](../../docs/promises.md).
 
 **Cause.** A write's row is final when its statement returns, and nothing tied it to the end of its transaction.

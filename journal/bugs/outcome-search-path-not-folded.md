@@ -2,6 +2,8 @@
 
 **Scripts.** None; [an earlier review](outcome-review.md) saw it.
 
+**Found by.** [A later attack on the fixes to outcomes](outcome-review.md#a-later-attack-on-what-this-review-had-not-examined).
+
 **How it showed.** Names were looked for in the path's next schema, or in a schema `"SALES"`. A path that a driver sends when it connects was read the same way.
 
 **Cause.** SET folded its names and dropped their quotes, so the setting was read as it stood.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](outcome-last-review.md) found it beside PostgreSQL.
 
+**Found by.** [A review of the last fixes to sessions and keys](outcome-last-review.md).
+
 **How it showed.** `BEGIN READ ONLY; SELECT 1; BEGIN READ WRITE; INSERT ...` wrote. PostgreSQL gives 25001.
 
 **Cause.** Only SET was [checked](outcome-portals-outlive-their-transaction-state.md).

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-settings-outlive-scope`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** SET LOCAL outside BEGIN, a SET before ROLLBACK TO, and a SET in a message that failed all lasted, so a DELETE emptied another
 schema's table.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-stale-prepared-statement`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With asyncpg, a price came back as a weight, and the BIGINT 5 was stored as the DOUBLE 2.5e-323.
 
 **Cause.** Only the types of a result were compared with those described, and the parameters' types were inferred again at each Bind.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was a lead of [the fix for listings](sql-catalog-query-sees-half-a-commit.md), and the tests show it.
 
+**Found by.** [A hunt in sessions, keys and transactions](outcome-hunt.md), which followed earlier leads.
+
 **How it showed.** Two tables that every transaction wrote together had different counts, if the query also read `system.jobs` or `pg_class`. `system.tables.row_count` differed from `count(*)` in the same statement.
 A transaction that had appended to a table missed, in such a query, the rows that others had published since.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-system-split-fails-transaction`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The only session of a cluster got 40001 at COMMIT.
 
 **Cause.** A split gives a table a new layout version, and background jobs waited only for running jobs.

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-timeout-forgotten-at-takeover`
 
+**Found by.** [The promise check](../promise-check.md), with seed 608.
+
 **How it showed.** [The promise check's](../promise-check.md) seed 608. An endless CREATE TABLE AS with a timeout of 2 s lost its coordinator after 0.7 s. It was resumed, and was still running 135 s later, with no client left to cancel it.
 
 **Cause.** The timer belongs to the session (`OpenStatements`). `JobRecovery` resumes a job with a new cancellation, and sets no timer.

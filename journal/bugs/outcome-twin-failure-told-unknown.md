@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-twin-failure-told-unknown`
 
+**Found by.** [The promise check](../promise-check.md), with seed 352.
+
 **How it showed.** In the promise check with seed 352, and without any fault: 40003 in place of the key's error.
 
 **Cause.** A failure was recorded under its key by two commands, Submit and Abort, and the other sending came between them.

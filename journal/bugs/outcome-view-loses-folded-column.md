@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-view-loses-folded-column`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A view with `current_user = 'admin' OR secret IS NOT TRUE` showed the secret rows after `secret` was dropped.
 
 **Cause.** The columns in use were taken from the normalized plan, in which the creator's name and the time had been folded.

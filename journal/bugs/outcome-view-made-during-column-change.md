@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-view-made-during-column-change`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A transaction swapped two columns' names, another session created a view before its COMMIT, and the view's values were swapped for
 good. A CREATE VIEW and a RENAME COLUMN that were sent together could leave a view that cannot be read.
 

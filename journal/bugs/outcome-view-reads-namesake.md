@@ -2,6 +2,8 @@
 
 **Scripts.** None; an attack on races of views found it.
 
+**Found by.** [A later attack on the fixes to outcomes](outcome-review.md#a-later-attack-on-what-this-review-had-not-examined).
+
 **How it showed.** One session had a temporary view of `t`, or one in an open transaction. Another dropped `t` and created or renamed a table in its place. The view then gave that table's rows, and its COMMIT succeeded.
 Likewise a transaction that dropped and created `t` was committed under a view that had been published meanwhile, even if the new table lacked the view's columns. The documents promise an error or 40001.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-view-reads-other-column`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A temporary view, or one in an open transaction, gave the value of the column that had taken its column's name.
 
 **Cause.** Renames were carried only into the views that the renaming session could see.

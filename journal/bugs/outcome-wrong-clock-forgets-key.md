@@ -2,6 +2,8 @@
 
 **Scripts.** `outcome-wrong-clock-forgets-key`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** It ran the writes of a committed transaction in earnest, and answered 42P01.
 
 **Cause.** It searched the history back from its own time.

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** [A review of the fixes to the catalog's log](raft-review.md).
+
 **How it showed.** The leader died while the other two members could not write for a few seconds. Their disks recovered, but a minute later both were
 still "waiting for a majority to elect a leader".
 

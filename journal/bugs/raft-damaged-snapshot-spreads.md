@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-damaged-snapshot-spreads`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** One bit flipped in the leader's snapshot. A member that was behind replaced its own files with it and set them aside. After a power
 cut two members were blank.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-election-races-fence`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With slow syncs, a member that stood for election while another message raised its term stopped with "NoSuchFileException:
 raft-meta.tmp". With one member dead, that stopped the catalog.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-empty-disk-passes-for-intact`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Two of three members lost their logs, either while they ran or before two starts. The catalog went on without a confirmed row, and
 without an error.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None, since it takes the release before. `./stowage bench faults --upgrade-from` showed it.
 
+**Found by.** [A review of the last fixes to the catalog](catalog-last-review.md), with `./stowage bench faults --upgrade-from`.
+
 **How it showed.** The upgrade, the rollback and the second upgrade went well. After finalizing, the test starts a coordinator with the old release and expects the catalog to refuse it.
 The old `up` stopped earlier, with "port ... is in use", and so did the test.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md), by reading.
+
 **How it showed.** Two members had twenty segments, of which the first was damaged on disk. The third member got nothing. No large log is needed, since each term begins a segment and Ratis keeps six in memory.
 
 **Cause.** Ratis restarts a sender that cannot read an entry, for ever, and sends a snapshot only for entries that have been purged.

@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-leader-with-hung-disk-stays-leader`, which is new.
 
+**Found by.** Not recorded.
+
 **How it showed.** While the syncs of the leader's log did not return, no write was confirmed, although two healthy members were running.
 
 **Cause.** Ratis commits only what the leader has synced itself, and its heartbeats do not depend on the disk.

@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-log-behind-snapshot-never-catches-up`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After a kill during the installation of a snapshot, or with one damaged entry, a member failed every append with "gap between
 entries".
 

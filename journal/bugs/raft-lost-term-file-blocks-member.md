@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-lost-term-file-blocks-member`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** It logged "NOT_FORMATTED" once a second, and after a power cut the other two waited for it.
 
 **Cause.** Only an empty file was restored.

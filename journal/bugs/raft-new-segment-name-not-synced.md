@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-new-segment-name-not-synced`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The system calls of a member showed no sync of the log's folder after a new segment had been created.
 
 **Cause.** Ratis syncs the file, and not its folder.

@@ -2,6 +2,8 @@
 
 **Scripts.** None, since it takes the release before. `./stowage bench faults --upgrade-from` showed it.
 
+**Found by.** [A review of the last fixes to the catalog](catalog-last-review.md), with `./stowage bench faults --upgrade-from`.
+
 **How it showed.** After the upgrade was finalized, a member was restarted with the old release. Two keyed jobs got 08P01, "a CatalogRequest has fields that this release does not know". `system.jobs` then had them as queued, nobody ran them, and their repeats hung.
 
 **Cause.** Until that member reads its log and ends, it refuses the new requests. Coordinators took its refusal for the catalog's definite answer, although their earlier try, which the restart had cut off, had been applied.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It showed when `raft-rollback-deletes-confirmed-files` was carried on by doing what the catalog's error said.
 
+**Found by.** [A review of the fixes to the catalog's log](raft-review.md).
+
 **How it showed.** Two of three members were started on their right disks again, and the third on its own, which had never been bad. Within a second
 both right logs were cut back to the old disk's length, and the catalog stayed stopped. The only record of 20 confirmed INSERTs was gone.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-rollback-deletes-confirmed-files`, and the weak spot W13 of the promises.
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After a power cut with one old and one empty disk of three, the catalog answered with one row of 21 and no error. It used the same
 attempt numbers again, and the workers deleted the forgotten rows' files as the numbers passed them.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-single-member-forgets-silently`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** One bit flipped in the log of a lone member. It started without an error, with half of the rows. In a group such a member counted
 as intact, so two of them could outvote a confirmed write.
 

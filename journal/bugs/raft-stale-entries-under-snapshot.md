@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-stale-entries-under-snapshot`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After a failover, a member that caught up from the former leader lacked a confirmed INSERT, and the workers deleted its file. With
 five members, pauses alone were enough.
 

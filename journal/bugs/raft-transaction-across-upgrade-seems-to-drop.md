@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was found by reading, and shown on a cluster that was upgraded from 9b87dbd5.
 
+**Found by.** [A hunt in the catalog](catalog-hunt.md).
+
 **How it showed.** A transaction inserted into `t`, `stowage upgrade --finalize` ran, and the transaction committed. Another session's temporary view of `t` then failed for good with 42703.
 If a view of `t` had been published meanwhile, the COMMIT failed with 40001.
 

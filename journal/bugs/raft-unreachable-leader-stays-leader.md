@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-unreachable-leader-stays-leader`, and the new `raft-leader-out-of-coordinators-reach`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With calls to the leader's port dropped, no statement was answered until that member was killed.
 
 **Cause.** The leader sends heartbeats on connections that it opens, so the followers stayed quiet, and they only ever named the leader to clients.

@@ -2,6 +2,8 @@
 
 **Scripts.** `raft-worker-exits-at-stopped-catalog`
 
+**Found by.** [The promise check](../promise-check.md), with seed 360.
+
 **How it showed.** In the promise check's seed 360, a worker restarted while the catalog waited for its right disks. It ended with status 1, and so never joined again.
 
 **Cause.** A member that has stopped answers the search for coordinators with 57P03, and `CoordinatorDiscovery` passed over failed connections only.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was read from the code of [the fix for rollbacks](raft-rollback-deletes-confirmed-files.md), and shown by the test.
 
+**Found by.** [A review of the fixes to the catalog's log](raft-review.md).
+
 **How it showed.** With the leader's clock a day ahead or behind when another member restarted, the sequence passed the number from which an earlier backup
 would be restored. The restored catalog would stop as "gone back in time" at the first coordinator's request.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was shown on a cluster of 9b87dbd5 that was backed up, upgraded, finalized and restored.
 
+**Found by.** [A hunt in the catalog](catalog-hunt.md).
+
 **How it showed.** A table that had been changed after the backup had no readable file after the restore (58P01). That backup is the only way back from a finalized upgrade.
 
 **Cause.** [Pins](replica-restore-after-compaction.md) need cluster version 5, so the backup that docs/upgrades.md asks for had none.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is a sibling of `replica-table-outgrows-its-manifest`.
 
+**Found by.** Not recorded.
+
 **How it showed.** A DELETE that touches more than about 100,000 files did all its work, and was then refused with 54000.
 
 **Cause.** A commit was one entry of the log, which may have 16 MB.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was a lead.
 
+**Found by.** The review before the fixes began, as a lead.
+
 **How it showed.** `ALTER TABLE COMPACT`, which needs three replicas, was refused while one worker could not write, although others could.
 
 **Cause.** `OutputCommitter.copy` chose the first spare on each of its three tries.

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-drain-ignores-running-writes`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Three workers were drained during a CREATE TABLE AS. The drains returned at once, the job was confirmed on those three, and
 retiring them lost the table.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-drain-stuck-on-deletion-vector`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The data files of a table with deleted rows left the drained worker, and their deletion vectors never did.
 
 **Cause.** A vector's home was the list of its data file's holders, in which a dead worker stays for ever.

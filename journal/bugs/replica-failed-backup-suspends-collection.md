@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](outcome-last-review.md) of [the fix that caused it](replica-backup-before-upgrade-keeps-no-files.md) found it by reading, and the test shows it.
 
+**Found by.** [A second review of the last fixes to sessions, keys and the catalog](outcome-last-review.md).
+
 **How it showed.** At cluster version 4, the command said only that it cannot write the backup. From then on no dead file was deleted.
 
 **Cause.** Collection was suspended before the file was first touched.

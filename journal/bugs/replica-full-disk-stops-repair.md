@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-full-disk-stops-repair`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** With one of five workers unable to write, `min_copies` stayed 2 on an idle cluster.
 
 **Cause.** Repair forgot a refusal, and the catalog offered the same target every second.

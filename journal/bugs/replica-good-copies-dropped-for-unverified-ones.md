@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-good-copies-dropped-for-unverified-ones`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Two workers came back with their files cut to length zero. The copies that repair had made meanwhile were deleted as surplus, which
 left one good copy.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is where `job-hung-disk-hangs-job` meets `replica-unopenable-file-counts-as-copy`.
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md).
+
 **How it showed.** A named pipe stood in for one replica, on a worker of one core. The drain of another worker moved nothing in 110 seconds, and the worker with the pipe answered no call any more,
 although its heartbeats went on.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-hung-write-stalls-drain`
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md), by reading.
+
 **How it showed.** The writes of a worker with one core hung. The drain of another worker did not end.
 
 **Cause.** A chunk was written on the call's virtual thread, which kept the only carrier. The worker then verified none of the files that it was to keep, so no surplus replica was given up.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is a sibling of `replica-passing-fault-drops-good-copies`.
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md).
+
 **How it showed.** One holder of a file had just died, and the others could not read theirs. A query then had all replicas given up but the dead worker's. If the others' fault passed, they deleted
 good copies, and one lost disk lost the table.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was found while trying the fix of `replica-table-outgrows-its-manifest`.
 
+**Found by.** A trial of the fix of `replica-table-outgrows-its-manifest`. [A review](replica-review.md) found that a commit walked its whole table.
+
 **How it showed.** While such a table was being loaded, the catalog's heap filled, and it answered nobody for over 20 seconds at a time.
 
 **Cause.** The search for tables to compact lists all files of a table that has changed. It took longer than the caller's deadline, so it was sent

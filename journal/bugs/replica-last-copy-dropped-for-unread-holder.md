@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is what was left of `replica-passing-fault-drops-good-copies`.
 
+**Found by.** [A second review of the fixes to storage](storage-second-review.md), by reading.
+
 **How it showed.** One holder of a file served, and could not read it for a moment. Another, with a damaged copy, returned while the scrubber or repair was at work. The first copy was given up.
 
 **Cause.** `ReplicaVerifier` reported a damaged replica that had no other serving holder, so that a second layout would be built again, and trusted the catalog to keep that of a table. The catalog keeps it only

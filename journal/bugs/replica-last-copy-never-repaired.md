@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-last-copy-never-repaired`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Two members of a copyset sent heartbeats, but could not be called. A file that was down to one copy stayed so.
 
 **Cause.** A member that serves counted as a copy to come, so no spare was offered.

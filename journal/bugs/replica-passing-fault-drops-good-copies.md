@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was found by the review of `replica-unopenable-file-counts-as-copy`, whose fix made it likelier.
 
+**Found by.** [A review of the fixes to stored files](replica-review.md).
+
 **How it showed.** While no holder could read a file, as after a wrong change of permissions, all its replicas but one were given up. Their workers
 deleted them once the fault had passed. The one that was left had not been read, and was the only copy even if it was really damaged.
 

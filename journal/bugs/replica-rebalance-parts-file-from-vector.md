@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-rebalance-parts-file-from-vector`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** While workers were replaced, a table with deleted rows could not be read for as long as other tables were being moved.
 
 **Cause.** Repair decided for a data file without its vector, and ranked the vector by its own, younger attempt.

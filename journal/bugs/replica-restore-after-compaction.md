@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-restore-after-compaction`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After a restore, a table that no client had touched since the backup had no readable file, and another had lost its deletion
 vector.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-shared-worker-folder`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A second worker was started on each running worker's folder. Within seconds, files of a confirmed table were on no machine.
 
 **Cause.** A worker did not lock its folder. Both reported the same files, one of the two replicas was found surplus, and deleting it deleted both.

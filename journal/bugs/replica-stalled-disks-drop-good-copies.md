@@ -2,6 +2,8 @@
 
 **Scripts.** None. [The fix for reads that hang](replica-hung-read-stops-drain.md) made it likely. It was shown with a real catalog and scripted workers.
 
+**Found by.** [A review of the later fixes to storage and limits](storage-later-review.md).
+
 **How it showed.** The scrubber had a file's three holders read it at the same time, and all gave up. Their disks then came back, so each could vouch for the file when the others asked.
 All three were reported as damaged, and the catalog kept only one.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-table-outgrows-its-manifest`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After one more confirmed INSERT, every statement on the table failed with 54000. The scrubber stopped at it for ever.
 
 **Cause.** The reply to Begin held all files of all inputs. So did the replies to `ReadManifest` and `ListManifests`. A task repeated the bounds of

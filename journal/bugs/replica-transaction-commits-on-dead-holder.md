@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-transaction-commits-on-dead-holder`
 
+**Found by.** [A review of the fixes to stored files](replica-review.md).
+
 **How it showed.** With two workers, a transaction inserts rows. One worker is killed, and COMMIT is sent at once. It is confirmed.
 
 **Cause.** JobCommandProcessor.addJob goes by the catalog's view of the workers. Unlike OutputCommitter, nothing calls the holders first.

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-undeletable-file-stops-repair`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Damaged copies on that worker were never replaced, and the files of dropped tables stayed.
 
 **Cause.** The first failed deletion ended the collector's step, before it confirmed any revoked replica.

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-unopenable-file-counts-as-copy`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** It was never replaced, and neither was other damage on the same worker.
 
 **Cause.** A failed open was an ordinary I/O error, which failed the scrubber's whole batch.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It was shown with a real catalog and scripted workers.
 
+**Found by.** [A hunt in storage](storage-hunt.md).
+
 **How it showed.** A file of 100 MB lacked a copy, and none of its holders could read it. A sound file that needed the same target never got its third copy. Behind 2,500 small unreadable files it did not either.
 
 **Cause.** Such a file is rightly kept, and so stays the most urgent. In every round it was tried first, and used up the 64 MB that its target may take. A thousand of them filled the catalog's list.

@@ -2,6 +2,8 @@
 
 **Scripts.** `replica-worker-with-many-files-cannot-rejoin`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** It stayed `joining`, and its log said that a `ReportInventory` was more than the catalog takes at once.
 
 **Cause.** The whole inventory was one entry of the log.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-bitwise-not-precedence`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `flags & ~1 & ~2` stored a wrong value.
 
 **Cause.** The grammar had the prefix `~` after the infix operators.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-catalog-queries-differ`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A forgotten GROUP BY paired one table's name with all tables' count. `0.1::real = 0.1` was true.
 
 **Cause.** Nothing checked the columns. Comparisons unified their operands as CASE does.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-catalog-query-sees-half-a-commit`
 
+**Found by.** [The promise check](../promise-check.md), with seed 312.
+
 **How it showed.** The promise check's seed 312, three times, with no fault needed. While a transaction renamed a table, or a schema was renamed, `information_schema.tables` lacked tables and views that
 existed both before and after. The script also saw one table under both its names. A tool that asks whether a table exists, as dbt does, could be told that it does not.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None. `CatalogInterpreterFuzzTest` found it once the fuzzer generated TIMESTAMPTZ.
 
+**Found by.** The fuzzer `CatalogInterpreterFuzzTest`.
+
 **How it showed.** In Berlin, `SELECT TIMESTAMPTZ '2024-03-30 02:30' FROM pg_am` gave `2024-03-30 01:30:00+00`.
 
 **Cause.** `PgCatalogQueries` encoded its rows in the default format.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-char-is-not-padded`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `code = 'AB'` missed the row that was loaded as `'AB  '`.
 
 **Cause.** CHAR(n) was VARCHAR(n).

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-char-loses-padding`
 
+**Found by.** [A review of the fixes to SQL](sql-review.md). Until then it had only been listed as a difference.
+
 **How it showed.** `coalesce(c, 'none')` gave `'ab'` for a CHAR(4), `c = v` was false for a VARCHAR with trailing spaces, and `c = ANY (ARRAY['ab '])` was true.
 
 **Cause.** The length was known for an expression, and not for each value. A plain VARCHAR was stored as TEXT. The strings in an ARRAY had no type.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a hunt](sql-hunt.md) found them.
 
+**Found by.** [A hunt in SQL](sql-hunt.md).
+
 **How it showed, cause and fix.**
 
 - `round(coalesce(stddev_pop(x), 0))` was 0 for a deviation of 0.5. A DOUBLE that is a NUMERIC in PostgreSQL rounds half away from zero, but COALESCE, CASE, UNION, `ceil` and the like forgot that it is one. They now pass it on, and so does a column that CREATE TABLE AS makes of it.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-ctas-rounds-later-writes`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** After `CREATE TABLE q AS SELECT 0.0 AS d`, `UPDATE q SET d = 0.25` stored 0.3.
 
 **Cause.** The column got the narrowest type of its expression, and nothing recorded that the user had not written that scale.

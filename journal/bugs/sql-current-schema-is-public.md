@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-current-schema-is-public`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** It ignored the search path once the statement read a table.
 
 **Cause.** It was defined as a literal.

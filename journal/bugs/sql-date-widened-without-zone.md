@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-date-widened-without-zone`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Their epochs were an hour off in Berlin.
 
 **Cause.** They widened a DATE to TIMESTAMP.

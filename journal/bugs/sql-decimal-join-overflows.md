@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-decimal-join-overflows`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 22003 for a value that equals nothing.
 
 **Cause.** Both keys were cast to the larger scale.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-decimal-math-in-doubles`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `floor(log(10, 1000))` was 2.
 
 **Cause.** Arguments were cast to DOUBLE first, and a quotient's places were fixed.

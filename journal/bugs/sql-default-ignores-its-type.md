@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-default-ignores-its-type`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `numeric DEFAULT 1.5::int` stored 1.5.
 
 **Cause.** `UntypedConstant` threw its casts away.

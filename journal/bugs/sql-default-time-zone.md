@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-default-time-zone`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Every row got an instant that was an hour off.
 
 **Cause.** The DEFAULT was converted while the message was parsed.

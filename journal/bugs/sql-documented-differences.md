@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-documented-differences`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A subquery's ORDER BY was ignored, 0.5 was `0.5000000000 kg`, and `SET IntervalStyle` did nothing.
 
 **Cause.** The binder dropped a subquery's order. A cast wrote the type's scale. The settings took any text.

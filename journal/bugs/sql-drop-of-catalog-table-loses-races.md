@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](sql-last-review.md) found it.
 
+**Found by.** [A review of the last fixes to SQL](sql-last-review.md).
+
 **How it showed.** `DROP TABLE pg_class` failed with 40001, which tells a client to send it again.
 
 **Cause.** DROP may name a relation of `pg_catalog`, since an older release let a table take such a name. Without such a table the planner found the system table, and the catalog found none to drop.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a hunt](sql-hunt.md) found it.
 
+**Found by.** [A hunt in SQL](sql-hunt.md).
+
 **How it showed.** `DROP SUBPARTITION (1.52)` on a NUMERIC(4,1) dropped the rows of 1.5, and `(TIMESTAMP '2024-01-01 10:00')` on a DATE those of the whole day. `DROP SUBPARTITION ('DE')` on a CHAR(3)
 succeeded and dropped nothing, which the fix for CHAR(n) had caused, and REPLACE failed with 23514. So it was with `'[1,2]'` for a jsonb.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None. [A hunt](functions-hunt.md) found them.
 
+**Found by.** [A hunt in functions](functions-hunt.md).
+
 **How it showed, cause and fix.**
 
 - **`make_timestamp`** wrote its fields into a text and read that. So it rounded half a microsecond up, took 60.5 seconds, and failed for every year BC. It now rounds as a DOUBLE does, and writes the era last.

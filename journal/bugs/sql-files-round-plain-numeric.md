@@ -2,6 +2,8 @@
 
 **Scripts.** None; a sibling of `sql-plain-numeric-drops-digits`.
 
+**Found by.** [A review of the fixes to SQL](sql-review.md).
+
 **How it showed.** `import --append` stored 0.123456789012345678 as 0.1234567890123457. So did `read_csv` and `read_parquet` with `types => 'x NUMERIC'`.
 
 **Cause.** The readers knew only the column's DECIMAL type, and cast to it before the write could check anything.

@@ -3,6 +3,8 @@
 **Scripts.** None. [The second review](sql-second-review.md) found it. The fixes to [dates](sql-month-of-dates-depends-on-zone.md), [intervals](sql-interval-days-become-hours.md)
 and [jsonb](sql-jsonb-acts-as-text.md) had caused most of it.
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.** `SELECT date_trunc('month', day)::date ... GROUP BY date_trunc('month', day)` failed with 42803, and with `ROLLUP (date_trunc('month', day), day)` each month's
 subtotal had NULL for its month. `j::jsonb -> 'a'` did the same under the key `j::jsonb`. Under grouping sets, an INTERVAL became an empty text if another key had the same days, and a
 jsonb that was constant or repeated lost its trailing zeros.

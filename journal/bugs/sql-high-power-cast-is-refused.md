@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](sql-last-review.md) found it.
 
+**Found by.** [A second review of the last fixes to SQL](sql-last-review.md#a-review-of-these-fixes-in-turn).
+
 **How it showed.** `power(rate, 200)::float8` failed with 22003, "underflow", for a rate of 0.01, where PostgreSQL gives 0.
 `SELECT power(a, 6)::float8 ... GROUP BY power(a, 6)` failed with 42803, though the release before answered it.
 

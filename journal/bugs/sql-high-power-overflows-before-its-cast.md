@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-numeric-refusals-remain` has what is left.
 
+**Found by.** [A review of the last fixes to SQL](sql-last-review.md).
+
 **How it showed.** Since [high powers are exact](sql-last-digits-differ.md), `power(id + 0.5, 40)::float8` failed with 22003. It had worked before.
 
 **Cause.** The power is a DECIMAL(38,16) before it is converted.

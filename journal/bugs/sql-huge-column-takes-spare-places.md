@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-huge-column-takes-spare-places`
 
+**Found by.** [A second review of the later fixes](second-review.md).
+
 **How it showed.** Beside a barcode of 22 digits, a stored `sum(price)` refused `total * 1.19` with 22003.
 
 **Cause.** [An earlier fix](sql-spare-places-overflow.md) looked at every column of every table that was read.

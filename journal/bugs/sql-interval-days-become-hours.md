@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-interval-days-become-hours`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Across a change of the clocks, noon plus a chosen `1 day` was 13:00.
 
 **Cause.** Only an interval's microseconds were passed on.

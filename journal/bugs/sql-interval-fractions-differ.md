@@ -2,6 +2,8 @@
 
 **Scripts.** None. [The second review](sql-second-review.md) found them. The first was a listed difference.
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.** About one quotient of an INTERVAL in four was a microsecond off, and `(weight || ' days')::interval` of a REAL up to a millisecond.
 `'"red"'::jsonb ->> 0` was NULL, where PostgreSQL takes a scalar for an array of itself.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-interval-hours-become-days`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Three shifts of ten hours were a day and six hours.
 
 **Cause.** Days were kept only in zones whose clocks change, and EXTRACT and the text derived them from the microseconds.

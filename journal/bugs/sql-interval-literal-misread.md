@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-interval-literal-misread`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `INTERVAL '30 00:00:00'` was 30 seconds.
 
 **Cause.** `IntervalParser` took every number without a unit for seconds, and summed whatever it found.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-jsonb-acts-as-text`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `-> 'weight' > '9'` missed 10, and `||` stuck two documents together.
 
 **Cause.** The binder forgot that an expression was jsonb.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](sql-last-review.md) found it.
 
+**Found by.** [A second review of the last fixes to SQL](sql-last-review.md#a-review-of-these-fixes-in-turn).
+
 **How it showed.** `(doc -> 'count')::int` failed with 22P02 for `1.0`. PostgreSQL gives 1, and 3 for `2.5`.
 
 **Cause.** The jsonb's text was read as that of an integer.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-last-digits-differ`, which stays open for the cases under **Attempt**.
 
+**Found by.** [A review of the fixes to SQL](sql-review.md). Until then it had only been listed as a difference.
+
 **How it showed.** `sum(k) / 1e15 > 0` and `n * n > 0` were false, and so was `1e40 + k > 1e40`. `sqrt(2.0)` had one digit too many.
 
 **Cause.** A DECIMAL has 38 digits and one scale for a whole column, where PostgreSQL chooses one for each value. A quotient of a sum had only 10 places, since a sum's type has 38 digits.

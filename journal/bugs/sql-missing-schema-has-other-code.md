@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-missing-schema-has-other-code`
 
+**Found by.** [The promise check](../promise-check.md), with seed 305.
+
 **How it showed.** The promise check's seed 305 sent the same statements to both. TRUNCATE, COMMENT and GRANT differ too. P26 promises PostgreSQL's SQLSTATE.
 
 **Cause.** These statements look up the whole name and do not ask whether its schema exists. That is right only for queries, INSERT, UPDATE and DELETE.

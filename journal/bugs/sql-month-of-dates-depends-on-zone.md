@@ -2,6 +2,8 @@
 
 **Scripts.** None. [Widening a DATE to TIMESTAMPTZ](sql-date-widened-without-zone.md) caused this.
 
+**Found by.** [A review of the fixes to SQL](sql-review.md).
+
 **How it showed.** A table was made in Berlin, `SUBPARTITIONED BY (date_trunc('month', day))`. In New York, `DROP SUBPARTITION ('2024-03-01')` succeeded and
 dropped nothing, and REPLACE failed with 23514. Filters no longer contained the expression of older tables, which is what prunes them.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-nested-aggregate-internal-error`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** The plan checker rejected the plan.
 
 **Cause.** Nothing checked that an aggregate read another of its own query.

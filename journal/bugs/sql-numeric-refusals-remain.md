@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-numeric-refusals-remain`, which is open for the cases under **Attempt**. [The later review](sql-later-review.md) found them.
 
+**Found by.** [A review of the later fixes to SQL](sql-later-review.md).
+
 **How it showed.** PostgreSQL accepts each of these, and the release before rounded them without saying so:
 
 - A share below 1e-16, or the square of one below 1e-8, that is not directly inside a sum or a `round`.

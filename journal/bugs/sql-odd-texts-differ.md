@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-odd-texts-differ`. [The second review](sql-second-review.md) found these.
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.** `'abc'::"char"` was `abc`, `(-1)::oid` was -1, and `TIMESTAMP '2024-01-01 10:00 FOOT'` was accepted. MSK was also an hour off in every summer up to 2010.
 
 **Cause and fix.**

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-old-and-iceberg-columns-round`, which stays open for the old columns.
 
+**Found by.** [A review of the fixes to SQL](sql-review.md). Until then it had only been listed as a difference.
+
 **How it showed.** After `CREATE TABLE lake.n.t AS SELECT 0.0 AS d`, an INSERT of 0.25 stored 0.3.
 
 **Cause.** Their stored types could not be told from declared ones.

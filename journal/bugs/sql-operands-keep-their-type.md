@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a hunt](sql-hunt.md) found them.
 
+**Found by.** [A hunt in SQL](sql-hunt.md).
+
 **How it showed, cause and fix.** Each gave other rows or values without an error.
 
 - **ARRAY[...]** read a quoted string as the type of what was sought, so `day = ANY (ARRAY[at, '2024-01-01 10:00'])` held for that day. A number beside a REAL did not become one. The elements now take one type, as those of an IN list do.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-plain-numeric-drops-digits`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A plain NUMERIC column stored 0.000000000012 as 0, `1e-16::float8::numeric` was 0, and two literals of 42 digits were equal.
 
 **Cause.** Plain NUMERIC was DECIMAL(38,10) or, in a cast, DECIMAL(38,15), and rounded like them. A long literal became a DOUBLE.

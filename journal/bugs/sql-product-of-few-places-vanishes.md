@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a hunt](sql-hunt.md) found it.
 
+**Found by.** [A hunt in SQL](sql-hunt.md).
+
 **How it showed.** `0.1::float8::numeric * 0.1::float8::numeric` was 0, as was `$1::numeric * $2::numeric` with DOUBLEs or texts for parameters. The square of 0.125 was 0.0156 in a column that
 CREATE TABLE AS had made of numbers with 34 digits. The rules for NUMERIC without a scale had caused both.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** None. [The later review](sql-later-review.md) found them. [Exact roots](sql-last-digits-differ.md) and [the check of writes](sql-plain-numeric-drops-digits.md) had caused them.
 
+**Found by.** [A review of the later fixes to SQL](sql-later-review.md).
+
 **How it showed.** `sum(sqrt(n) * amount)`, a correlation written by hand, and `INSERT INTO t SELECT stddev(rate)` failed with 22003. All had worked in the release before.
 
 **Cause.** A root has up to 25 places for the sake of tiny values, and its products kept them. A variance, power or logarithm is a DOUBLE here, and a write took its last digits for data.

@@ -2,6 +2,8 @@
 
 **Scripts.** None; it was a lead of [the last digits](sql-last-digits-differ.md).
 
+**Found by.** Not recorded.
+
 **How it showed.** After `CREATE TABLE t AS SELECT 0.12345678 * 0.12345679 AS p`, `UPDATE t SET p = p * 1.19` dropped two digits without an error. The same update of a stored average with ten places was refused.
 
 **Cause.** Whether a column was made of a quotient was guessed from its places.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-rare-readings-differ`
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.** [The second review](sql-second-review.md) found them beside PostgreSQL 15.
 
 **Cause and fix.**

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-rare-types-differ`. [A hunt](sql-hunt.md) found them. Its three checks hold now, and it has been narrowed to what is left of the third, which is open.
 
+**Found by.** [A hunt in SQL](sql-hunt.md).
+
 **How it showed.** Grouping sets took `code` and `code::text` for one key. A parameter that was declared as TEXT ignored its trailing spaces against a CHAR(n).
 `x::numeric` failed with 22003 for a stored 1e20.
 

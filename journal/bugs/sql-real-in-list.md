@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-real-in-list`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `weight NOT IN (0.1, 0.2)` deleted every row.
 
 **Cause.** Each candidate was typed on its own.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-regex-captures-differ`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `substring('Mrs. Smith' FROM '^(Mr|Mrs).*')` was `Mr`.
 
 **Cause.** Patterns went to RE2 almost as they were, and their groups and preferences were guessed from their text.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-last-digits-differ`, which stays open for a variance that is neither.
 
+**Found by.** [A review of the last fixes to SQL](sql-last-review.md).
+
 **How it showed.** `round(variance(amount), 2)` was 5080526250051000000000000000.00, and is 5080526250051000415907999580.04 in PostgreSQL. The cents could be wrong from about 1e13 on, which amounts in the millions reach.
 
 **Cause.** The sums were exact, but the result was a DOUBLE before anything else saw it.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. [The second review](sql-second-review.md) found it.
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.** `DELETE FROM public.orders WHERE EXISTS (SELECT 1 FROM staging.orders WHERE staging.orders.id = public.orders.id)` deleted every row.
 `DELETE FROM orders WHERE staging.orders.id = 1` was accepted.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-six-digit-date-misread`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Casts, INSERT and COPY cut a run of digits wherever the pattern fitted.
 
 **Cause.** The mark between year, month and day could be empty.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-small-wrong-values`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** See the script.
 
 **Cause.** One for each; the script names them.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-sometimes-right-forms-refused`
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.** [The second review](sql-second-review.md) ran its statements on the release before too.
 
 **Cause.** The fixes of their wrong answers were refusals, and these were wider than the bugs.

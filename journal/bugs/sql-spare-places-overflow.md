@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-spare-places-refuse`. [The fix for rounded writes](sql-ctas-rounds-later-writes.md) caused this.
 
+**Found by.** [A review of the fixes to SQL](sql-review.md).
+
 **How it showed.** With `g` a stored sum of 3,148,548,769.50, `g * g` failed with 22003. So did the square of a stored sum of BIGINTs, and
 `CREATE TABLE ... AS SELECT sum(a)` of a DECIMAL(38,0) that held 1e30. The fourth power of a stored rate with six places was rounded to 20. All four had been exact.
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-spare-places-refuse`
 
+**Found by.** [A review of the fixes to SQL](sql-review.md). Until then it had only been listed as a difference.
+
 **How it showed.** `CREATE TABLE u AS SELECT sum(n) * 10000.0` failed with 22003 for a BIGINT of 9e18. So did the rounded sum of 3.33e-10, whose digits need 24 places.
 
 **Cause.** A new column took 16 places unless a table already held a huge DECIMAL. Only a `round` directly around `x::numeric` lifted the check that no digit is lost.

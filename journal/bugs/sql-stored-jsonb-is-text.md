@@ -2,6 +2,8 @@
 
 **Scripts.** None; [a review](sql-last-review.md) found it.
 
+**Found by.** [A review of the last fixes to SQL](sql-last-review.md).
+
 **How it showed.** After `CREATE TABLE t AS SELECT doc::jsonb AS doc ...`, `doc = '{"a":1}'` found no row, `count(DISTINCT doc)` told 1 from 1.0, and ORDER BY put 10 before 9.
 
 **Cause.** The column was a plain TEXT.

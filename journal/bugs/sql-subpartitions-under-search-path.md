@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-subpartitions-under-search-path`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** 42P01 for a table "sales.subpartitioned".
 
 **Cause.** A made-up name was resolved by the session's path.

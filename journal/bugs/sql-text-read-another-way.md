@@ -2,6 +2,8 @@
 
 **Scripts.** None. [The second review](sql-second-review.md) found them.
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.**
 
 | Written | Gave | PostgreSQL, and now |

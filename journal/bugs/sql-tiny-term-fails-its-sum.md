@@ -2,6 +2,8 @@
 
 **Scripts.** None. [The later review](sql-later-review.md) found it. [The errors for vanishing numbers](sql-last-digits-differ.md) had caused it.
 
+**Found by.** [A review of the later fixes to SQL](sql-later-review.md).
+
 **How it showed.** `sum(share * share)` failed with 22003 if one share was below 1e-8, even inside `round`. So did a share of 1e-10 of `sum(quantity * price * (1 - discount))`,
 a sum of a few bytes divided four times by 1024, `avg(x - mean)`, and `abs(a / b * b - a) / a > 0.01`. All had worked in the release before.
 

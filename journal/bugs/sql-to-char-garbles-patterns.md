@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-to-char-garbles-patterns`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** Three in the afternoon was `03:06 A.M.`.
 
 **Cause.** Unknown keywords were copied, or taken apart into shorter ones.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-to-date-ignores-pattern`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** A row without seconds had its day and month swapped.
 
 **Cause.** `regexp_replace` passed on a text that did not match, and the cast read it as an ISO date.

@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-trailing-zeros-differ`
 
+**Found by.** [The audit of the weaker promises](../weaker-promises.md).
+
 **How it showed.** [The audit of the weaker promises](../weaker-promises.md) tried what is left of W2. With 1.50 in a NUMERIC column, `price || ' EUR'` is `1.5 EUR`.
 
 **Cause.** PostgreSQL stores a scale with each value, and a vector has one for all.

@@ -2,6 +2,8 @@
 
 **Scripts.** None. It is a sibling of [`sql-using-keeps-narrow-type`](sql-using-keeps-narrow-type.md), and was a listed difference.
 
+**Found by.** [A second review of the fixes to SQL](sql-second-review.md).
+
 **How it showed.** After a left join, `sum(k) / 2` lost its half, `k << 31` was negative, and `k + 2` could overflow. `SELECT k ... GROUP BY a.k` was refused.
 
 **Cause.** The kept side was copied without a cast, for fear of hiding its layout.

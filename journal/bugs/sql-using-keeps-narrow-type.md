@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-using-keeps-narrow-type`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** `k / 2` truncated after a left join of an INTEGER with a DECIMAL.
 
 **Cause.** The kept side was copied without a cast.

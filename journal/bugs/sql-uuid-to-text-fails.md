@@ -2,6 +2,8 @@
 
 **Scripts.** `sql-uuid-to-text-fails`
 
+**Found by.** The review before the fixes began.
+
 **How it showed.** XX000 with a `StringIndexOutOfBoundsException`.
 
 **Cause.** A lookup table is built for all entries of a dictionary, also the empty ones under NULLs.

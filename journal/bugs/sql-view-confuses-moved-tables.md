@@ -2,6 +2,8 @@
 
 **Scripts.** None. [The later review](sql-later-review.md) found it. It is a sibling of [the ignored schema](sql-schema-of-column-ignored.md).
 
+**Found by.** [A review of the later fixes to SQL](sql-later-review.md).
+
 **How it showed.** A view read `orders` through the search path, and compared `inbox.orders.id` with a column of `staging.orders`. After `ALTER TABLE inbox.orders SET SCHEMA`, both sides were the same column.
 
 **Cause.** The written schema was compared with the table's present one. If none matched, the innermost table of that name was taken, even under an alias.

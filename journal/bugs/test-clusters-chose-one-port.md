@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** Not recorded.
+
 **How it showed.** Once, at the start of nights that compared a build with 9615486.
 
 **Cause.** 9615486 draws its ports at random, and a port looks free until its node has started. It knows nothing of the counter that c623d96c gave all later builds.

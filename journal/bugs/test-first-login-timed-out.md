@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** Not recorded.
+
 **How it showed.** Once, among six benchmarks that were started together on six busy cores. Six more, started in the same way, all logged in.
 
 **Cause.** Read from the code. The cluster refused nothing. The benchmark gives a login 10 s, and tries again if a job's login times out, but it had only one try

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** Not recorded.
+
 **How it showed.** A count was off by one, after "Cannot re-use a Hasher" in the session of the test's writer.
 
 **Cause.** Three tests write through one session after every request of a coordinator. Its background threads make requests too, so two of those messages could run in that session at once.

@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** Not recorded.
+
 **How it showed.** At 5a7aedfd a client timed out, sent its transaction again under the same key, and got 40001. The run's record was not kept.
 
 **Cause.** The client left between the transaction's last write and its COMMIT. Leaving rolled the transaction back, the COMMIT was sent all the same,

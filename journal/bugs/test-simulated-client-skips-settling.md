@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** Not recorded.
+
 **How it showed.** It was noticed when some seeds failed with "a key had two outcomes", and was taken for their cause. It was not: `ClientSession` had settled those errors already,
 and [the bug was real](outcome-compact-fails-after-its-key.md). The seeds passed afterwards only because [their course had changed](test-simulation-not-repeatable.md).
 

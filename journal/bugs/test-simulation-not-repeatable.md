@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** [A long run](../long-runs.md) of the simulation.
+
 **How it showed.** Seeds 100408 and 103910 failed in a long run, and passed alone. Two fresh JVMs also disagreed at 9b87dbd5.
 `SimulationTest` compares two runs in one JVM, so it did not notice, but its 30 seeds were not always the same 30 runs.
 

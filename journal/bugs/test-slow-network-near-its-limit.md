@@ -2,6 +2,8 @@
 
 **Scripts.** None.
 
+**Found by.** Not recorded.
+
 **How it showed.** The links may carry 1.3 times the useful bytes. Two runs carried 1.20 and 1.24 with no task restarted. None has failed, and their records were not kept.
 
 **Attempt.** The test's two nights were run eight times each at be4e31f9, at loads of 50 to 80 on 32 cores, with a log of every chunk of a replica that was sent, failed or given up.

@@ -80,12 +80,11 @@ public final class SqlScriptRunner {
   }
 
   private boolean writes(SqlStatement statement) {
-    return switch (statement) {
-      case SqlStatement.Explain explain -> explain.analyze() && writes(explain.statement());
-      case SqlStatement.OnConnection(_, ConnectionCommand.Execute(String name, _)) ->
-          prepared.containsKey(name) && writes(prepared.get(name));
-      default -> !statement.changes().isEmpty();
-    };
+    SqlStatement run =
+        statement instanceof SqlStatement.OnConnection(_, ConnectionCommand.Execute(String name, _))
+            ? prepared.getOrDefault(name, statement)
+            : statement;
+    return !run.changes().isEmpty();
   }
 
   /** A COPY reads a file or pipe to its end, so a second one would find no rows. */

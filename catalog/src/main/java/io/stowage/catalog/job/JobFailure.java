@@ -13,7 +13,7 @@ public record JobFailure(SqlState state, String message) {
   public static final JobFailure LOST_TRANSACTION =
       new JobFailure(
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          "this sending of the transaction was rolled back, because its coordinator was declared dead; send it again under the same key");
+          "this sending of the transaction was rolled back, because its client left or its coordinator was declared dead; send it again under the same key");
 
   public JobFailure {
     message = JobSubmission.prefix(message, MAX_CHARS);

@@ -9,6 +9,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.View;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
@@ -144,6 +145,22 @@ public final class Namespace {
 
   PrivateViewUpdater othersViews() {
     return new PrivateViewUpdater(objects, workspaces, scope);
+  }
+
+  /** The second layouts that users have added to the published table. */
+  List<SecondLayout> publishedLayoutsOf(String table) {
+    return objects.tables().table(committedKeyOf(table)).stream()
+        .flatMap(own -> own.secondLayouts().stream())
+        .filter(layout -> !layout.automatic())
+        .toList();
+  }
+
+  /** Tells open transactions if the published table no longer has one of these layouts. */
+  void noteLayoutsLostSince(String table, List<SecondLayout> before) {
+    List<SecondLayout> now = publishedLayoutsOf(table);
+    if (!before.stream().allMatch(old -> now.stream().anyMatch(old::isDefinedLike))) {
+      workspaces.noteLayoutDropped(table);
+    }
   }
 
   CatalogObjects objects() {

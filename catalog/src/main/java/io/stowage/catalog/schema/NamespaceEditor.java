@@ -11,6 +11,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +52,10 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
         change instanceof TableChange.AlterFields alter
             ? Optional.of(new ColumnChangePropagation(this, table, alter))
             : Optional.empty();
+    List<SecondLayout> droppable =
+        change instanceof TableChange.DropLayout ? names.publishedLayoutsOf(table) : List.of();
     return () -> {
+      names.noteLayoutsLostSince(table, droppable);
       if (isNew) {
         noteNamed(table);
       } else if (change instanceof TableChange.Replace) {

@@ -41,6 +41,11 @@ record ObjectState(
     return new ObjectState(definitionVersion, dataVersion, declaredLayouts, other);
   }
 
+  /** A state that no table is in, whatever layouts it is given, since none has an empty name. */
+  ObjectState withLostLayout() {
+    return new ObjectState(definitionVersion, dataVersion, List.of(""), attributes);
+  }
+
   /** Whether the two are the same table, with at most other rows and second layouts. */
   boolean differsOnlyInRowsFrom(ObjectState other) {
     return definitionVersion == other.definitionVersion && attributes.equals(other.attributes);

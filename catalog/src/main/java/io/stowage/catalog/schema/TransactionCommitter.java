@@ -1,10 +1,12 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Maps;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.View;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayDeque;
@@ -94,7 +96,9 @@ public record TransactionCommitter(Namespace names) {
               !dropped.contains(view.key()) && view.definedAt() > transaction.workspace().number);
     }
     new TransactionUserChanges(names).commit(editor.user());
+    Map<String, List<SecondLayout>> layouts = Maps.toMap(changed, names::publishedLayoutsOf);
     transaction.publish(changed);
+    layouts.forEach(names::noteLayoutsLostSince);
     dropped.forEach(names.othersViews()::forget);
     names.othersViews().follow(reshaped);
   }

@@ -115,6 +115,19 @@ public final class WorkspaceRegistry {
     return byNumber.values().stream().anyMatch(workspace -> workspace.drafts.containsKey(name));
   }
 
+  /**
+   * Notes that a published table has lost a layout that a user added. Drafts know layouts only by
+   * name, so they would take another of that name for it.
+   */
+  void noteLayoutDropped(String table) {
+    for (Workspace workspace : byNumber.values()) {
+      Draft draft = workspace.drafts.get(table);
+      if (draft != null && objects.findsAllConflicts() && !ObjectNames.isTemporary(table)) {
+        workspace.put(draft.withReplaced(draft.replaced().map(ObjectState::withLostLayout)));
+      }
+    }
+  }
+
   /** Returns whether the transaction is open. */
   public boolean watchKey(long transaction, ByteString key) {
     find(transaction).ifPresent(workspace -> workspace.watchedKey = Optional.of(key));

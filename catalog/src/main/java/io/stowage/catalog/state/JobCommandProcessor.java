@@ -773,6 +773,9 @@ final class JobCommandProcessor {
     if (job.ended()) {
       return job;
     }
+    if (state == JobState.FAILED && failsWithLostTransaction(job.submission(), failure)) {
+      return end(job, JobState.REFUSED, Optional.of(JobFailure.LOST_TRANSACTION), metrics, now);
+    }
     job.liveAttempt().ifPresent(this::close);
     if (state == JobState.DONE && job.target().isPresent() && !job.submission().writesOutside()) {
       noteIfPrivate(job);
@@ -788,6 +791,15 @@ final class JobCommandProcessor {
           .ifPresent(target -> releaseTarget(job, target));
     }
     return ended;
+  }
+
+  /** A keyed part of a transaction, such as a COPY to a URL, must be sent again with the whole. */
+  private boolean failsWithLostTransaction(JobSubmission job, Optional<JobFailure> failure) {
+    return job.key().isPresent()
+        && job.transaction().isPresent()
+        && failure.filter(error -> error.state() == SqlState.SERIALIZATION_FAILURE).isPresent()
+        && nodes.clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION
+        && new TransactionCommitter(workspaces.namespaceOf(job)).isLost();
   }
 
   /** The transaction of a failed write may go on from a savepoint, as if that had never begun. */

@@ -7,6 +7,7 @@ import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ClientSession;
 import io.stowage.coordinator.session.ParameterOrigin;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
@@ -14,6 +15,8 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -402,6 +406,21 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(client.error(rest)).startsWith("40003");
     assertThat(other.run(start + rest)).isEqualTo("COMMIT");
     assertThat(other.run("SELECT count(*) FROM t WHERE k = 1")).isEqualTo("1");
+  }
+
+  @Test
+  void anExportThatIsLostWithItsTransactionLeavesItsKeyFree(@TempDir Path lake) throws IOException {
+    String url = "file://" + lake.toRealPath();
+    cluster
+        .first()
+        .connect(BuiltInUsers.ADMIN)
+        .run("CREATE LOCATION lake '%s'; GRANT ALL ON LOCATION lake TO ann".formatted(url));
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
+    String export = "COPY t TO '%s/out'".formatted(url);
+    client.run(start);
+    client.session().close();
+    assertThat(client.error(export)).startsWith("40003");
+    assertThat(other.run(start + export + "; COMMIT; TABLE t")).isEqualTo("1");
   }
 
   @Test

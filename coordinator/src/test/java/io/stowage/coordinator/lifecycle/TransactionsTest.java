@@ -95,6 +95,20 @@ class TransactionsTest extends InMemoryClusterTestBase {
     assertThat(other.run(query)).isEqualTo(answer);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s; %s", "BEGIN; %s; %s; COMMIT"})
+  void aLayoutThatIsDroppedAndAddedAgainIsAConflictUnlessRowsWereOnlyAppended(String form) {
+    String add = "ALTER TABLE pairs ADD LAYOUT l PARTITIONED BY HASH (%s)";
+    client.run("CREATE TABLE pairs AS SELECT 1 AS a, 2 AS b; " + add.formatted("a"));
+    SessionTestClient appender = cluster.connect();
+    appender.run("BEGIN; INSERT INTO pairs VALUES (4, 5)");
+    client.run("BEGIN; UPDATE pairs SET b = 3");
+    other.run(form.formatted("ALTER TABLE pairs DROP LAYOUT l", add.formatted("b")));
+    assertThat(client.error("COMMIT")).startsWith("40001");
+    appender.run("COMMIT");
+    assertThat(other.run("SELECT layout FROM system.layouts WHERE name = 'l'")).contains("(b)");
+  }
+
   @Test
   void writesArePrivateUntilTheyArePublishedTogether() {
     client.run(

@@ -84,6 +84,14 @@ public record SecondLayout(
         Optional.empty());
   }
 
+  /** Whether the two have the same name, fields and layout, whatever rows they hold. */
+  public boolean isDefinedLike(SecondLayout other) {
+    return name.equals(other.name)
+        && fields.equals(other.fields)
+        && layout.equals(other.layout)
+        && join.map(StoredJoin::join).equals(other.join.map(StoredJoin::join));
+  }
+
   /**
    * The values of a single partition key that would overload their slice. At 600 slices these are
    * the values, NULL included, that have more than a third of a percent of the rows.

@@ -121,6 +121,9 @@ final class BenchmarkClusterOptions {
       description = "The command that starts the local cluster.")
   Path launcher;
 
+  // Pinning gives all contestants the same cores; its own effect was not measured. It is off
+  // because it needs Linux and a choice of cores. Turn it on for figures that will be compared. See
+  // journal/peers.md.
   @Option(
       names = "--cpus",
       paramLabel = "LIST",

@@ -119,6 +119,9 @@ final class BenchmarkOptions {
       description = "Also write the report, with every job, as JSON.")
   @Nullable Path json;
 
+  // On, it checks runs that are too large for DuckDB; no gain in time was measured. It is off
+  // because it misses errors that all runs share. Turn it on only at such sizes. See
+  // journal/measuring-the-network.md.
   @Option(
       names = "--checksums",
       paramLabel = "FILE",

@@ -67,6 +67,9 @@ public final class LoadScalingCommand implements Callable<Integer> {
   @Option(names = "--worker-cores", paramLabel = "N", description = "Cores of each worker.")
   int workerCores = 1;
 
+  // Pinning keeps a small cluster from borrowing idle cores; its own effect was not measured. It is
+  // off because it needs Linux and free cores for each worker. Turn it on to measure scaling. See
+  // journal/external-files.md.
   @Option(
       names = "--first-cpu",
       paramLabel = "N",

@@ -39,6 +39,9 @@ public final class DuckDbDatabase implements AutoCloseable {
     settings.setProperty("integer_division", "true");
     settings.setProperty("default_null_order", "nulls_last_on_asc_first_on_desc");
     settings.setProperty("preserve_identifier_case", "lowercase");
+    // On, DuckDB would download extensions that a query needs; there is no gain to measure. It is
+    // off so that the reference needs no network. Turn it on only for a workload that needs one. No
+    // journal entry covers it.
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("threads", Integer.toString(threads));
     settings.setProperty("temp_directory", scratch.folder().resolve("spill").toString());

@@ -96,6 +96,9 @@ final class SparkStandaloneCluster implements AutoCloseable {
             HOST,
             List.of(
                 "-Xmx256m",
+                // On, the master would take jobs over HTTP; there is no gain to measure. It is off
+                // because the driver does not use that port. Turn it on only to submit jobs by
+                // hand. No journal entry covers it.
                 "-Dspark.master.rest.enabled=false",
                 "org.apache.spark.deploy.master.Master",
                 "--host=" + HOST,

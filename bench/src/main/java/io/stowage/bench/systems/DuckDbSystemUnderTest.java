@@ -25,6 +25,9 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
       Map.of(
           "parquet_metadata_cache",
           "true",
+          // On, DuckDB keeps its rows' order. It is off because three nights then ran 171, 149 and
+          // 174 thousand jobs an hour against 115, 149 and 166. Turn it on with --duckdb-set to
+          // time DuckDB's default. See journal/peers.md.
           "preserve_insertion_order",
           "false",
           "allocator_background_threads",

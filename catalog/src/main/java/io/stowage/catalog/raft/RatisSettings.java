@@ -37,9 +37,9 @@ final class RatisSettings {
     // members must apply their logs before they rejoin. journal/rejoin.md describes how they start.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     // On, a batch that is sent again would not be appended twice; that gain was not measured. It is
-    // off because Ratis takes two batches with the same first index for the same batch. Turn it on
-    // only with a Ratis that tells them apart. It was turned off with the fix in
-    // journal/bugs/raft-stale-entries-under-snapshot.md.
+    // off because Ratis takes two batches with the same first index for the same batch, which can
+    // lose confirmed writes. Turn it on only with a Ratis that tells them apart. See
+    // journal/bugs/raft-leads.md.
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
         properties, SizeInBytes.valueOf(MAX_BATCH_BYTES));

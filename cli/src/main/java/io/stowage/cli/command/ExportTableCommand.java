@@ -40,7 +40,7 @@ public final class ExportTableCommand extends CliSubcommand {
 
   // On, it lets an export be repeated into one folder; there is no gain to measure. It is off
   // because it deletes the earlier export. Turn it on when nobody needs that any more. See
-  // journal/external-output.md.
+  // journal/external-output.md and journal/bugs/external-concurrent-overwrites.md.
   @Option(
       names = "--overwrite",
       description = "Under a location, replaces an earlier export in the folder.")

@@ -123,7 +123,8 @@ public final class StartNodeCommand extends CliSubcommand {
 
   // On, it admits remote clients that cannot use TLS; what that saves was not measured. It is off
   // because their statements and rows, and the passwords of HTTP logins, would cross the network in
-  // clear text. Turn it on only for such a client, on a network that you trust. See journal/tls.md.
+  // clear text. Turn it on only for such a client, on a network that you trust. No journal entry
+  // covers this switch; journal/tls.md describes TLS.
   @Option(names = "--sql-tls-optional", description = "Also take clients that do not use TLS.")
   boolean sqlTlsOptional;
 

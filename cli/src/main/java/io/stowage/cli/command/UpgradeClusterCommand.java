@@ -22,7 +22,8 @@ public final class UpgradeClusterCommand extends CliSubcommand {
 
   // On, it lets an upgrade finish without a node that is down; there is no gain to measure. It is
   // off because that node is then refused until it has the new release, and finalizing cannot be
-  // undone. Turn it on when the node is gone for good. See journal/versions.md.
+  // undone. Turn it on when the node is gone for good. No journal entry covers this switch;
+  // journal/versions.md describes finalizing.
   @Option(
       names = "--ignore-down",
       description = "Finalize even if nodes that are down have not been upgraded.")

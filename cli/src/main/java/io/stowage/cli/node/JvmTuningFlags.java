@@ -14,10 +14,12 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
    */
   private static final int CORES_OF_A_BUSY_COORDINATOR = 8;
 
-  // The optimizing compiler plans hard jobs in 21 ms against 234. It is off for members and small
-  // nodes because it costs more than it saves there: 20.0 CPU seconds against 11.0 for a follower.
-  // Turn it on for a large cluster, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See
-  // journal/warm-up.md and journal/control-plane.md.
+  // The optimizing compiler planned hard jobs in 21 ms against 234, though the slower run was
+  // barely warm, profiled and on shared cores. It is off for members and small nodes because it
+  // costs more than it saves there: a follower took 20.0 CPU seconds with it, and 11.0 without it
+  // and with the serial collector. Turn it on for a large cluster, with
+  // STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See journal/warm-up.md and
+  // journal/control-plane.md.
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
   /**
@@ -115,8 +117,9 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
 
   private List<String> forThroughput() {
     // Adaptive sizes would fit the generations to the load. They are off because they gained
-    // nothing: the collector's share was 6.8 against 4.0, and the peak 1,897 MB against 946. Turn
-    // them on only if other jobs are measured to gain. See journal/warm-up.md.
+    // nothing: the collector took 6.8 CPU seconds and the peak was 1,897 MB, against 4.0 and 946
+    // with a whole heap from the start and larger survivor spaces. Turn them on only if other jobs
+    // are measured to gain. See journal/warm-up.md.
     List<String> heap =
         List.of(
             "-Xms" + budget.heap(), "-XX:-UseAdaptiveSizePolicy", "-XX:+UseTransparentHugePages");

@@ -57,6 +57,9 @@ public record NodeJvmCommandLine(Path java, Path build) {
    */
   private List<String> cacheFlags(NodeLaunchSpec node) {
     Path cache = build.resolve(node.role() + ".aot");
+    // On, stowage.training writes the cache, with which a worker's first 40 jobs took 16.9 CPU
+    // seconds against 22.5. It is off because nodes should read the cache that was built. Only
+    // scripts/assemble should turn it on. See journal/warm-up.md.
     if (Boolean.getBoolean("stowage.training") && node.name().equals(node.role() + "-0")) {
       // The training is short. Lower thresholds let it find all the methods that a night makes hot.
       String thresholds =

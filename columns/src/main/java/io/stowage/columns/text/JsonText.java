@@ -38,6 +38,9 @@ public final class JsonText {
                   .maxNestingDepth(500)
                   .maxNameLength(Integer.MAX_VALUE)
                   .build())
+          // On, parsers would share the strings of repeated keys; that gain was not measured. It is
+          // off because the keys are users' data, which should stay in no shared table. Turn it on
+          // only if a profile shows that keys cost much. No journal entry covers it.
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .build();
 

@@ -26,7 +26,7 @@ final class CopyOptionsParser {
   private boolean toLocation;
   // On, OVERWRITE lets a COPY be repeated into one place; there is no gain to measure. It is off
   // because it deletes the earlier output. Turn it on when nobody needs that any more. See
-  // journal/external-output.md.
+  // journal/external-output.md and journal/bugs/external-concurrent-overwrites.md.
   private boolean overwrite;
   private String compression = "";
 

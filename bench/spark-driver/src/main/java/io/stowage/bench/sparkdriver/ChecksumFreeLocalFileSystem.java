@@ -13,6 +13,9 @@ import org.apache.hadoop.fs.permission.FsPermission;
 public final class ChecksumFreeLocalFileSystem extends LocalFileSystem {
   public ChecksumFreeLocalFileSystem() {
     super(new DefaultPermissions());
+    // On, these would notice damaged files; their cost was not measured. They are off to be fair to
+    // Spark. Turn them on only if damage is suspected. journal/peers.md describes Spark's setup,
+    // but not this switch.
     setVerifyChecksum(false);
     setWriteChecksum(false);
   }

@@ -127,7 +127,8 @@ public final class UntypedReadings {
   }
 
   private static boolean isLeft(PgType first, Reading later) {
-    return !first.isArray() && differs(first.base(), later.type().base());
+    return (!first.isArray() || later.type().isArray())
+        && differs(first.base(), later.type().base());
   }
 
   /** The types of text differ in their trailing spaces, but convert alike to other types. */
@@ -160,6 +161,14 @@ public final class UntypedReadings {
 
   int count() {
     return readings.size();
+  }
+
+  /** Takes back the readings since {@code start}, and returns what makes them again. */
+  Runnable postpone(int start) {
+    List<Reading> tail = readings.subList(start, readings.size());
+    List<Reading> postponed = List.copyOf(tail);
+    tail.clear();
+    return () -> readings.addAll(postponed);
   }
 
   /** Has the readings since {@code later} count as made before those since {@code earlier}. */

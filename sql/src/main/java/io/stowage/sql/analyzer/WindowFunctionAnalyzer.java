@@ -48,6 +48,9 @@ final class WindowFunctionAnalyzer {
   private final Map<Partitioning, Map<PendingCall, BoundExpression>> pending =
       new LinkedHashMap<>();
 
+  /** PostgreSQL reads the parameters of a window after the other clauses, its ORDER BY first. */
+  private final List<Runnable> postponedReadings = new ArrayList<>();
+
   /**
    * What the calls of one operator have in common. Some have no ORDER BY and yet depend on the
    * order of their rows.
@@ -104,10 +107,18 @@ final class WindowFunctionAnalyzer {
       WindowSpecification written,
       ExpressionBinder binder) {
     WindowSpecification window = resolveNamedWindow(written, definitions);
+    UntypedReadings readings = binder.context().environment.readings();
+    int start = readings.count();
+    List<BoundExpression> keys = binder.bind(window.partitionBy());
+    Runnable ofKeys = readings.postpone(start);
+    List<BoundExpression> order =
+        binder.bind(window.orderBy().stream().map(OrderByItem::key).toList());
+    postponedReadings.add(readings.postpone(start));
+    postponedReadings.add(ofKeys);
     Partitioning partitioning =
         new Partitioning(
-            binder.bind(window.partitionBy()),
-            binder.bind(window.orderBy().stream().map(OrderByItem::key).toList()),
+            keys,
+            order,
             window.orderBy().stream().map(OrderByItem::direction).toList(),
             window.orderBy().isEmpty() && dependsOnOrder(function, window));
     List<BoundExpression> arguments = new ArrayList<>(given);
@@ -139,6 +150,7 @@ final class WindowFunctionAnalyzer {
    */
   void compute(
       LogicalPlanBuilder plan, UnaryOperator<BoundExpression> reading, List<SortKey> inputOrder) {
+    postponedReadings.forEach(Runnable::run);
     pending.forEach(
         (partitioning, calls) -> {
           WindowPlanner window = partitioning.over(plan, reading, inputOrder);

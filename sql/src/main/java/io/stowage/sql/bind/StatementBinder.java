@@ -164,6 +164,9 @@ public record StatementBinder(
   }
 
   private static BoundExpression settled(BoundExpression parameter, PgType type) {
+    if (type.isArray()) {
+      return ArrayTyping.cast(parameter, type.base().type().array());
+    }
     return BoundExpression.of(TypeCoercion.typedLike(parameter, type.dataType()))
         .with(
             switch (type.base()) {

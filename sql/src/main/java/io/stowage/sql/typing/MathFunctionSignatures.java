@@ -72,10 +72,10 @@ final class MathFunctionSignatures {
     table.term("ceil", 1, 1, a -> a.approximateResult(whole(ScalarFunction.CEIL, a)));
     table.term("floor", 1, 1, a -> a.approximateResult(whole(ScalarFunction.FLOOR, a)));
     table.alias("ceiling", "ceil");
-    table.expr("div", 2, 2, MathFunctionSignatures::quotient);
+    table.expr("div", 2, 2, a -> quotient(asNumeric(a, 0, 1)));
     table.expr("width_bucket", 4, 4, MathFunctionSignatures::bucket);
-    table.term("round", 1, 2, a -> a.approximateResult(round(ScalarFunction.ROUND, a)));
-    table.term("trunc", 1, 2, a -> a.approximateResult(round(ScalarFunction.TRUNC, a)));
+    table.term("round", 1, 2, a -> rounded(ScalarFunction.ROUND, a));
+    table.term("trunc", 1, 2, a -> rounded(ScalarFunction.TRUNC, a));
   }
 
   private static BoundExpression approximate(ScalarFunction function, FunctionArguments a) {
@@ -235,6 +235,26 @@ final class MathFunctionSignatures {
     return a.get(0).is(Kind.DECIMAL)
         ? FunctionCall.of(function, DecimalTypeRules.rounded(a.number(0).type(), 0), a.number(0))
         : FunctionCall.of(function, DOUBLE, a.real(0));
+  }
+
+  private static BoundExpression rounded(ScalarFunction function, FunctionArguments written) {
+    FunctionArguments a = written.size() == 2 ? asNumeric(written, 0) : written;
+    return a.approximateResult(round(function, a));
+  }
+
+  /**
+   * PostgreSQL has some functions of NUMERICs only, so there a parameter or a quoted number keeps
+   * its digits. One that no DECIMAL holds stays a DOUBLE.
+   */
+  private static FunctionArguments asNumeric(FunctionArguments a, int... indexes) {
+    List<BoundExpression> terms = new ArrayList<>(a.terms());
+    for (int index : indexes) {
+      if (a.get(index) instanceof BoundExpression.Untyped untyped
+          && untyped.text().filter(text -> LiteralTyping.decimalType(text).isEmpty()).isEmpty()) {
+        terms.set(index, OpenScaleDecimals.cast(untyped));
+      }
+    }
+    return new FunctionArguments(a.function(), terms);
   }
 
   private static Expr round(ScalarFunction function, FunctionArguments a) {

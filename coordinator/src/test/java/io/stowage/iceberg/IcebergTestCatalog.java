@@ -55,6 +55,9 @@ public final class IcebergTestCatalog implements AutoCloseable {
   /** Whether every request is refused, with a status that the client does not retry for seconds. */
   public volatile boolean down;
 
+  /** Runs before each request for a table's metadata is answered. */
+  public volatile Runnable beforeLoad = () -> {};
+
   public volatile int statusOfFailedCommit = 500;
 
   /** Unless it is zero, no table can be registered. */
@@ -172,6 +175,9 @@ public final class IcebergTestCatalog implements AutoCloseable {
       if (down || !("Bearer " + TOKEN).equals(request.getHeader("Authorization"))) {
         response.setStatus(down ? 403 : 401);
       } else {
+        if (request.getMethod().equals("GET") && request.getRequestURI().contains("/tables/")) {
+          beforeLoad.run();
+        }
         super.service(request, response);
       }
     }

@@ -66,10 +66,14 @@ public final class IcebergSnapshot {
         table.specs().values().stream().flatMap(spec -> spec.fields().stream()).toList();
   }
 
-  /** Asks the catalog for a table, and pins one of its snapshots. */
+  /** Chooses one of a table's snapshots. */
   public static IcebergSnapshot open(
-      IcebergTableName name, SnapshotChoice choice, Set<String> excluded, LongSupplier nanos) {
-    Table table = name.pinExisting();
+      IcebergTableName name,
+      PinnedTables pinned,
+      SnapshotChoice choice,
+      Set<String> excluded,
+      LongSupplier nanos) {
+    Table table = pinned.get(name);
     TableScan snapshot;
     try {
       snapshot =

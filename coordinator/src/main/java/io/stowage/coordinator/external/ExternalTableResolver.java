@@ -7,6 +7,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.iceberg.IcebergAppendTarget;
 import io.stowage.iceberg.IcebergTableName;
+import io.stowage.iceberg.PinnedTables;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -40,6 +41,7 @@ public final class ExternalTableResolver {
   private final Supplier<List<UsableLocation>> locations;
   private final Map<String, ExternalTable> opened = new HashMap<>();
   private final Map<String, IcebergAppendTarget> appendTargets = new HashMap<>();
+  private final PinnedTables pinned = new PinnedTables();
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
@@ -174,7 +176,8 @@ public final class ExternalTableResolver {
       }
       var table = new IcebergTableReference(call.urls().getFirst(), call.urls().getLast());
       IcebergTableName name = icebergTable(table, Privilege.SELECT);
-      return CancellableIo.call(() -> new IcebergExternalTable(call, name, trustsClaims, nanos));
+      return CancellableIo.call(
+          () -> new IcebergExternalTable(call, name, pinned, trustsClaims, nanos));
     }
     List<String> urls = call.urls().stream().map(ExternalUrls::canonical).toList();
     Location location = location(urls.getFirst(), Privilege.SELECT);

@@ -2,6 +2,7 @@ package io.stowage.coordinator.external;
 
 import io.stowage.iceberg.IcebergSnapshot;
 import io.stowage.iceberg.IcebergTableName;
+import io.stowage.iceberg.PinnedTables;
 import io.stowage.iceberg.SnapshotChoice;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -46,11 +47,16 @@ final class IcebergExternalTable implements ExternalTable {
   private Table table;
 
   IcebergExternalTable(
-      ExternalTableName call, IcebergTableName table, boolean trustsClaims, LongSupplier nanos) {
+      ExternalTableName call,
+      IcebergTableName table,
+      PinnedTables pinned,
+      boolean trustsClaims,
+      LongSupplier nanos) {
     call.requireKnownOptions();
     this.name = call.toString();
     this.snapshot =
-        IcebergSnapshot.open(table, snapshotOf(call), ExternalReadOptions.excludedBy(call), nanos);
+        IcebergSnapshot.open(
+            table, pinned, snapshotOf(call), ExternalReadOptions.excludedBy(call), nanos);
     this.source =
         new ExternalSource(
             table.location().withoutCatalog(), ExternalFileFormat.PARQUET, snapshot.columns());

@@ -218,4 +218,21 @@ class IcebergReadTest extends IcebergClusterTestBase {
                     .formatted(first)))
         .isEqualTo("1");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exclude => 'note'", "ref => 'main'", "slow_planning => 'true'"})
+  void aTableThatIsNamedInTwoWaysIsReadAtOneSnapshot(String option) {
+    client.run(
+        """
+        CREATE TABLE lake.db.t AS SELECT 1 AS id, 'x' AS note;
+        CREATE TABLE lake.db.more AS SELECT 2 AS id, 'y' AS note""");
+    lake.beforeLoad = () -> lake.borrowFiles("db.t", "db.more", _ -> {});
+    assertThat(
+            client.run(
+                """
+                SELECT (SELECT count(*) FROM lake.db.t),
+                       (SELECT count(*) FROM read_iceberg('lake', 'db.t', %s))"""
+                    .formatted(option)))
+        .isEqualTo("2|2");
+  }
 }

@@ -118,7 +118,7 @@ final class JobLifecycle {
    */
   AttemptOutcome.Final fail(StowageException error) {
     StowageException definite =
-        jobClient.unsettledPublication().isPresent() ? error : asDefiniteFailure(error);
+        jobClient.unsettledPublication().isPresent() ? error : asDefiniteFailure(explained(error));
     JobRecord job = end(() -> jobClient.abort(definite, metrics.total(0, 0)));
     count(job);
     if (job.failure().equals(Optional.of(JobFailure.of(definite)))) {
@@ -128,6 +128,10 @@ final class JobLifecycle {
       throw definite;
     }
     return new AttemptOutcome.Recorded(job);
+  }
+
+  private StowageException explained(StowageException error) {
+    return request.searched().map(it -> it.explain(error, request.jobSettings())).orElse(error);
   }
 
   /**

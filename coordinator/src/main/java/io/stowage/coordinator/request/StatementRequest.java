@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param statementStart what {@code statement_timestamp()} gives, if that is not {@code now()}
  * @param context empty if no key can come to name the statement
  * @param onlyWrite for the COMMIT of a transaction with one write, that write's fingerprint
+ * @param searched present if its names may be resolved again
  */
 public record StatementRequest(
     JobSettings jobSettings,
@@ -27,7 +28,7 @@ public record StatementRequest(
     Optional<Instant> transactionStart,
     Optional<Instant> statementStart,
     Optional<KeyContext> context,
-    Optional<SubmissionFingerprint> onlyWrite) {
+    Optional<SubmissionFingerprint> onlyWrite, Optional<SearchedNames> searched) {
   public static final String SYSTEM_SCHEMA = "system.";
 
   public StatementRequest {
@@ -48,7 +49,7 @@ public record StatementRequest(
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(), Optional.empty());
   }
 
   public Instant now() {
@@ -74,15 +75,20 @@ public record StatementRequest(
   }
 
   public StatementRequest with(JobSettings other) {
+    return with(other, statement);
+  }
+
+  /** The same request, with other meanings for its names. */
+  public StatementRequest with(JobSettings other, SqlStatement resolved) {
     return new StatementRequest(
         other,
-        statement,
+        resolved,
         parameters,
         parsing,
         transactionStart,
         statementStart,
         context,
-        onlyWrite);
+        onlyWrite, searched);
   }
 
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */

@@ -341,8 +341,11 @@ public final class ClientSession implements AutoCloseable {
               catalogQueries.describe(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
-    var resolved = resolve(statement);
-    return cancellable(_ -> executor.describe(resolved.settings(), resolved.statement(), declared));
+    return names.followingMoves(
+        resolve(statement),
+        names.searchedBy(statement, settings.searchPath()),
+        resolved ->
+            cancellable(_ -> executor.describe(resolved.settings(), resolved.statement(), declared)));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
@@ -509,7 +512,8 @@ public final class ClientSession implements AutoCloseable {
               ? Optional.of(Instant.now())
               : Optional.empty(),
           context,
-          Optional.empty());
+          Optional.empty(),
+          names.searchedBy(statement, settings.searchPath()));
     } catch (StowageException e) {
       throw failBeforeRunning(statement.text(), e);
     }
@@ -638,7 +642,10 @@ public final class ClientSession implements AutoCloseable {
     OpenStatements.OpenStatement entry = openStatements.start(cancellation, keyed.isPresent());
     settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
     try {
-      StatementReply reply = run(request, cancellation);
+      StatementReply reply = names.followingMoves(
+          new SessionNameResolver.ResolvedStatement(request.statement(), request.jobSettings()),
+          request.searched(),
+          resolved -> run(request.with(resolved.settings(), resolved.statement()), cancellation));
       keyed = keyed.filter(_ -> reply instanceof StatementReply.CopyIn);
       return switch (reply) {
         case StatementReply.Done done -> {

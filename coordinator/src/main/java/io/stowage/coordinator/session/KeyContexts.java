@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.coordinator.request.SearchedNames;
 import com.google.common.base.Splitter;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.NameMeaning;
@@ -72,7 +73,7 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
       parts.add(zone.name());
     }
     if (!path.equals(SessionNameResolver.ONLY_PUBLIC)
-        && (!SessionNameResolver.unqualifiedNames(sent).isEmpty()
+        && (!SearchedNames.unqualified(sent).isEmpty()
             || sent.text().toLowerCase(Locale.ROOT).contains("current_schema"))) {
       parts.add(path);
     }

@@ -1,5 +1,9 @@
 package io.stowage.coordinator.session;
 
+import java.util.function.Function;
+import io.stowage.model.error.StowageException;
+import io.stowage.coordinator.request.TableMovedException;
+import io.stowage.coordinator.request.SearchedNames;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -22,6 +26,7 @@ import java.util.Optional;
  */
 final class SessionNameResolver {
   static final List<String> ONLY_PUBLIC = List.of(ObjectNames.PUBLIC_SCHEMA);
+  private static final int MOST_TRIES = 16;
 
   /** A statement whose names are the catalog's, and the settings to run it under. */
   record ResolvedStatement(SqlStatement statement, JobSettings settings) {}
@@ -58,13 +63,50 @@ final class SessionNameResolver {
     temporaryTables.shutDown();
   }
 
-  /** Before it is resolved, a name without a schema looks like one in public. */
-  static List<String> unqualifiedNames(SqlStatement statement) {
-    return statement
-        .names()
-        .filter(name -> name.equals(ObjectNames.localName(name)))
-        .distinct()
-        .toList();
+  /**
+   * Empty if no table can move within the path. So it is for statements whose names a transaction
+   * uses again at its COMMIT, and which therefore must keep their meaning.
+   */
+  Optional<SearchedNames> searchedBy(SqlStatement statement, List<String> searchPath) {
+    if (searchPath.size() < 2
+        || statement instanceof SqlStatement.Administer
+        || statement instanceof SqlStatement.ChangeSchema
+        || statement instanceof SqlStatement.CompactTable) {
+      return Optional.empty();
+    }
+    return executor.workspaces().map(catalog -> new SearchedNames(statement, searchPath, catalog));
+  }
+
+  /** Does work, and again with the names resolved anew whenever it has missed a moved table. */
+  <T> T followingMoves(
+      ResolvedStatement first,
+      Optional<SearchedNames> searched,
+      Function<ResolvedStatement, T> work) {
+    ResolvedStatement resolved = first;
+    for (int tries = 1; ; tries++) {
+      try {
+        return work.apply(resolved);
+      } catch (StowageException e) {
+        JobSettings settings = resolved.settings();
+        // Under a key any error but a refusal is final, so the job itself has looked for a move.
+        StowageException error =
+            searched.filter(_ -> settings.key().isEmpty()).map(it -> it.explain(e, settings)).orElse(e);
+        if (!(error instanceof TableMovedException) || tries == MOST_TRIES) {
+          throw error;
+        }
+        resolved = resolveAgain(searched.orElseThrow(), settings).orElseThrow(() -> error);
+      }
+    }
+  }
+
+  /** Empty after an error, which would pass for the outcome of a key that is still free. */
+  private Optional<ResolvedStatement> resolveAgain(SearchedNames searched, JobSettings settings) {
+    try {
+      return Optional.of(
+          resolve(searched.sent(), settings, searched.path(), settings.scope().transaction()));
+    } catch (StowageException _) {
+      return Optional.empty();
+    }
   }
 
   private NameResolution resolution(
@@ -73,7 +115,7 @@ final class SessionNameResolver {
     if (catalog.isEmpty() || (searchPath.equals(ONLY_PUBLIC) && temporaryTables.number() == 0)) {
       return NameResolution.PUBLIC;
     }
-    List<String> names = unqualifiedNames(statement);
+    List<String> names = SearchedNames.unqualified(statement);
     // Any view may call current_schema(), which needs the path too.
     boolean needsPath =
         statement.names().findAny().isPresent()

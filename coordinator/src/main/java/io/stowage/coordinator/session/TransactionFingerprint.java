@@ -116,7 +116,7 @@ final class TransactionFingerprint {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.of(whole),
-                write);
+                write, Optional.empty());
     try {
       job.accept(commitAs.apply(onlyWrite));
     } catch (StowageException e) {

@@ -318,6 +318,18 @@ final class CommandOutcomesTest {
   }
 
   @Test
+  void anImportWithoutAHeaderMatchesAFoldersColumnByName() throws Exception {
+    Path parcels = folder.resolve("parcels");
+    Files.writeString(Files.createDirectories(parcels.resolve("depot=7")).resolve("a.csv"), "1\n");
+    cluster.execute("CREATE TABLE parcels (id int, fee int DEFAULT 0, depot int DEFAULT 0)");
+
+    inShell("$0 import --append --no-header parcels '%s'".formatted(parcels)).succeeded();
+
+    assertThat(cluster.column("SELECT id || ' ' || fee || ' ' || depot FROM parcels"))
+        .containsExactly("1 0 7");
+  }
+
+  @Test
   void aNightThatTheReleaseBeforeBeganIsNotRunAgain() throws Exception {
     cluster.execute("SET job_key = 'mon_day%/" + "5e".repeat(16) + "'; INSERT INTO t VALUES (2)");
 

@@ -85,9 +85,11 @@ public final class ExternalFilesImport {
       throws SQLException, IOException {
     List<String> found = fieldsOf(call).stream().map(Field::name).toList();
     List<Field> target = TableExporter.fieldsOf(connection, "SELECT * FROM " + table);
-    boolean byPosition = call.option("header").equals(Optional.of("false"));
+    boolean hasNoHeader = call.option("header").equals(Optional.of("false"));
     List<Field> filled = new ArrayList<>();
     for (String name : found) {
+      // A column that a folder adds has a real name even then.
+      boolean byPosition = hasNoHeader && name.matches("column\\d+");
       filled.add(
           target.stream()
               .skip(byPosition ? filled.size() : 0)

@@ -132,8 +132,10 @@ final class SessionSettings {
 
   /** A job key is for one job, and no RESET brings it back. */
   void setAtLogin(String name, String value) {
-    set(name, value, false);
-    SettingDefinition setting = SettingDefinition.named(name);
+    // No transaction is open yet, so a mode is meant for those to come.
+    SettingDefinition given = SettingDefinition.named(name);
+    SettingDefinition setting = SettingDefinition.DEFAULTS_OF_MODES.getOrDefault(given, given);
+    set(setting.name(), value, false);
     if (!setting.equals(SettingDefinition.JOB_KEY)) {
       atLogin.put(setting.name(), get(setting));
     }

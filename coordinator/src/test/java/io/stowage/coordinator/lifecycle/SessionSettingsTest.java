@@ -94,4 +94,12 @@ class SessionSettingsTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT now() FROM pg_catalog.pg_class LIMIT 1")).isEqualTo(start);
     assertThat(client.run("COMMIT; SELECT now()")).isNotEqualTo(start);
   }
+
+  @Test
+  void aSessionThatIsReadOnlyFromItsStartCannotWrite() {
+    client.run("CREATE TABLE t AS SELECT 1 AS k");
+    SessionTestClient reader = cluster.connect();
+    reader.session().set("transaction_read_only", "on");
+    assertThat(reader.error("DELETE FROM t")).startsWith("25006");
+  }
 }

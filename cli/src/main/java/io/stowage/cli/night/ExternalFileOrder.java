@@ -1,5 +1,9 @@
 package io.stowage.cli.night;
 
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.sql.lexer.IcebergTableReference;
@@ -81,7 +85,26 @@ final class ExternalFileOrder {
         .map(SqlToken::value)
         .filter(text -> text.matches("(?s)(?:s3a?://\\w|file:/|/+[^/\\s]).*"))
         .flatMap(text -> canonical(text.split("[*?\\[{]", 2)[0]).stream())
+        .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
+        .distinct()
         .toList();
+  }
+
+  /** Follows the links that this machine has in a file's URL. The file itself need not exist. */
+  private static Optional<String> withoutLinks(String url) {
+    if (ExternalUrls.isS3(url)) {
+      return Optional.empty();
+    }
+    try {
+      Path path = Path.of(ExternalUrls.withoutScheme(url));
+      Path existing = path;
+      while (existing.getParent() != null && !Files.exists(existing)) {
+        existing = existing.getParent();
+      }
+      return canonical(existing.toRealPath().resolve(existing.relativize(path)).toString());
+    } catch (IOException | InvalidPathException _) {
+      return Optional.empty();
+    }
   }
 
   private static Optional<String> canonical(String text) {

@@ -1,5 +1,9 @@
 package io.stowage.cli.night;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -226,6 +230,19 @@ final class JobDependencyGraphTest {
                 "COPY t TO '//lake/n.parquet'; CREATE TABLE a AS SELECT * FROM read_parquet('/lake/n.parquet')"))
         .extracting(JobWithDependencies::needs)
         .containsExactly(Set.of(), Set.of(0));
+  }
+
+  @Test
+  void aUrlIsTheSameThroughALinkToItsFolder(@TempDir Path lake) throws IOException {
+    Files.createSymbolicLink(lake.resolve("current"), Files.createDirectory(lake.resolve("day")));
+    String script =
+        """
+        COPY t TO '%1$s/day/new/n.parquet';
+        CREATE TABLE a AS SELECT * FROM read_parquet('%1$s/current/new/*.parquet');
+        CREATE TABLE b AS SELECT * FROM read_parquet('%1$s/current/other.parquet')""";
+    assertThat(steps(NO_VIEWS, script.formatted(lake)))
+        .extracting(JobWithDependencies::needs)
+        .containsExactly(Set.of(), Set.of(0), Set.of());
   }
 
   private static List<JobWithDependencies> steps(Multimap<String, String> views, String... files) {

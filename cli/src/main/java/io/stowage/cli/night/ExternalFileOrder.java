@@ -1,15 +1,15 @@
 package io.stowage.cli.night;
 
-import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,5 @@
 package io.stowage.cli.night;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,12 +7,16 @@ import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -239,8 +239,9 @@ final class JobDependencyGraphTest {
         """
         COPY t TO '%1$s/day/new/n.parquet';
         CREATE TABLE a AS SELECT * FROM read_parquet('%1$s/current/new/*.parquet');
-        CREATE TABLE b AS SELECT * FROM read_parquet('%1$s/current/other.parquet')""";
-    assertThat(steps(NO_VIEWS, script.formatted(lake)))
+        CREATE TABLE b AS SELECT * FROM read_parquet('%1$s/current/other.parquet')"""
+            .formatted(lake);
+    assertThat(steps(NO_VIEWS, script))
         .extracting(JobWithDependencies::needs)
         .containsExactly(Set.of(), Set.of(0), Set.of());
   }

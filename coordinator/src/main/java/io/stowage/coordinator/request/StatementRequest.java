@@ -28,7 +28,8 @@ public record StatementRequest(
     Optional<Instant> transactionStart,
     Optional<Instant> statementStart,
     Optional<KeyContext> context,
-    Optional<SubmissionFingerprint> onlyWrite, Optional<SearchedNames> searched) {
+    Optional<SubmissionFingerprint> onlyWrite,
+    Optional<SearchedNames> searched) {
   public static final String SYSTEM_SCHEMA = "system.";
 
   public StatementRequest {
@@ -49,7 +50,8 @@ public record StatementRequest(
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
-        Optional.empty(), Optional.empty());
+        Optional.empty(),
+        Optional.empty());
   }
 
   public Instant now() {
@@ -88,7 +90,8 @@ public record StatementRequest(
         transactionStart,
         statementStart,
         context,
-        onlyWrite, searched);
+        onlyWrite,
+        searched);
   }
 
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */

@@ -345,7 +345,8 @@ public final class ClientSession implements AutoCloseable {
         resolve(statement),
         names.searchedBy(statement, settings.searchPath()),
         resolved ->
-            cancellable(_ -> executor.describe(resolved.settings(), resolved.statement(), declared)));
+            cancellable(
+                _ -> executor.describe(resolved.settings(), resolved.statement(), declared)));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
@@ -642,10 +643,12 @@ public final class ClientSession implements AutoCloseable {
     OpenStatements.OpenStatement entry = openStatements.start(cancellation, keyed.isPresent());
     settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
     try {
-      StatementReply reply = names.followingMoves(
-          new SessionNameResolver.ResolvedStatement(request.statement(), request.jobSettings()),
-          request.searched(),
-          resolved -> run(request.with(resolved.settings(), resolved.statement()), cancellation));
+      StatementReply reply =
+          names.followingMoves(
+              new SessionNameResolver.ResolvedStatement(request.statement(), request.jobSettings()),
+              request.searched(),
+              resolved ->
+                  run(request.with(resolved.settings(), resolved.statement()), cancellation));
       keyed = keyed.filter(_ -> reply instanceof StatementReply.CopyIn);
       return switch (reply) {
         case StatementReply.Done done -> {

@@ -1,12 +1,12 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.coordinator.request.SearchedNames;
 import com.google.common.base.Splitter;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.NameMeaning;
 import io.stowage.coordinator.request.DeclaredTypes;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.KeyContext;
+import io.stowage.coordinator.request.SearchedNames;
 import io.stowage.coordinator.session.SessionNameResolver.ResolvedStatement;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;

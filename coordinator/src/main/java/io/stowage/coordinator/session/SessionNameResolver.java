@@ -1,13 +1,12 @@
 package io.stowage.coordinator.session;
 
-import java.util.function.Function;
-import io.stowage.model.error.StowageException;
-import io.stowage.coordinator.request.TableMovedException;
-import io.stowage.coordinator.request.SearchedNames;
 import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.SearchedNames;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.request.TableMovedException;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Gives a statement's unqualified names their meaning under the session's search path, and keeps
@@ -90,7 +90,10 @@ final class SessionNameResolver {
         JobSettings settings = resolved.settings();
         // Under a key any error but a refusal is final, so the job itself has looked for a move.
         StowageException error =
-            searched.filter(_ -> settings.key().isEmpty()).map(it -> it.explain(e, settings)).orElse(e);
+            searched
+                .filter(_ -> settings.key().isEmpty())
+                .map(it -> it.explain(e, settings))
+                .orElse(e);
         if (!(error instanceof TableMovedException) || tries == MOST_TRIES) {
           throw error;
         }

@@ -116,7 +116,8 @@ final class TransactionFingerprint {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.of(whole),
-                write, Optional.empty());
+                write,
+                Optional.empty());
     try {
       job.accept(commitAs.apply(onlyWrite));
     } catch (StowageException e) {

@@ -844,4 +844,15 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(client.error(fill)).startsWith("40003").contains("has been committed", "57014");
     assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
   }
+
+  @Test
+  void aKeyEndsWithATransactionThatIsRolledBackAndCanBeSetAgain() {
+    String work = "BEGIN; INSERT INTO t VALUES (1); ";
+    client.message(KEY);
+    client.message(work + "ROLLBACK");
+    assertThat(client.run("SHOW job_key")).isEmpty();
+    client.message(KEY + work + "COMMIT");
+    client.message(KEY + work + "COMMIT");
+    assertThat(client.run("TABLE t")).isEqualTo("1");
+  }
 }

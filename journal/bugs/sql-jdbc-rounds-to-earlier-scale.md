@@ -8,9 +8,11 @@
 
 **Cause.** Every NUMERIC of a result was described with its scale, which depends on the parameters' values and on the tables. From the fifth run the driver uses a named statement, keeps its description, and rounds to that scale.
 
-**Fix.** A named statement describes its NUMERICs without a scale, as PostgreSQL does for all that it computes. An unnamed one is described at each run, and keeps its scales, which `stowage export` needs.
-Failing with 0A000 when a scale changes was rejected, since drivers do not prepare again within a transaction.
+**Fix.** A named statement with parameters describes its NUMERICs without a scale, as PostgreSQL does for all that it computes. An error would not do there, since drivers do not prepare again within a transaction.
+Any other fails with 0A000 if a scale is greater than in the run that was last described, as PostgreSQL's does when a column's type has changed.
 
-**Test.** `SessionValuesTest.aStatementThatHasRunOftenDoesNotRoundToAnEarlierScale`.
+The first fix gave no scale for any named statement. That broke `stowage export` and `import --append`, which ask for the scales by one, as the build's training showed.
 
-**Cost.** The metadata of a named statement has no precision and scale, also for a declared column, where PostgreSQL gives them.
+**Test.** `SessionValuesTest`: `aStatementThatHasRunOftenDoesNotRoundToAnEarlierScale` and `aStatementWithoutParametersIsDescribedWithItsScales`.
+
+**Cost.** The metadata of a named statement with parameters has no precision and scale, also for a declared column, where PostgreSQL gives them.

@@ -39,6 +39,18 @@ final class SessionValuesTest {
   }
 
   @Test
+  void aStatementWithoutParametersIsDescribedWithItsScales() throws SQLException {
+    cluster.execute("CREATE TABLE t AS SELECT 1.25::numeric(9, 2) AS rate");
+    try (Connection connection = connect();
+        PreparedStatement column = connection.prepareStatement("SELECT rate FROM t")) {
+      for (int run = 0; run < 7; run++) {
+        assertThat(column.getMetaData().getScale(1)).isEqualTo(2);
+        assertThat(valueOf(column)).isEqualTo(new BigDecimal("1.25"));
+      }
+    }
+  }
+
+  @Test
   void aClientsOwnSettingIsKnownInAnyCaseOnceItHasBeenSet() throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {

@@ -53,6 +53,9 @@ final class PreparedSqlStatement {
   /** A hash of the result's columns as they were last described. Their names may take megabytes. */
   private Optional<HashCode> announced = Optional.empty();
 
+  /** Those of the last run that was described. JDBC rounds the numbers of later runs to them. */
+  private int[] scalesOfRun = {};
+
   PreparedSqlStatement(
       SqlStatement statement,
       List<Optional<PgType>> declared,
@@ -173,18 +176,34 @@ final class PreparedSqlStatement {
     }
   }
 
-  /**
-   * A NUMERIC's scale depends on the parameters and the tables of each run. JDBC keeps the first
-   * description of a named statement and rounds later values to it, so that one states no scale.
-   */
+  /** Likewise for the rows of one run. */
+  void announceRun(
+      Optional<List<ResultColumn>> result, ValueFormatCodes formats, BackendMessageWriter out)
+      throws IOException {
+    announce(result, formats, out);
+    scalesOfRun = result.orElse(List.of()).stream().mapToInt(this::scaleOf).toArray();
+  }
+
+  /** Parameters may give each run another scale, and a client may keep the first description. */
   private ResultColumn asAnnounced(ResultColumn column) {
-    return isNamed && column.type().base() == PgBaseType.NUMERIC
+    return isNamed && !declared.isEmpty() && column.type().base() == PgBaseType.NUMERIC
         ? new ResultColumn(column.name(), column.type().withModifier(PgType.NO_MODIFIER))
         : column;
   }
 
+  private int scaleOf(ResultColumn column) {
+    PgType type = asAnnounced(column).type();
+    return type.base() == PgBaseType.NUMERIC && type.hasModifier()
+        ? type.dataType().scale()
+        : Integer.MAX_VALUE;
+  }
+
   void requireAsAnnounced(List<ResultColumn> result) {
-    if (announced.isPresent() && !announced.get().equals(announcementOf(result))) {
+    boolean wouldBeRounded =
+        IntStream.range(0, Math.min(scalesOfRun.length, result.size()))
+            .anyMatch(i -> scaleOf(result.get(i)) > scalesOfRun[i]);
+    if (wouldBeRounded
+        || (announced.isPresent() && !announced.get().equals(announcementOf(result)))) {
       throw new ResultChangedException();
     }
   }

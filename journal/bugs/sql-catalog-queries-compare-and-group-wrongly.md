@@ -16,6 +16,9 @@
 **Fix.** All comparisons share `PgTypeCoercion.comparable`, and all keys `RowOrder.key`. A quoted number keeps its digits. `GroupingCheck` compares the shapes of expressions and the columns that they read,
 and knows the primary keys of real tables only. Four rare forms that gave wrong values are refused here: a set as a key, a series of DECIMALs, `string_agg` of BYTEA, and a quoted number that a UNION would round.
 
+A review of this fix wrote `sql-catalog-queries-rare-forms`, which holds now. A set in a CASE or COALESCE [multiplied the rows](sql-series-in-a-choice-multiplies-rows.md) here too, and is refused.
+And the fix had come to refuse three right forms, which work again: a sum as the bound of a series, and GROUP BY of a USING column by the side that needs no conversion, or by both sides of a FULL JOIN.
+
 **Test.** `PgCatalogTest`: `aQueryOfTheCatalogsComparesAndGroupsAsAJobDoes` and `aQueryOfTheCatalogsIsRefusedRatherThanAnsweredWrongly`.
 
 **Cost.** Those four refusals. `sum` of a BIGINT is a NUMERIC here too, as in PostgreSQL.

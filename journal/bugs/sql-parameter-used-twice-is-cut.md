@@ -13,5 +13,8 @@ Across rows, and after a cast or a WHERE, the first type still holds, as in Post
 
 **Test.** `SessionStatementsTest.aParameterThatIsWrittenTwiceIsNotCutToOneOfItsColumns`, and the writes to `scans` in `prepared.sql` of `ScriptsAgreeWithPostgresTest`.
 
-**Cost.** `INSERT ... SELECT $1::date, $1` stores the whole value in the second column too, where PostgreSQL cuts it. The parameter is described with its first type, so a driver that
-encodes values for that, as asyncpg does, sends only the date.
+**Follow-up.** A review of this fix found two leftovers, whose scripts hold now. In `sql-insert-select-ignores-parameters-cast`, `INSERT ... SELECT $1::timestamptz, $1` read the text anew although the cast had
+settled it; an output now keeps the type of an earlier use (`cast_first` in `prepared.sql`). In `sql-asyncpg-parameter-used-twice-is-cut`, the parameter was described as a DATE, so the driver sent no time;
+it is now described as a TEXT, unless its first type is an integer (`WrittenParameterTest`).
+
+**Cost.** A driver that encodes values for their described types, as asyncpg does, takes only a string for such a parameter.

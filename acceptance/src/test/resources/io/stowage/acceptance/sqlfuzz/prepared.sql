@@ -146,3 +146,6 @@ EXECUTE q18('{"ab ", z}');
 PREPARE q19 AS SELECT count(*) FROM stops WHERE code <> ALL ($1);
 EXECUTE q19('{}');
 SELECT round('1234567890123456789.125', 2)::text AS a, round('0.5', 0)::text AS b;
+PREPARE cast_first AS INSERT INTO scans (id, day, at) SELECT 5, $1::date, $1;
+EXECUTE cast_first('2024-03-13 17:45');
+SELECT at FROM scans WHERE id = 5;

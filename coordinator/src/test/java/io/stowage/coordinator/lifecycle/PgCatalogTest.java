@@ -91,6 +91,9 @@ class PgCatalogTest extends InMemoryClusterTestBase {
           SELECT (i / 4)::int, count(*) FROM a GROUP BY CAST(i / 4 AS integer) => 0|3
           SELECT i <> 4, upper("t") > '' FROM a GROUP BY i != 4, upper(A.T) > '' => t|t
           SELECT i FROM a WHERE i = 1 GROUP BY i::int => 1
+          SELECT generate_series(6, sum(i::bigint)) FROM a => 6
+          SELECT i FROM a JOIN (SELECT 1::bigint AS i) b USING (i) GROUP BY b.i => 1
+          SELECT i FROM a FULL JOIN (SELECT 7 AS i) b USING (i) WHERE i = 7 GROUP BY a.i, b.i => 7
           SELECT (i + 1) * i FROM a WHERE i = 1 GROUP BY i + 1, (i + 1) * i => 2
           SELECT x.i + 1 FROM a x JOIN a y USING (i) WHERE i = 1 GROUP BY i + 1 => 2
           SELECT attname FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum = 1 GROUP BY attrelid, attnum => k
@@ -112,6 +115,8 @@ class PgCatalogTest extends InMemoryClusterTestBase {
           SELECT i, count(*) FROM a LEFT JOIN (SELECT 1 AS i) b USING (i) GROUP BY b.i => 42803
           SELECT unnest(ARRAY[i, 1]) AS u, count(*) FROM a GROUP BY u => 0A000
           SELECT generate_series(0.5, i) FROM a => 0A000
+          SELECT CASE WHEN i = 1 THEN generate_series(1, 3) END FROM a => 0A000
+          SELECT coalesce(i, unnest(ARRAY[1, 2])) FROM a => 0A000
           SELECT string_agg(t::bytea, ',') FROM a => 0A000
           SELECT n FROM a UNION SELECT '1.234' => 22003
           """)

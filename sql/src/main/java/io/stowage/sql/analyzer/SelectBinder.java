@@ -114,7 +114,10 @@ final class SelectBinder {
             Optional.of(series),
             _ -> Optional.empty());
     int beforeOutputs = readings.count();
-    List<BoundExpression> outputs = list.bind(binder(selectList));
+    List<BoundExpression> outputs =
+        list.bind(
+            binder(selectList),
+            parameter -> readings.noteOutput(parameter, beforeWhere, beforeOutputs));
     // PostgreSQL reads the select list before WHERE, and GROUP BY after HAVING and ORDER BY.
     readings.reorder(beforeWhere, beforeOutputs);
     int beforeHaving = readings.count();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -60,8 +61,18 @@ final class SelectList {
     return Optional.ofNullable(written.get(index));
   }
 
-  List<BoundExpression> bind(ExpressionBinder binder) {
-    return values.stream().map(value -> value.apply(binder)).toList();
+  /** {@code onParameter} is told the index of each parameter that is an item, in its turn. */
+  List<BoundExpression> bind(ExpressionBinder binder, IntConsumer onParameter) {
+    List<BoundExpression> bound = new ArrayList<>();
+    for (Function<ExpressionBinder, BoundExpression> value : values) {
+      written(bound.size())
+          .filter(ExpressionSyntax.Constant.class::isInstance)
+          .map(ExpressionSyntax::token)
+          .filter(token -> token.kind() == SqlToken.Kind.PARAMETER)
+          .ifPresent(token -> onParameter.accept(Integer.parseInt(token.value()) - 1));
+      bound.add(value.apply(binder));
+    }
+    return bound;
   }
 
   BoundExpression bind(int index, ExpressionBinder binder) {

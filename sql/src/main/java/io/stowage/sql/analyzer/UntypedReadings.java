@@ -43,6 +43,9 @@ public final class UntypedReadings {
   /** Each parameter's first reading in the order of binding. */
   private final Map<Integer, Reading> earliest = new HashMap<>();
 
+  /** The parameters that were a select list's output only after a use had given them a type. */
+  private final Set<Integer> typedOutputs = new HashSet<>();
+
   private boolean isWriting;
   private int row;
 
@@ -64,11 +67,18 @@ public final class UntypedReadings {
     earliest.putIfAbsent(reading.parameter(), reading);
   }
 
-  /** The type that each parameter was first read as. */
+  /**
+   * The type that each parameter was first read as. One that is written as several is a TEXT, since
+   * a driver cuts its value to the type that it is told; only not to an integer.
+   */
   public Map<Integer, PgType> firstTypes() {
     Map<Integer, PgType> first = firstReadings();
     first.replaceAll(
-        (_, type) -> type.base() == PgBaseType.UNKNOWN ? PgBaseType.TEXT.type() : type);
+        (parameter, type) ->
+            type.base() == PgBaseType.UNKNOWN
+                    || (unsettled.contains(parameter) && !type.dataType().isInteger())
+                ? PgBaseType.TEXT.type()
+                : type);
     return first;
   }
 
@@ -113,13 +123,27 @@ public final class UntypedReadings {
     row++;
   }
 
+  /**
+   * Notes that a parameter is an output of a select list. The readings from {@code skipFrom} to
+   * {@code skipTo} are those of the clauses that PostgreSQL analyses after that list.
+   */
+  void noteOutput(int parameter, int skipFrom, int skipTo) {
+    for (int i = 0; i < readings.size(); i++) {
+      if (readings.get(i).parameter() == parameter && (i < skipFrom || skipTo <= i)) {
+        typedOutputs.add(parameter);
+        return;
+      }
+    }
+  }
+
   /** Converts the outputs of an INSERT's query, which have waited for their types until now. */
   public <T> T writingOutputs(Supplier<T> conversion) {
     int start = count();
     T converted = conversion.get();
     Map<Integer, PgType> first = firstReadings();
     for (Reading reading : readings.subList(start, readings.size())) {
-      if (isLeft(first.getOrDefault(reading.parameter(), reading.type()), reading)) {
+      if (!typedOutputs.contains(reading.parameter())
+          && isLeft(first.getOrDefault(reading.parameter(), reading.type()), reading)) {
         unsettled.add(reading.parameter());
       }
     }

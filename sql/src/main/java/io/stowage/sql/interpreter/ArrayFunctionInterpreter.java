@@ -149,7 +149,11 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
 
   private ValueSet series(List<InterpretedExpression> arguments) {
     if (arguments.stream()
-        .anyMatch(bound -> !bound.isUntyped() && !bound.type().dataType().isInteger())) {
+        .anyMatch(
+            bound ->
+                !bound.isUntyped()
+                    && (bound.type().dataType().scale() > 0
+                        || bound.type().dataType().isFloatingPoint()))) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED, "a query of the catalogs has series of integers only");
     }

@@ -85,6 +85,10 @@ final class DeferredCalls {
     return new InterpretedExpression(type, () -> result.get(0));
   }
 
+  int setCount() {
+    return sets.size();
+  }
+
   boolean hasAggregates() {
     return !aggregates.isEmpty();
   }

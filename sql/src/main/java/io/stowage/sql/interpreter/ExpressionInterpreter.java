@@ -39,9 +39,20 @@ record ExpressionInterpreter(
     RowSizeAndCancellationGuard.checkCancelled();
     Supplier<InterpretedExpression> compilation =
         () -> expression.token().locateErrors(() -> compileNode(expression));
-    return deferred
-        .map(calls -> calls.grouping().compile(expression, compilation))
-        .orElseGet(compilation);
+    if (deferred.isEmpty()) {
+      return compilation.get();
+    }
+    int sets = deferred.get().setCount();
+    InterpretedExpression compiled = deferred.get().grouping().compile(expression, compilation);
+    boolean isChoice =
+        expression instanceof ExpressionSyntax.Case
+            || (expression instanceof ExpressionSyntax.FunctionCall call
+                && call.name().equals("coalesce"));
+    // It would also multiply the rows that do not choose it.
+    if (isChoice && deferred.get().setCount() > sets) {
+      throw expression.token().unsupported("a set-returning function in CASE or COALESCE");
+    }
+    return compiled;
   }
 
   List<InterpretedExpression> compile(List<ExpressionSyntax> expressions) {

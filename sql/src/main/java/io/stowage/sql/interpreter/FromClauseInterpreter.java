@@ -6,6 +6,7 @@ import io.stowage.model.plan.JoinKind;
 import io.stowage.sql.interpreter.ColumnScope.VisibleColumn;
 import io.stowage.sql.interpreter.InterpreterContext.Tracked;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.ResultColumn;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
@@ -161,7 +162,10 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
     columns.replaceAll(column -> column.equals(a) || column.equals(b) ? column.merged() : column);
     List<InterpretedExpression> sides = outside.types().unify(List.of(a.value(), b.value()));
     // As in PostgreSQL, it is one side's column unless the join is FULL. GROUP BY relies on that.
-    VisibleColumn side = kind == JoinKind.RIGHT ? b : a;
+    PgType type = sides.getFirst().type();
+    boolean onlyLeftIsConverted = !a.value().type().equals(type) && b.value().type().equals(type);
+    boolean isRight = kind == JoinKind.RIGHT || (kind == JoinKind.INNER && onlyLeftIsConverted);
+    VisibleColumn side = isRight ? b : a;
     columns.addFirst(
         kind == JoinKind.FULL
             ? new VisibleColumn(
@@ -172,12 +176,7 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
                 List.of(),
                 false)
             : new VisibleColumn(
-                "",
-                a.name(),
-                sides.get(kind == JoinKind.RIGHT ? 1 : 0),
-                side.reads(),
-                side.primaryKey(),
-                false));
+                "", a.name(), sides.get(isRight ? 1 : 0), side.reads(), side.primaryKey(), false));
     return JoinCondition.equality(
         new Tracked<>(a.value(), Set.copyOf(a.reads())),
         new Tracked<>(b.value(), Set.copyOf(b.reads())),

@@ -112,6 +112,9 @@ final class GroupingCheck {
 
   private boolean isGrouped(VisibleColumn column) {
     return keyColumns.contains(new SourceColumn(column))
+        // The column that a FULL JOIN merges is made of those of its sides.
+        || column.reads().stream()
+            .allMatch(row -> keyColumns.contains(new SourceColumn(column.name(), List.of(row))))
         || (!column.primaryKey().isEmpty()
             && column.primaryKey().stream()
                 .allMatch(name -> keyColumns.contains(new SourceColumn(name, column.reads()))));

@@ -1,6 +1,6 @@
 # JDBC rounded a statement's numbers to the scale of its fifth run
 
-**Scripts.** `sql-jdbc-rounds-to-earlier-scale`
+**Scripts.** `sql-jdbc-rounds-to-earlier-scale`, and `command-export-crashes-on-decimals` for the first fix
 
 **Found by.** A tester of the clients and connectors.
 
@@ -11,7 +11,7 @@
 **Fix.** A named statement with parameters describes its NUMERICs without a scale, as PostgreSQL does for all that it computes. An error would not do there, since drivers do not prepare again within a transaction.
 Any other fails with 0A000 if a scale is greater than in the run that was last described, as PostgreSQL's does when a column's type has changed.
 
-The first fix gave no scale for any named statement. That broke `stowage export` and `import --append`, which ask for the scales by one, as the build's training showed.
+The first fix gave no scale for any named statement. That broke `stowage export` and `import --append`, which ask for the scales by one, as the build's training, four tests and a tester of the fix showed.
 
 **Test.** `SessionValuesTest`: `aStatementThatHasRunOftenDoesNotRoundToAnEarlierScale` and `aStatementWithoutParametersIsDescribedWithItsScales`.
 

@@ -83,7 +83,7 @@ final class ExternalFileOrder {
     return TokenCursor.of(statement).takeUntil(_ -> false).stream()
         .filter(token -> token.kind() == SqlToken.Kind.STRING)
         .map(SqlToken::value)
-        .filter(text -> text.matches("(?s)(?:s3a?://\\w|file:/|/+[^/\\s]).*"))
+        .filter(text -> text.matches("(?s)(?:s3a?://\\w|file:/|/+\\w).*"))
         .flatMap(text -> canonical(text.split("[*?\\[{]", 2)[0]).stream())
         .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
         .distinct()

@@ -223,6 +223,12 @@ final class JobDependencyGraphTest {
   }
 
   @Test
+  void aPatternIsNoUrl() {
+    assertThat(steps(NO_VIEWS, "COPY t TO '/lake/t.csv'; CREATE TABLE a AS SELECT regexp_replace(s, '/[^/]*$', '') FROM u"))
+        .allMatch(step -> step.needs().isEmpty());
+  }
+
+  @Test
   void aUrlIsTheSameWithTwoSlashes() {
     assertThat(
             steps(

@@ -1,4 +1,4 @@
-# An ordered table is read out of order after the drop of its last key and then a split
+# An ordered table was read out of order after the drop of its last key and then a split
 
 **Scripts.** `job-split-after-drop-reorders-table`
 
@@ -8,7 +8,9 @@
 
 **Cause.** Without its key the table is unpartitioned, and is in order only by the numbers of its partitions. A split deals the rows of such a partition into two halves, and makes the second the last partition.
 
-**Fix.** None yet, and none was tried, for lack of time. The planner cannot tell this table from one that was declared `UNPARTITIONED SORTED BY`, whose split is documented to rewrite only one partition.
-The catalog could tell it of `TableVersion.formerCuts`, if it kept them beyond a compaction. The split could then rewrite the table into ranges of its remaining sort keys, as it does for one sorted partition.
+**Fix.** The layout cannot tell this table from one that was declared `UNPARTITIONED SORTED BY`, so the split looks at the rows of a table whose columns have ever been changed. If the first partition ends before the last begins, it rewrites the table
+into ranges of its sort keys, as it does for one sorted partition. That needs nothing new in the catalog, and so also serves tables that lost their key earlier.
 
-**Test.** The script, which is expected to fail.
+**Test.** `SplitPartitionStatementTest.aTableThatHasLostAPartitionKeyIsStillReadInOrder`.
+
+**Cost.** Such a split also reads the keys of two partitions, and rewrites all of the table if it is in order, also if it was declared unpartitioned.

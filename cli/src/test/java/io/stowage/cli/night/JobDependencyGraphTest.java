@@ -224,7 +224,10 @@ final class JobDependencyGraphTest {
 
   @Test
   void aPatternIsNoUrl() {
-    assertThat(steps(NO_VIEWS, "COPY t TO '/lake/t.csv'; CREATE TABLE a AS SELECT regexp_replace(s, '/[^/]*$', '') FROM u"))
+    assertThat(
+            steps(
+                NO_VIEWS,
+                "COPY t TO '/lake/t.csv'; CREATE TABLE a AS SELECT regexp_replace(s, '/[^/]*$', '') FROM u"))
         .allMatch(step -> step.needs().isEmpty());
   }
 

@@ -75,6 +75,18 @@ class SplitPartitionStatementTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT count(DISTINCT k) FROM t")).isEqualTo("1000");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, ASC", "3, ASC", "1, DESC"})
+  void aTableThatHasLostAPartitionKeyIsStillReadInOrder(int partition, String direction) {
+    String rows = " FROM generate_series(1, 10000) g(i) ORDER BY v " + direction;
+    client.run(
+        "CREATE TABLE t PARTITIONED BY RANGE (v %s, k) PARTITIONS 4 AS SELECT i / 100 AS v, i AS k %s, k"
+            .formatted(direction, rows));
+    client.run("ALTER TABLE t DROP COLUMN k; ALTER TABLE t SPLIT PARTITION " + partition);
+    assertThat(client.run(ROWS)).hasLineCount(5);
+    assertThat(client.run("SELECT * FROM t")).isEqualTo(client.run("SELECT i / 100 AS v" + rows));
+  }
+
   @Test
   void aTableMadeInOrderIsStillReadInOrder() {
     String query =

@@ -183,8 +183,7 @@ final class JobLifecycle {
     }
     // A claim by maintenance could make a user's job wait. Its operators spill like any others.
     // So do those of a query of system tables, which must itself wait for no job.
-    boolean claims =
-        !request.jobSettings().isMaintenance() && StatementRequest.isJob(request.statement());
+    boolean claims = !request.jobSettings().isMaintenance() && isJob();
     long memoryEstimate = claims ? planned.memoryEstimate() : 0;
     String user = request.jobSettings().user().name();
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
@@ -204,6 +203,11 @@ final class JobLifecycle {
           ? beginAndPlanAgain(planned, planner)
           : begin(planned, begun -> run(planned, begun));
     }
+  }
+
+  /** False for a query of system tables, which has a record only to pin its other tables. */
+  private boolean isJob() {
+    return StatementRequest.isJob(request.statement());
   }
 
   private Catalog lookups() {
@@ -258,10 +262,11 @@ final class JobLifecycle {
     TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
     ExecutionEngine engine =
         TempQuotaAttemptExecution.engine(context.engineFor(request.jobSettings()), () -> quota);
+    // Under an unlisted number, the workers do not queue its tasks behind those of jobs.
     AttemptContext attemptContext =
         context.attemptContext(
             poisonDetector.watching(engine, context.clusterView()::topology),
-            begun.attempt(),
+            isJob() ? begun.attempt() : AttemptContext.unlistedAttempt(),
             begun.inputs(),
             metrics);
     try {
@@ -296,7 +301,10 @@ final class JobLifecycle {
       attemptContext
           .sink()
           .ifPresent(sink -> OutsidePublisher.cleanUp(sink::discardPending, cancellation));
-      context.replicaReporter().damaged(attemptContext);
+      // The catalog dates a report by its attempt, which an unlisted number cannot do.
+      if (isJob()) {
+        context.replicaReporter().damaged(attemptContext);
+      }
       if (!delivering) {
         attemptContext.close();
       }

@@ -40,6 +40,10 @@ final class TransactionFingerprint {
     return isEmpty;
   }
 
+  boolean mayCountAsOneWrite() {
+    return mayCountAsOneWrite;
+  }
+
   void neverCountAsOneWrite() {
     mayCountAsOneWrite = false;
   }

@@ -118,6 +118,7 @@ final class TransactionWrites {
   /** What an error is recorded under. A transaction with one write counts as that write. */
   String textOfFailure() {
     return onlyWrite
+        .filter(_ -> fingerprint.mayCountAsOneWrite())
         .filter(text -> earlyStatements.contains(JobSubmissionCodec.digestOf(text)))
         .orElse(SessionWorkspaces.COMMIT.text());
   }

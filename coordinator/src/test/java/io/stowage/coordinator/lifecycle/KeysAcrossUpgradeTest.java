@@ -112,6 +112,20 @@ class KeysAcrossUpgradeTest {
   }
 
   @Test
+  void theRepeatOfAFailedTransactionWithOneWriteGetsItsError() {
+    client.run("INSERT INTO t VALUES (0)");
+    String start = "SET job_key = 'k'; BEGIN; INSERT INTO t SELECT 1 / k FROM t";
+    assertThat(client.error(start)).startsWith("22012");
+    client.run("ROLLBACK");
+    client.run("UPDATE t SET k = 1");
+
+    assertThat(cluster.connect().error(start + "; COMMIT")).startsWith("22012");
+    finalizeUpgrade();
+    assertThat(cluster.connect().error(start + "; COMMIT")).startsWith("22012");
+    assertThat(client.run("TABLE t")).isEqualTo("1");
+  }
+
+  @Test
   void aKeyStandsForTheRowsThatItsTransactionCopies() {
     Consumer<String> load =
         rows -> {

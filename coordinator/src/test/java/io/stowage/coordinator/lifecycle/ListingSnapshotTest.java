@@ -9,8 +9,12 @@ import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.worker.core.OperatorObserverFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -166,6 +170,22 @@ class ListingSnapshotTest extends InMemoryClusterTestBase {
     assertThat(client.run("SELECT target, job_key FROM system.jobs ORDER BY id DESC LIMIT 3"))
         .as("it is no job, and takes no key")
         .isEqualTo("b|next\na|NULL\na|NULL");
+  }
+
+  @Test
+  void aQueryThatPinsFilesStillRunsAsideFromTheTasksOfJobs() {
+    Set<Long> attempts = ConcurrentHashMap.newKeySet();
+    cluster
+        .engine()
+        .observe(
+            (stage, task) -> {
+              attempts.add(stage.attempt());
+              return OperatorObserverFactory.NONE.of(stage, task);
+            });
+    assertThat(client.run("SELECT DISTINCT k FROM s1000.t, system.nodes")).isEqualTo("1");
+    assertThat(attempts)
+        .isNotEmpty()
+        .allMatch(attempt -> attempt >= ExecutionEngine.FIRST_UNLISTED_ATTEMPT);
   }
 
   @Test

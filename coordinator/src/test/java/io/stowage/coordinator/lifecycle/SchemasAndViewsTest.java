@@ -313,6 +313,19 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aMissingTableIsNotTakenForATemporaryOneThoughNewOnesAre() {
+    String path = "SET search_path = pg_temp, public; ";
+    client.run("CREATE TABLE t (k INTEGER)");
+    for (int sending = 0; sending < 2; sending++) {
+      assertThat(cluster.connect().run(path + "SET job_key = 'k'; DROP TABLE t"))
+          .isEqualTo("DROP TABLE");
+    }
+
+    client.run(path + "CREATE TABLE t AS SELECT 1 AS k; INSERT INTO t VALUES (2)");
+    assertThat(client.run("SELECT name, row_count FROM system.tables")).isEqualTo("pg_temp.t|2");
+  }
+
+  @Test
   void aTemporaryTableIsPrivateAndGoesWithItsSession() {
     client.run("CREATE TABLE t AS SELECT 'stored' AS s; CREATE TEMP TABLE t AS SELECT 'mine' AS s");
     SessionTestClient other = cluster.connect();

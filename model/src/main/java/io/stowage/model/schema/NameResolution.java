@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * What the unqualified names of one statement mean under its session's search path.
  *
  * @param schemas for each name that was found outside the current schema, the first schema on the
- *     path that has it
+ *     path that has it. If the current schema is the temporary one, a missing name has the next.
  * @param currentSchema the first schema on the path that exists, where new objects go
  */
 public record NameResolution(Map<String, String> schemas, Optional<String> currentSchema) {

@@ -222,10 +222,6 @@ public record NamespaceReader(Namespace names) {
       searched.addFirst(ObjectNames.TEMPORARY_SCHEMA);
     }
     var plain = new NameResolution(Map.of(), usable.stream().findFirst());
-    // A missing table must not pass for a temporary one, which would tie a statement to its
-    // session.
-    Optional<String> firstLasting =
-        usable.stream().filter(schema -> !schema.equals(ObjectNames.TEMPORARY_SCHEMA)).findFirst();
     Map<String, String> schemas = new HashMap<>();
     for (String name : query.names()) {
       List<String> having =
@@ -239,7 +235,6 @@ public record NamespaceReader(Namespace names) {
       }
       having.stream()
           .findFirst()
-          .or(() -> firstLasting.filter(_ -> ObjectNames.isTemporary(plain.existing(name))))
           .filter(schema -> !ObjectNames.of(schema, name).equals(plain.existing(name)))
           .ifPresent(schema -> schemas.put(name, schema));
     }

@@ -127,16 +127,31 @@ final class SessionNameResolver {
     if (!needsPath) {
       return NameResolution.PUBLIC;
     }
-    NameResolution found =
-        catalog
-            .get()
-            .resolve(
-                user,
-                scope(transaction),
-                searchPath,
-                names,
-                statement.fills().filter(names::contains));
+    Function<List<String>, NameResolution> search =
+        path ->
+            catalog
+                .get()
+                .resolve(
+                    user,
+                    scope(transaction),
+                    path,
+                    names,
+                    statement.fills().filter(names::contains));
+    NameResolution found = search.apply(searchPath);
     Map<String, String> schemas = new HashMap<>(found.schemas());
+    if (found.currentSchema().equals(Optional.of(ObjectNames.TEMPORARY_SCHEMA))) {
+      // A missing table must not pass for a temporary one, which ties a statement to its session.
+      // A path without the temporary schema still finds those first.
+      NameResolution again =
+          search.apply(
+              searchPath.stream()
+                  .filter(schema -> !schema.equals(ObjectNames.TEMPORARY_SCHEMA))
+                  .toList());
+      again.schemas().forEach(schemas::putIfAbsent);
+      for (String name : names) {
+        schemas.computeIfAbsent(name, _ -> ObjectNames.schemaOf(again.existing(name)));
+      }
+    }
     schemas
         .entrySet()
         .removeIf(

@@ -321,6 +321,7 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
           .isEqualTo("DROP TABLE");
     }
 
+    assertThat(client.error(path + "TABLE t")).startsWith("42P01");
     client.run(path + "CREATE TABLE t AS SELECT 1 AS k; INSERT INTO t VALUES (2)");
     assertThat(client.run("SELECT name, row_count FROM system.tables")).isEqualTo("pg_temp.t|2");
   }

@@ -31,6 +31,10 @@ import java.util.stream.Stream;
  * @param declaredPositions a hash of which parameters have a type that the client declared
  * @param declaredTypes a hash of those types. Sendings that declare different parameters are not
  *     told apart by it, since a driver may leave a type open on one connection only.
+ * @param searchPaths a hash of its search paths, or 0 if those had only public
+ * @param viewReadsPath whether it reads a view that calls {@code current_schema()} under another
+ *     path than public. The paths must be equal if either sending does. They cannot be part of
+ *     {@code context}, since the view may be gone when a repeat comes.
  */
 public record SubmissionFingerprint(
     String statement,
@@ -40,7 +44,9 @@ public record SubmissionFingerprint(
     List<NameMeaning> names,
     Map<String, String> parameterTypes,
     int declaredPositions,
-    int declaredTypes) {
+    int declaredTypes,
+    int searchPaths,
+    boolean viewReadsPath) {
   /** For a job without a key, which is never compared with another. */
   public static final SubmissionFingerprint NONE = ofStatement("");
 
@@ -57,7 +63,16 @@ public record SubmissionFingerprint(
 
   public static SubmissionFingerprint ofStatement(String digest) {
     return new SubmissionFingerprint(
-        digest, Optional.empty(), Optional.empty(), Optional.empty(), List.of(), Map.of(), 0, 0);
+        digest,
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty(),
+        List.of(),
+        Map.of(),
+        0,
+        0,
+        0,
+        false);
   }
 
   /** The size of its names and types. The other parts have a fixed size. */
@@ -83,13 +98,18 @@ public record SubmissionFingerprint(
         && declaredTypes != later.declaredTypes) {
       differences.add("parameters of different types");
     }
-    if (context.isPresent() && later.context.isPresent() && !context.equals(later.context)) {
+    if (context.isPresent() && later.context.isPresent() && !hasSameContext(later)) {
       differences.add(OTHER_CONTEXT);
     }
     if (!differences.isEmpty()) {
       throw mismatch(
           key, job, "has " + String.join(", and ", differences) + "; choose another key");
     }
+  }
+
+  private boolean hasSameContext(SubmissionFingerprint later) {
+    boolean needsPath = viewReadsPath || later.viewReadsPath;
+    return context.equals(later.context) && (!needsPath || searchPaths == later.searchPaths);
   }
 
   private boolean hasSameData(SubmissionFingerprint later) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.catalogclient;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
@@ -28,7 +29,13 @@ final class VersionFourFingerprint {
     Map<String, String> settings = new HashMap<>(job.settings());
     settings.put(
         SETTING,
-        whole.context().get() + ":" + whole.declaredPositions() + ":" + whole.declaredTypes());
+        Joiner.on(':')
+            .join(
+                whole.context().get(),
+                whole.declaredPositions(),
+                whole.declaredTypes(),
+                whole.searchPaths(),
+                whole.viewReadsPath()));
     return new JobSubmission(
         job.token(),
         job.coordinator(),
@@ -41,7 +48,9 @@ final class VersionFourFingerprint {
             List.of(),
             Map.of(),
             0,
-            0),
+            0,
+            0,
+            false),
         job.user(),
         job.userSince(),
         job.text(),
@@ -66,7 +75,9 @@ final class VersionFourFingerprint {
               List.of(),
               Map.of(),
               Integer.parseInt(parts.get(1)),
-              Integer.parseInt(parts.get(2)))
+              Integer.parseInt(parts.get(2)),
+              Integer.parseInt(parts.get(3)),
+              Boolean.parseBoolean(parts.get(4)))
           .requireRepeatedBy(own, later.key().orElseThrow(), first.id());
     }
   }

@@ -1,17 +1,21 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogQuery.ReadTables;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.statement.RequiredPrivileges;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.View;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -64,6 +68,15 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
         .catalog()
         .within(scope)
         .call(new CatalogQuery.ResolveNames(user, understood, names, filled.filter(_ -> strict)));
+  }
+
+  @Override
+  public List<View> viewsOf(SqlStatement statement, UserIdentity user, SessionScope scope) {
+    return context
+        .catalog()
+        .within(scope)
+        .call(new ReadTables(user, RequiredPrivileges.of(statement)))
+        .views();
   }
 
   @Override

@@ -218,7 +218,9 @@ public final class JobSubmissionCodec {
         context.map(KeyContext::namesToKeep).orElse(List.of()),
         context.map(KeyContext::typesToKeep).orElse(Map.of()),
         declared.positions(),
-        declared.types());
+        declared.types(),
+        context.map(KeyContext::searchPaths).orElse(0),
+        context.filter(KeyContext::viewReadsPath).isPresent());
   }
 
   private static Optional<String> dataDigest(List<String> parameters, Optional<HashCode> input) {

@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
  * @param meanings of its unqualified names, where that is not public
  * @param made the objects that it creates or renames others to, and the schemas that it changes
  * @param parameterTypes as in {@link SubmissionFingerprint}
+ * @param searchPaths likewise
+ * @param viewReadsPath likewise
  */
 public record KeyContext(
     String digest,
@@ -31,13 +33,19 @@ public record KeyContext(
     Set<NameMeaning> meanings,
     Set<String> made,
     Map<String, String> parameterTypes,
-    DeclaredTypes declared) {
+    DeclaredTypes declared,
+    int searchPaths,
+    boolean viewReadsPath) {
   /** The catalog keeps a day of keys in memory, so this is all that one gets for names or types. */
   private static final int MOST_CHARS = 1000;
 
   /** That of a transaction with these writes. */
   public static KeyContext of(
-      String digest, String arguments, DeclaredTypes declared, Set<KeyContext> writes) {
+      String digest,
+      String arguments,
+      DeclaredTypes declared,
+      int searchPaths,
+      Set<KeyContext> writes) {
     var all =
         new KeyContext(
             digest,
@@ -46,7 +54,9 @@ public record KeyContext(
             new HashSet<>(),
             new HashSet<>(),
             new TreeMap<>(),
-            declared);
+            declared,
+            searchPaths,
+            writes.stream().anyMatch(KeyContext::viewReadsPath));
     for (KeyContext write : writes) {
       all.searched.addAll(write.searched);
       all.meanings.addAll(write.meanings);

@@ -4,6 +4,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.View;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,9 @@ public interface SessionWorkspaces {
       List<String> searchPath,
       List<String> names,
       Optional<String> filled);
+
+  /** The views that a statement reads, directly or not. Throws if the user may not run it. */
+  List<View> viewsOf(SqlStatement statement, UserIdentity user, SessionScope scope);
 
   /** Whether the transaction has been rolled back, as when its coordinator was declared dead. */
   boolean isLost(UserIdentity user, SessionScope scope);

@@ -501,7 +501,7 @@ public final class ClientSession implements AutoCloseable {
           transaction.hasKey() || transaction.isOpen()
               ? Optional.of(
                   new KeyContexts(statement, resolved, settings.searchPath())
-                      .context(transaction.isOpen(), parameters, origin))
+                      .context(transaction.isOpen(), parameters, origin, names))
               : Optional.empty();
       return new StatementRequest(
           resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),

@@ -19,7 +19,6 @@ import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -32,7 +31,11 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
   private static final String UNQUALIFIED = "\0";
 
   KeyContext context(
-      boolean inTransaction, List<ParameterValue> parameters, ParameterOrigin origin) {
+      boolean inTransaction,
+      List<ParameterValue> parameters,
+      ParameterOrigin origin,
+      SessionNameResolver names) {
+    boolean hasOwnPath = !path.equals(SessionNameResolver.ONLY_PUBLIC);
     List<PgType> describedTypes = origin.describedTypes();
     return new KeyContext(
         digest(inTransaction),
@@ -47,7 +50,9 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
                 describedTypes.stream()
                     .map(type -> Integer.toString(type.oid()))
                     .collect(Collectors.joining(","))),
-        DeclaredTypes.NONE.followedBy(parameters));
+        DeclaredTypes.NONE.followedBy(parameters),
+        hasOwnPath ? JobSubmissionCodec.digestOf(path.toString()).hashCode() : 0,
+        hasOwnPath && !textNeedsPath() && names.readsCurrentSchemaInView(resolved));
   }
 
   /** The types that the parameters of this statement had when the holder's client sent it. */
@@ -72,9 +77,7 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
     if (!zone.isUtc()) {
       parts.add(zone.name());
     }
-    if (!path.equals(SessionNameResolver.ONLY_PUBLIC)
-        && (!SearchedNames.unqualified(sent).isEmpty()
-            || sent.text().toLowerCase(Locale.ROOT).contains("current_schema"))) {
+    if (!path.equals(SessionNameResolver.ONLY_PUBLIC) && textNeedsPath()) {
       parts.add(path);
     }
     if (!inTransaction
@@ -82,6 +85,11 @@ record KeyContexts(SqlStatement sent, ResolvedStatement resolved, List<String> p
       parts.add(resolved.settings().scope().temporary());
     }
     return parts.isEmpty() ? "" : JobSubmissionCodec.digestOf(parts.toString());
+  }
+
+  private boolean textNeedsPath() {
+    return !SearchedNames.unqualified(sent).isEmpty()
+        || SessionNameResolver.mayCallCurrentSchema(sent.text());
   }
 
   private Set<NameMeaning> meanings() {

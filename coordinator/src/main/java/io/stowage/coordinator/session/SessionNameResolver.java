@@ -54,6 +54,29 @@ final class SessionNameResolver {
     return new ResolvedStatement(resolved, settings.within(scope(transaction), resolution));
   }
 
+  /** Also looks into the views that its views read. */
+  boolean readsCurrentSchemaInView(ResolvedStatement resolved) {
+    SqlStatement statement = resolved.statement();
+    JobSettings settings = resolved.settings();
+    try {
+      return !statement.reads().isEmpty()
+          && executor.workspaces().stream()
+              .flatMap(
+                  catalog -> catalog.viewsOf(statement, settings.user(), settings.scope()).stream())
+              .anyMatch(view -> mayCallCurrentSchema(view.query()));
+    } catch (StowageException e) {
+      if (e.state().leavesOutcomeUnknown()) {
+        throw e;
+      }
+      // A job meets this error again when it is planned, and a repeat must get its outcome.
+      return false;
+    }
+  }
+
+  static boolean mayCallCurrentSchema(String text) {
+    return text.toLowerCase(Locale.ROOT).contains("current_schema");
+  }
+
   void dropTemporaryTables() {
     temporaryTables.close();
   }
@@ -123,7 +146,7 @@ final class SessionNameResolver {
     boolean needsPath =
         statement.names().findAny().isPresent()
             || (statement instanceof SqlStatement.Planned
-                && statement.text().toLowerCase(Locale.ROOT).contains("current_schema"));
+                && mayCallCurrentSchema(statement.text()));
     if (!needsPath) {
       return NameResolution.PUBLIC;
     }

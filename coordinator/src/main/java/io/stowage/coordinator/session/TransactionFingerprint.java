@@ -33,6 +33,7 @@ final class TransactionFingerprint {
   private final Set<KeyContext> contexts = new HashSet<>();
   private Optional<SubmissionFingerprint> onlyWrite = Optional.empty();
   private DeclaredTypes declared = DeclaredTypes.NONE;
+  private int searchPaths;
   private boolean isEmpty = true;
   private boolean mayCountAsOneWrite = true;
 
@@ -56,6 +57,7 @@ final class TransactionFingerprint {
         own.statement() + own.dataByValues().or(own::data).orElse(""));
     context.putUnencodedChars(own.context().orElse("") + ";");
     write.context().ifPresent(contexts::add);
+    searchPaths = 31 * searchPaths + own.searchPaths();
     declared = declared.followedBy(write.parameters());
     // A write to a temporary table is tied to its session only if it is sent by itself.
     boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
@@ -109,6 +111,7 @@ final class TransactionFingerprint {
             JobSubmissionCodec.digestOf(context.hash().toString()),
             statements.hash().toString(),
             declared,
+            searchPaths,
             contexts);
     Function<Optional<SubmissionFingerprint>, StatementRequest> commitAs =
         write ->

@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The privileges that a statement requires. EXPLAIN requires the same as running the statement. */
-final class RequiredPrivileges {
+public final class RequiredPrivileges {
   private RequiredPrivileges() {}
 
   /** The result names every stored table that the statement reads or writes. */
-  static List<RequiredPrivilege> of(SqlStatement statement) {
+  public static List<RequiredPrivilege> of(SqlStatement statement) {
     if (statement instanceof SqlStatement.Explain explain) {
       return of(explain.statement());
     }

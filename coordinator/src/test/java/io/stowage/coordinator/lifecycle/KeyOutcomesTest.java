@@ -341,6 +341,34 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "s, public, ''",
+    "public, s, ''",
+    "s, other, ''",
+    "public, s, DELETE FROM s.t WHERE k = 0",
+    "s, other, DROP VIEW s.near"
+  })
+  void aKeyStandsForTheSearchPathThatAViewReads(String first, String second, String rest) {
+    String work = "SET search_path = %s; " + KEY + "INSERT INTO s.t TABLE s.near; " + rest;
+    client.run(
+        "CREATE SCHEMA s; CREATE SCHEMA other; CREATE TABLE s.t (k INTEGER); CREATE VIEW s.far AS SELECT length(CURRENT_SCHEMA()) AS k; CREATE VIEW s.near AS TABLE s.far");
+    client.message(work.formatted(first));
+    assertThat(stateOf(() -> other.message(work.formatted(second))))
+        .startsWith("22023")
+        .contains("search path");
+    other.message(work.formatted(first));
+    assertThat(other.run("TABLE s.t")).isEqualTo(Integer.toString(first.length()));
+  }
+
+  @Test
+  void aRepeatMayHaveAnotherSearchPathIfNoViewReadsIt() {
+    String write = KEY + "INSERT INTO s.t TABLE s.v";
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t (k INTEGER); CREATE VIEW s.v AS TABLE source");
+    client.run(write);
+    assertThat(other.run("SET search_path = s; " + write + "; TABLE s.t")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"COMMIT", "DELETE FROM source; COMMIT"})
   void aKeyStandsForTheTypesThatBothSendingsDeclare(String end) {
     Consumer<ParameterValue> send =

@@ -62,6 +62,15 @@ class KeysAcrossUpgradeTest {
   }
 
   @Test
+  void aKeyStandsForTheSearchPathThatAViewReads() {
+    String write = "SET job_key = 'k'; INSERT INTO s.t TABLE s.v";
+    client.run(
+        "CREATE SCHEMA s; CREATE TABLE s.t (name TEXT); CREATE VIEW s.v AS SELECT current_schema()");
+    client.run("SET search_path = s; " + write + "; " + write);
+    assertThat(cluster.connect().error(write)).startsWith("22023");
+  }
+
+  @Test
   void aTransactionThatWasOpenWhileTheUpgradeWasFinalizedCanBeRepeated() {
     String start = "SET TIME ZONE 'Europe/Oslo'; SET job_key = 'k'; BEGIN; " + INSERT;
     String rest = INSERT + "; COMMIT";

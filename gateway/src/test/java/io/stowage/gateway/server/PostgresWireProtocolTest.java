@@ -12,9 +12,11 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgType;
+import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
@@ -338,6 +340,11 @@ final class PostgresWireProtocolTest {
         List<String> names,
         Optional<String> filled) {
       return NameResolution.PUBLIC;
+    }
+
+    @Override
+    public List<View> viewsOf(SqlStatement statement, UserIdentity user, SessionScope scope) {
+      return List.of();
     }
 
     @Override

@@ -51,6 +51,17 @@ final class SessionValuesTest {
   }
 
   @Test
+  void aStatementThatWasOnlyDescribedDoesNotRoundEither() throws SQLException {
+    cluster.execute("CREATE TABLE t AS SELECT 1.1::numeric(9, 1) AS rate");
+    try (Connection connection = connect();
+        PreparedStatement column = connection.prepareStatement("SELECT rate FROM t")) {
+      assertThat(column.getMetaData().getScale(1)).isEqualTo(1);
+      cluster.execute("CREATE OR REPLACE TABLE t AS SELECT 1.125::numeric(9, 3) AS rate");
+      assertThat(valueOf(column)).isEqualTo(new BigDecimal("1.125"));
+    }
+  }
+
+  @Test
   void aClientsOwnSettingIsKnownInAnyCaseOnceItHasBeenSet() throws SQLException {
     try (Connection connection = connect();
         Statement statement = connection.createStatement()) {

@@ -53,8 +53,8 @@ final class PreparedSqlStatement {
   /** A hash of the result's columns as they were last described. Their names may take megabytes. */
   private Optional<HashCode> announced = Optional.empty();
 
-  /** Those of the last run that was described. JDBC rounds the numbers of later runs to them. */
-  private int[] scalesOfRun = {};
+  /** JDBC rounds the numbers of later runs to these. */
+  private int[] announcedScales = {};
 
   PreparedSqlStatement(
       SqlStatement statement,
@@ -169,6 +169,7 @@ final class PreparedSqlStatement {
       Optional<List<ResultColumn>> result, ValueFormatCodes formats, BackendMessageWriter out)
       throws IOException {
     announced = result.map(PreparedSqlStatement::announcementOf);
+    announcedScales = result.orElse(List.of()).stream().mapToInt(this::scaleOf).toArray();
     if (result.isPresent()) {
       out.fields(result.get().stream().map(this::asAnnounced).toList(), formats);
     } else {
@@ -176,32 +177,29 @@ final class PreparedSqlStatement {
     }
   }
 
-  /** Likewise for the rows of one run. */
-  void announceRun(
-      Optional<List<ResultColumn>> result, ValueFormatCodes formats, BackendMessageWriter out)
-      throws IOException {
-    announce(result, formats, out);
-    scalesOfRun = result.orElse(List.of()).stream().mapToInt(this::scaleOf).toArray();
+  /** Whether each run may have other scales, which then cannot be promised. */
+  private boolean takesValues() {
+    return !declared.isEmpty() || statement instanceof SqlStatement.OnConnection;
   }
 
-  /** Parameters may give each run another scale, and a client may keep the first description. */
+  /** A client may keep the first description of a named statement. */
   private ResultColumn asAnnounced(ResultColumn column) {
-    return isNamed && !declared.isEmpty() && column.type().base() == PgBaseType.NUMERIC
+    return isNamed && takesValues() && column.type().base() == PgBaseType.NUMERIC
         ? new ResultColumn(column.name(), column.type().withModifier(PgType.NO_MODIFIER))
         : column;
   }
 
   private int scaleOf(ResultColumn column) {
-    PgType type = asAnnounced(column).type();
-    return type.base() == PgBaseType.NUMERIC && type.hasModifier()
+    PgType type = column.type();
+    return !takesValues() && type.base() == PgBaseType.NUMERIC && type.hasModifier()
         ? type.dataType().scale()
         : Integer.MAX_VALUE;
   }
 
   void requireAsAnnounced(List<ResultColumn> result) {
     boolean wouldBeRounded =
-        IntStream.range(0, Math.min(scalesOfRun.length, result.size()))
-            .anyMatch(i -> scaleOf(result.get(i)) > scalesOfRun[i]);
+        IntStream.range(0, Math.min(announcedScales.length, result.size()))
+            .anyMatch(i -> scaleOf(result.get(i)) > announcedScales[i]);
     if (wouldBeRounded
         || (announced.isPresent() && !announced.get().equals(announcementOf(result)))) {
       throw new ResultChangedException();

@@ -83,7 +83,7 @@ final class StatementPortal implements AutoCloseable {
   void describe() throws IOException {
     Optional<List<ResultColumn>> result =
         isQuery() ? fields() : connection.describe(prepared, false).result();
-    prepared.announceRun(result, formats, client.out());
+    prepared.announce(result, formats, client.out());
   }
 
   /** Runs the statement if it has not run, and gives the fields of its rows if it has any. */

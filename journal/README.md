@@ -149,7 +149,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.
 - [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
 - [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
-- [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 for a user who reads them only through a view, fail with 22003, where the release before rounded them.
+- [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 if both are NUMERICs without a scale or for a user who reads them only through a view, fail with 22003, where the release before rounded them.
 - [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
 - [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
 - [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md). Broken promise: a COPY to a single file ends with "its output may exist" if the store's answer is lost just as the file appears, and a consumer takes it at once or its location may not read it.
@@ -158,16 +158,15 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-rare-types-differ`](bugs/sql-rare-types-differ.md). Broken promise: `x::numeric` fails with 22003 for a DOUBLE from 1e18 on, if it is computed or if its column also holds numbers below 1.
 
 ### Open, for want of time
-- [`outcome-repeat-uncovers-published-table`](bugs/outcome-repeat-uncovers-published-table.md). Lost data: if a repeat under a job key cannot fill a temporary table because the first sending dropped its source, the temporary views of that table go with it. If a published table has the name of such a view, the session's later statements then read and write that table, with no error.
-- [`external-consumed-output-published-again`](bugs/external-consumed-output-published-again.md). Wrong answer: a COPY to a folder runs again and delivers its rows twice if its coordinator dies just after the folder is complete, and a consumer takes the files away together with `_SUCCESS`.
-- [`sql-parameter-is-typed-at-each-use`](bugs/sql-parameter-is-typed-at-each-use.md). Wrong answer: a parameter without a declared type that is used both as a TEXT and as a CHAR(n) gets a type at each use, so its trailing spaces count in one place and not in the other.
-- [`job-worker-with-full-heap-lingers`](bugs/job-worker-with-full-heap-lingers.md). Hang: a worker whose heap stays full can collect garbage for minutes. It answers nobody, but does not end, so nothing starts it again.
-- [`outcome-listing-write-loses-every-race`](bugs/outcome-listing-write-loses-every-race.md). Broken promise: a write that reads a long listing of a system table, and also a table that changes many times a second, fails with 40001 after 64 tries.
-- [`sql-rare-statements-differ`](bugs/sql-rare-statements-differ.md). Broken promise: a view of a decimal constant cannot be replaced by one with more digits, grouping sets refuse a huge DOUBLE beside its own cast, and DROP TABLE IF EXISTS passes over a table of pg_catalog in its list.
+- `job-moved-table-misses-comment`. Broken promise: a statement about a table itself, such as COMMENT, GRANT or RENAME, is told that the table does not exist while that moves between two schemas of its search path.
+- [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). Broken promise: if an open transaction has updated, deleted from or altered a table, its COMMIT puts back the files that another session's `ALTER TABLE t COMPACT` has replaced meanwhile. Their deleted rows stay deleted, but are on disk again.
+- [`outcome-error-after-savepoint-then-published`](bugs/outcome-error-after-savepoint-then-published.md). Broken promise: if a keyed transaction is sent again and fails after a SAVEPOINT, its first sending can still be committed until the client rolls back or leaves. A client that leaves without a ROLLBACK is not told so.
+- [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md). Broken promise: until the upgrade to cluster version 5 is finalized, system.jobs shows a write that was rolled back as done.
 
 ### The catalog's log
 - [`raft-candidate-never-stands-again`](bugs/raft-candidate-never-stands-again.md). A candidate that could not write its term never stood again.
 - [`raft-damaged-snapshot-spreads`](bugs/raft-damaged-snapshot-spreads.md). A leader's damaged snapshot destroyed another member's good disk.
+- [`raft-disk-from-before-restore-stops-catalog`](bugs/raft-disk-from-before-restore-stops-catalog.md). One disk from before a restore stopped the whole catalog.
 - [`raft-election-races-fence`](bugs/raft-election-races-fence.md). A candidate stopped itself with a false disk error.
 - [`raft-empty-disk-passes-for-intact`](bugs/raft-empty-disk-passes-for-intact.md). A member without a log counted as intact.
 - [`raft-late-rollback-meets-guarded-port`](bugs/raft-late-rollback-meets-guarded-port.md). The upgrade test with the real release before stopped at a guarded port.
@@ -189,13 +188,17 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`raft-wrong-clock-stops-restored-catalog`](bugs/raft-wrong-clock-stops-restored-catalog.md). One wrong clock could make a later restore look like a rollback.
 
 ### Stored files, repair, drain and backup
+- [`backup-export-replaces-other-table`](bugs/backup-export-replaces-other-table.md). The export of one table replaced that of another.
+- [`backup-new-function-blocks-rollback`](bugs/backup-new-function-blocks-rollback.md). One SUBPARTITIONED BY with a new function made a rollback impossible.
 - [`replica-backup-before-upgrade-keeps-no-files`](bugs/replica-backup-before-upgrade-keeps-no-files.md). The backup from before an upgrade kept no files.
 - [`replica-commit-counts-dead-holder`](bugs/replica-commit-counts-dead-holder.md). A job could be done with one of its two copies on a dead worker.
 - [`replica-commit-outgrows-log-entry`](bugs/replica-commit-outgrows-log-entry.md). A change of very many files could not be committed.
 - [`replica-commit-retries-same-spare`](bugs/replica-commit-retries-same-spare.md). A commit that lacked a replica kept asking the same worker.
+- [`replica-concurrent-drains-leave-one-machine`](bugs/replica-concurrent-drains-leave-one-machine.md). Two drains at the same time could leave only one machine.
 - [`replica-copy-deadline-starts-again`](bugs/replica-copy-deadline-starts-again.md). The deadline of a third copy started again when all coordinators restarted.
 - [`replica-drain-ignores-running-writes`](bugs/replica-drain-ignores-running-writes.md). A drain ended while a job was still writing to the worker.
 - [`replica-drain-stuck-on-deletion-vector`](bugs/replica-drain-stuck-on-deletion-vector.md). A drain never ended after another worker was lost.
+- [`replica-dropped-for-dropped-copy-before-upgrade`](bugs/replica-dropped-for-dropped-copy-before-upgrade.md). Two good copies could still each be given up for the other, until an upgrade was finalized.
 - [`replica-dropped-for-dropped-copy`](bugs/replica-dropped-for-dropped-copy.md). Two good copies could each be given up for the other.
 - [`replica-failed-backup-suspends-collection`](bugs/replica-failed-backup-suspends-collection.md). A backup to a wrong path stopped all deletion of files, and did not say so.
 - [`replica-full-disk-stops-repair`](bugs/replica-full-disk-stops-repair.md). Files that belonged on a full disk never got their third copy.
@@ -214,6 +217,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`replica-shared-coordinator-folder`](bugs/replica-shared-coordinator-folder.md). A second coordinator could be started on the folder of a running one.
 - [`replica-shared-worker-folder`](bugs/replica-shared-worker-folder.md). Two workers on one folder deleted every copy of a file.
 - [`replica-stalled-disks-drop-good-copies`](bugs/replica-stalled-disks-drop-good-copies.md). Disks that stalled together for ten seconds lost all but one good copy of a file.
+- [`replica-suspension-bars-returning-copies`](bugs/replica-suspension-bars-returning-copies.md). While deletion was suspended, a file could never return to a worker that it had left.
 - [`replica-table-outgrows-its-manifest`](bugs/replica-table-outgrows-its-manifest.md). A table became unreadable once its list of files outgrew one message.
 - [`replica-transaction-commits-on-dead-holder`](bugs/replica-transaction-commits-on-dead-holder.md). A transaction's COMMIT counted a copy on a worker that had just died.
 - [`replica-undeletable-file-stops-repair`](bugs/replica-undeletable-file-stops-repair.md). One file that could not be deleted stopped all deleting on its worker.
@@ -223,11 +227,16 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`replica-worker-with-many-files-cannot-rejoin`](bugs/replica-worker-with-many-files-cannot-rejoin.md). A worker with over 1.3 million files could never join again.
 
 ### Transactions, keys and what a client is told
+- [`outcome-added-layout-fails-append`](bugs/outcome-added-layout-fails-append.md). A transaction that had only appended failed because a second layout was added.
 - [`outcome-api-cancel-after-publishing`](bugs/outcome-api-cancel-after-publishing.md). The job API called a published write cancelled.
+- [`outcome-api-changes-text`](bugs/outcome-api-changes-text.md). The job API stored U+FFFD for bytes that are not UTF-8, and reported tables as done that ended with their jobs.
+- [`outcome-api-ignores-read-only`](bugs/outcome-api-ignores-read-only.md). The job API ignored `transaction_read_only`.
 - [`outcome-api-page-after-cancel`](bugs/outcome-api-page-after-cancel.md). After a late cancel, the job API answered a published write's fetch with 55000.
+- [`outcome-api-path-refuses-missing-table`](bugs/outcome-api-path-refuses-missing-table.md). Under the search path `pg_temp, public`, a missing table counted as a temporary one.
 - [`outcome-api-refusal-hides-outcome`](bugs/outcome-api-refusal-hides-outcome.md). An HTTP job that found no memory was called refused although its key had been committed.
 - [`outcome-batch-half-published`](bugs/outcome-batch-half-published.md). A batch of the extended protocol that failed was left half published.
 - [`outcome-batch-repeat-taken-for-another`](bugs/outcome-batch-repeat-taken-for-another.md). A repeat of a keyed batch is taken for another job if the batch had failed while its first statement was prepared.
+- [`outcome-cancelled-execute-repeat-told-other-job`](bugs/outcome-cancelled-execute-repeat-told-other-job.md). A keyed EXECUTE that was cancelled early was told that its repeat is another job.
 - [`outcome-committed-key-told-failed`](bugs/outcome-committed-key-told-failed.md). A committed transaction got a definite error when it was sent again.
 - [`outcome-compact-fails-after-its-key`](bugs/outcome-compact-fails-after-its-key.md). A keyed COMPACT got a definite error after its key had been committed.
 - [`outcome-copy-differs-at-its-edges`](bugs/outcome-copy-differs-at-its-edges.md). COPY kept a backslash at the very end of its input, and told a missing schema for a missing table.
@@ -241,20 +250,26 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-execute-not-atomic`](bugs/outcome-execute-not-atomic.md). A message that wrote by EXECUTE was not one transaction.
 - [`outcome-execute-of-now-told-other-job`](bugs/outcome-execute-of-now-told-other-job.md). The repeat of `EXECUTE p(now())` was told that it is another job.
 - [`outcome-failed-copy-leaves-key-open`](bugs/outcome-failed-copy-leaves-key-open.md). A transaction was told that it failed, and an earlier sending was then committed.
+- [`outcome-failed-transaction-repeat-told-other-job-at-version-4`](bugs/outcome-failed-transaction-repeat-told-other-job-at-version-4.md). At cluster version 4, the repeat of a failed transaction with one write was taken for another job.
 - [`outcome-flush-makes-a-batch`](bugs/outcome-flush-makes-a-batch.md). A single statement became a transaction if a Flush or a Close stood before its Sync.
 - [`outcome-http-misleading-outcomes`](bugs/outcome-http-misleading-outcomes.md). The job API answered "done" to statements that do nothing there.
 - [`outcome-hunt`](bugs/outcome-hunt.md). What a new hunt in sessions, keys and transactions tried and found.
+- [`outcome-key-drops-other-write-at-version-4`](bugs/outcome-key-drops-other-write-at-version-4.md). Until the upgrade was finalized, another write under a used key was still acknowledged and dropped.
 - [`outcome-key-drops-other-write`](bugs/outcome-key-drops-other-write.md). A write under a used key was acknowledged and dropped, although it was another write.
+- [`outcome-key-ignores-declared-types`](bugs/outcome-key-ignores-declared-types.md). A write under a used key was acknowledged and dropped if only its parameters' types, or the path that `current_schema()` reads, differed.
 - [`outcome-key-ignores-resolved-names`](bugs/outcome-key-ignores-resolved-names.md). A write under a used key was dropped if the same text meant another table.
+- [`outcome-key-ignores-schema-of-view`](bugs/outcome-key-ignores-schema-of-view.md). A key did not stand for the search path that only a view's `current_schema()` reads.
 - [`outcome-key-open-across-upgrade`](bugs/outcome-key-open-across-upgrade.md). The repeat of a transaction that was open while the upgrade was finalized was told that it is another job.
 - [`outcome-key-unknown-to-older-coordinator`](bugs/outcome-key-unknown-to-older-coordinator.md). During an upgrade, an older coordinator took the repeat of a transaction for another job.
 - [`outcome-keyed-transaction-split`](bugs/outcome-keyed-transaction-split.md). A job key cut a transaction in two.
 - [`outcome-last-review`](bugs/outcome-last-review.md). What an independent review of the last fixes tried and found.
 - [`outcome-later-review`](bugs/outcome-later-review.md). What an independent review of the later fixes tried and found.
 - [`outcome-leads`](bugs/outcome-leads.md). Leads about outcomes.
+- [`outcome-listing-write-loses-every-race`](bugs/outcome-listing-write-loses-every-race.md). A write that read a long listing and a busy table failed with 40001.
 - [`outcome-lost-job-uses-key`](bugs/outcome-lost-job-uses-key.md). A keyed job that could not be finished without its connection used its key up.
 - [`outcome-lost-temporary-table-told-missing`](bugs/outcome-lost-temporary-table-told-missing.md). A job whose temporary table was lost with its coordinator was told that the table does not exist.
 - [`outcome-lost-transaction-answers`](bugs/outcome-lost-transaction-answers.md). A lost transaction's queries of the catalogs left out its own tables.
+- [`outcome-lost-transaction-export-uses-key`](bugs/outcome-lost-transaction-export-uses-key.md). A keyed transaction whose client left as its COPY to a URL started could never be sent again.
 - [`outcome-modes-ignored`](bugs/outcome-modes-ignored.md). READ ONLY and isolation levels were accepted and ignored, and now() moved within a transaction.
 - [`outcome-new-key-told-committed`](bugs/outcome-new-key-told-committed.md). While a repeat was open, a job under a new key was told that this key "has been committed".
 - [`outcome-new-user-inherits-table`](bugs/outcome-new-user-inherits-table.md). A user who replaced another inherited a table, or lost its grants.
@@ -272,6 +287,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-repeat-leaves-wrong-temporary-table`](bugs/outcome-repeat-leaves-wrong-temporary-table.md). A repeat left a temporary table without the rows that it had confirmed.
 - [`outcome-repeat-skips-temporary-writes`](bugs/outcome-repeat-skips-temporary-writes.md). A repeat confirmed writes to temporary tables that it had not made.
 - [`outcome-repeat-stopped-by-error`](bugs/outcome-repeat-stopped-by-error.md). After an error, a repeat was told that it was another job, or never reached its outcome.
+- [`outcome-repeat-uncovers-published-table`](bugs/outcome-repeat-uncovers-published-table.md). After a repeat, the name of a temporary table could mean a published one.
 - [`outcome-repeated-copy-told-failed`](bugs/outcome-repeated-copy-told-failed.md). A published COPY was told that it failed when it was sent again.
 - [`outcome-repeated-job-told-table-missing`](bugs/outcome-repeated-job-told-table-missing.md). A published job with parameters was told that its table was missing when it was sent again.
 - [`outcome-replaced-user-gets-no-schema`](bugs/outcome-replaced-user-gets-no-schema.md). A message could no longer replace a user and that user's schema, and ROLLBACK TO left a user behind.
@@ -283,6 +299,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-second-begin-lifts-read-only`](bugs/outcome-second-begin-lifts-read-only.md). A second BEGIN made a read-only transaction writable.
 - [`outcome-set-config-lifts-read-only`](bugs/outcome-set-config-lifts-read-only.md). `set_config` made a read-only transaction writable.
 - [`outcome-settings-outlive-scope`](bugs/outcome-settings-outlive-scope.md). A setting that should have ended stayed in force.
+- [`outcome-shared-view-fails-renames`](bugs/outcome-shared-view-fails-renames.md). Two transactions that changed different tables conflicted if one view read both.
 - [`outcome-stale-prepared-statement`](bugs/outcome-stale-prepared-statement.md). After its table changed, a prepared statement returned values under other names, and stored garbage.
 - [`outcome-system-query-mixes-moments`](bugs/outcome-system-query-mixes-moments.md). A statement that named a system table could see half of a COMMIT in ordinary tables.
 - [`outcome-system-split-fails-transaction`](bugs/outcome-system-split-fails-transaction.md). The system's own split of a range failed a transaction.
@@ -290,6 +307,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-timeout-forgotten-at-takeover`](bugs/outcome-timeout-forgotten-at-takeover.md). A write that was taken over lost its `statement_timeout`.
 - [`outcome-transaction-copy-behind-listing`](bugs/outcome-transaction-copy-behind-listing.md). In a transaction, a query with a system table could still see half of a COMMIT.
 - [`outcome-twin-failure-told-unknown`](bugs/outcome-twin-failure-told-unknown.md). Of two sendings that failed at the same moment, one was told that the other "is still running".
+- [`outcome-undone-statement-fails-commit`](bugs/outcome-undone-statement-fails-commit.md). A write that had failed still made its transaction conflict over its table.
 - [`outcome-view-loses-folded-column`](bugs/outcome-view-loses-folded-column.md). A column that a view needed could be dropped, and was then read as NULL.
 - [`outcome-view-made-during-column-change`](bugs/outcome-view-made-during-column-change.md). A view that was created during a change of its table's columns read other columns, or none.
 - [`outcome-view-reads-namesake`](bugs/outcome-view-reads-namesake.md). A view read another table, which had been given the name of its dropped input.
@@ -298,6 +316,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### `stowage run` and `stowage sql`
 - [`command-cli-mangles-arguments`](bugs/command-cli-mangles-arguments.md). Arguments lost their text without a locale.
+- [`command-import-misplaces-folder-column`](bugs/command-import-misplaces-folder-column.md). An import put a folder's value into another column.
+- [`command-import-rewrites-path`](bugs/command-import-rewrites-path.md). `import` read another file than the one named, or took a column from the working folder.
+- [`command-night-repeats-after-upgrade`](bugs/command-night-repeats-after-upgrade.md). A night that the release before had begun was run again in full.
 - [`command-review`](bugs/command-review.md). What an independent review of these fixes tried and found.
 - [`command-run-calls-unknown-failed`](bugs/command-run-calls-unknown-failed.md). `stowage run` reported an unknown outcome as a failure.
 - [`command-run-cannot-resume`](bugs/command-run-cannot-resume.md). `stowage run --night` could not resume some nights.
@@ -305,16 +326,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`command-run-drops-statements`](bugs/command-run-drops-statements.md). `stowage run` dropped statements without a word.
 - [`command-run-ignores-transactions`](bugs/command-run-ignores-transactions.md). `stowage run` ignored BEGIN and COMMIT, and destroyed the input of a failed job.
 - [`command-run-keeps-corrected-failure`](bugs/command-run-keeps-corrected-failure.md). A failed job whose only correction was an earlier statement failed again.
+- [`command-run-misses-linked-folder`](bugs/command-run-misses-linked-folder.md). `run` did not order a file's reader after its writer if one of them used a link.
 - [`command-run-misses-view-inputs`](bugs/command-run-misses-view-inputs.md). `stowage run` started a job before the table under its view was written.
 - [`command-run-new-table-before-done-insert`](bugs/command-run-new-table-before-done-insert.md). A resumed night reported success although a new table should have got the rows of a job that was done.
 - [`command-run-overtakes-unknown`](bugs/command-run-overtakes-unknown.md). `stowage run` added rows that a job of unknown outcome might still read.
 - [`command-run-reads-after-rebuild`](bugs/command-run-reads-after-rebuild.md). `stowage run` moved a reader behind a table that is made from its own rows.
+- [`command-run-reads-too-early`](bugs/command-run-reads-too-early.md). `stowage run` started a job before one whose work it read.
 - [`command-run-reformatted-transaction`](bugs/command-run-reformatted-transaction.md). A night could not be resumed after a finished transaction had been reformatted.
 - [`command-run-repeats-night`](bugs/command-run-repeats-night.md). `stowage run --night` repeated finished jobs.
 - [`command-run-repeats-output-in-doubt`](bugs/command-run-repeats-output-in-doubt.md). A resumed night could run a job again whose output may exist.
 - [`command-run-repeats-reading-transaction`](bugs/command-run-repeats-reading-transaction.md). A night could not be resumed if one of its transactions only read.
 - [`command-run-resumed-reader-sees-later-rows`](bugs/command-run-resumed-reader-sees-later-rows.md). A corrected job of a resumed night read rows that a later INSERT had added.
 - [`command-run-skips-respelled-job`](bugs/command-run-skips-respelled-job.md). A resumed night called a job done whose spelling and search path had both changed.
+- [`command-run-takes-pattern-for-url`](bugs/command-run-takes-pattern-for-url.md). `stowage run` took a regular expression for the root folder.
+- [`command-sql-drops-writes`](bugs/command-sql-drops-writes.md). `stowage sql` dropped rows and reported success.
 - [`command-sql-ignores-write-errors`](bugs/command-sql-ignores-write-errors.md). `stowage sql` ignored output that it could not write.
 - [`command-sql-leaves-transaction-open`](bugs/command-sql-leaves-transaction-open.md). `stowage sql` reported success for writes that it never committed.
 - [`command-sql-rolls-back-with`](bugs/command-sql-rolls-back-with.md). `stowage sql` rolled back a change that begins with WITH.
@@ -334,6 +359,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-compaction-reorders-table`](bugs/job-compaction-reorders-table.md). Compaction changed the order of a table made with ORDER BY.
 - [`job-copy-fails-on-one-broken-link`](bugs/job-copy-fails-on-one-broken-link.md). One broken link failed every large COPY.
 - [`job-copy-waits-for-hung-worker`](bugs/job-copy-waits-for-hung-worker.md). A COPY waited for ever for a worker whose cores were blocked.
+- [`job-drop-column-reorders-table`](bugs/job-drop-column-reorders-table.md). An ordered table was read out of order after a split and the drop of its last key.
 - [`job-exists-cross-joins`](bugs/job-exists-cross-joins.md). An EXISTS over two tables that are linked through the outer row ran as a cross join.
 - [`job-false-coordinator-deaths-fail-job`](bugs/job-false-coordinator-deaths-fail-job.md). Coordinators that were wrongly declared dead failed an innocent job.
 - [`job-false-deaths-fail-job`](bugs/job-false-deaths-fail-job.md). Wrong declarations of death failed an innocent job.
@@ -351,6 +377,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-many-jobs-requests-fill-heap`](bugs/job-many-jobs-requests-fill-heap.md). The exchanges of many small joins together filled every worker's heap.
 - [`job-many-updates-lose-races`](bugs/job-many-updates-lose-races.md). UPDATEs failed with 40001 only because many were sent at once.
 - [`job-merge-real-zero`](bugs/job-merge-real-zero.md). A MERGE on a REAL key overwrote -0 with 0.
+- [`job-moved-table-told-missing`](bugs/job-moved-table-told-missing.md). A table that moved within the search path was said to be missing.
 - [`job-node-freezes-without-carriers`](bugs/job-node-freezes-without-carriers.md). A node could freeze for good while it loaded a class.
 - [`job-one-broken-link-fails-writes`](bugs/job-one-broken-link-fails-writes.md). One broken link failed every write with a full exchange.
 - [`job-ordered-table-read-out-of-order`](bugs/job-ordered-table-read-out-of-order.md). A table made with ORDER BY was read out of order.
@@ -359,21 +386,28 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-rename-stalls-automatic-layouts`](bugs/job-rename-stalls-automatic-layouts.md). Renaming a table into the place of a join's partner stopped all automatic layouts.
 - [`job-result-not-recomputed`](bugs/job-result-not-recomputed.md). A query failed if a worker was lost while its rows were being read.
 - [`job-review`](bugs/job-review.md). What an independent review of these fixes tried and found.
+- [`job-running-copy-fills-other-columns`](bugs/job-running-copy-fills-other-columns.md). A running COPY stored its values in other columns if the table's columns were changed.
 - [`job-second-layout-reorders-export`](bugs/job-second-layout-reorders-export.md). A second layout changed the order in which an ordered table was exported.
 - [`job-shrunk-capacity-has-no-spare-places`](bugs/job-shrunk-capacity-has-no-spare-places.md). One user's endless jobs still starved the others once a coordinator's capacity had shrunk.
 - [`job-sorted-write-fills-heap`](bugs/job-sorted-write-fills-heap.md). A write of many partitions, sorted by a long text, filled the heap.
+- [`job-split-after-drop-reorders-table`](bugs/job-split-after-drop-reorders-table.md). An ordered table was read out of order after the drop of its last key and then a split.
 - [`job-stored-join-self-join`](bugs/job-stored-join-self-join.md). A stored join broke a query that reads one of its tables twice.
+- [`job-system-query-loses-its-files`](bugs/job-system-query-loses-its-files.md). A query that also read a system table lost its files to compaction, or to a DROP.
+- [`job-system-query-waits-for-jobs`](bugs/job-system-query-waits-for-jobs.md). A query of system tables that also read an ordinary table waited behind running jobs.
 - [`job-top-n-fills-heap`](bugs/job-top-n-fills-heap.md). ORDER BY with LIMIT filled the heap if its first rows were long.
+- [`job-transactions-starve-update`](bugs/job-transactions-starve-update.md). An UPDATE failed with 40001 while another client appended to its table in transactions.
 - [`job-unwritable-worker-fails-updates`](bugs/job-unwritable-worker-fails-updates.md). One worker that could not write failed every large UPDATE.
 - [`job-update-of-many-files-fills-heap`](bugs/job-update-of-many-files-fills-heap.md). An UPDATE of a table with thousands of small files fills the heaps of the workers.
 - [`job-watchdog-ends-full-worker`](bugs/job-watchdog-ends-full-worker.md). The watchdog of carriers could end a worker whose heap was full for a moment.
 - [`job-window-string-agg-fills-heap`](bugs/job-window-string-agg-fills-heap.md). string_agg over a window filled the heap.
 - [`job-worker-that-cannot-call-fails-jobs`](bugs/job-worker-that-cannot-call-fails-jobs.md). A worker that could not call the others had the healthy ones given up.
+- [`job-worker-with-full-heap-lingers`](bugs/job-worker-with-full-heap-lingers.md). A worker with a full heap neither worked nor ended.
 
 ### External files and Iceberg
 - [`external-busy-machine-refuses-import`](bugs/external-busy-machine-refuses-import.md). A query of more than 900 files was refused because its coordinator was busy.
 - [`external-cancelled-export-unknown-for-good`](bugs/external-cancelled-export-unknown-for-good.md). CANCEL JOB left the key of a COPY at 40003 for ever.
 - [`external-concurrent-overwrites`](bugs/external-concurrent-overwrites.md). Two COPYs with OVERWRITE deleted each other's markers.
+- [`external-consumed-output-published-again`](bugs/external-consumed-output-published-again.md). A COPY to a folder was delivered twice if a consumer took `_SUCCESS` too, and the coordinator died.
 - [`external-copy-discards-other-jobs-file`](bugs/external-copy-discards-other-jobs-file.md). A COPY to one file discarded other jobs' pending files.
 - [`external-copy-error-although-published`](bugs/external-copy-error-although-published.md). A COPY reported a definite error although it had replaced the old output.
 - [`external-copy-needs-hard-links`](bugs/external-copy-needs-hard-links.md). A COPY to a folder failed in a file system without hard links.
@@ -384,9 +418,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-declared-columns-read-as-null`](bugs/external-declared-columns-read-as-null.md). A declared column was read as NULL although the files had it.
 - [`external-delta-table-read-by-glob`](bugs/external-delta-table-read-by-glob.md). A Delta Lake table was read with its deleted rows when named by a glob or a partition.
 - [`external-dictionary-copied-for-each-row`](bugs/external-dictionary-copied-for-each-row.md). A small Parquet file with a long repeated text filled the heap.
+- [`external-emptied-folder-confirmed`](bugs/external-emptied-folder-confirmed.md). A COPY was confirmed with a part of its files and no marker, if somebody emptied its folder while they appeared.
+- [`external-empty-csv-cannot-be-read`](bugs/external-empty-csv-cannot-be-read.md). The CSV that a COPY of no rows had written could not be read back.
 - [`external-export-not-synced`](bugs/external-export-not-synced.md). A COPY to a file system was confirmed before its last steps were on disk.
 - [`external-false-claim-fails-job`](bugs/external-false-claim-fails-job.md). A task that acted on a false claim failed a job that was right.
 - [`external-finalizing-hides-publication`](bugs/external-finalizing-hides-publication.md). After an upgrade was finalized, a job that had published could end with a definite error.
+- [`external-folder-named-incomplete`](bugs/external-folder-named-incomplete.md). A COPY into a folder called _INCOMPLETE made another's confirmed output unreadable.
 - [`external-full-disk-spoils-export`](bugs/external-full-disk-spoils-export.md). A COPY that could not write its marker made the earlier output unreadable.
 - [`external-glob-reads-half-published`](bugs/external-glob-reads-half-published.md). A glob read a part of the output of a COPY.
 - [`external-gzip-rest-ignored`](bugs/external-gzip-rest-ignored.md). Damage at the start of a gzip member dropped all later rows.
@@ -403,7 +440,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-iceberg-namesake-in-file-without-ids`](bugs/external-iceberg-namesake-in-file-without-ids.md). A new Iceberg column got the values of an older one of its name.
 - [`external-iceberg-old-snapshot-refused`](bugs/external-iceberg-old-snapshot-refused.md). An old Iceberg snapshot could not be read once a partition had the name that another column had then.
 - [`external-iceberg-time-travel-pruning`](bugs/external-iceberg-time-travel-pruning.md). Time travel skipped files by the bounds of another column.
+- [`external-iceberg-two-snapshots`](bugs/external-iceberg-two-snapshots.md). One job read two snapshots of an Iceberg table.
 - [`external-iceberg-uuid-lost`](bugs/external-iceberg-uuid-lost.md). A new Iceberg table stored none of a UUID column.
+- [`external-iceberg-wide-truncation-hides-rows`](bugs/external-iceberg-wide-truncation-hides-rows.md). Other engines missed rows that an INSERT wrote under a truncation of integers to more than 2^30.
 - [`external-iceberg-wide-truncation-skips-files`](bugs/external-iceberg-wide-truncation-skips-files.md). Files were skipped in an Iceberg table whose integers are truncated to more than a billion.
 - [`external-import-reads-incomplete-folder`](bugs/external-import-reads-incomplete-folder.md). The client's import read a folder with `_INCOMPLETE`.
 - [`external-import-refuses-carriage-returns`](bugs/external-import-refuses-carriage-returns.md). `stowage import` refused a local CSV file whose lines end with carriage returns.
@@ -413,6 +452,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-later-review`](bugs/external-later-review.md). What an independent review of the later fixes tried and found.
 - [`external-leads`](bugs/external-leads.md). Leads about external files.
 - [`external-lost-answer-fails-write`](bugs/external-lost-answer-fails-write.md). One lost answer of an S3 store failed a COPY to a folder or an Iceberg write with 58P01.
+- [`external-mark-hidden-by-outage`](bugs/external-mark-hidden-by-outage.md). A passing failure of S3 could end a published COPY with "its output may exist".
 - [`external-may-exist`](bugs/external-may-exist.md). A write outside the cluster could end with "its output may exist".
 - [`external-old-job-writes-outside-again`](bugs/external-old-job-writes-outside-again.md). A restored catalog ran an old COPY again.
 - [`external-other-format-read-as-nulls`](bugs/external-other-format-read-as-nulls.md). A file that was no CSV was read as rows of NULLs, or as none.
@@ -434,10 +474,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-touched-file-confirmed`](bugs/external-touched-file-confirmed.md). A COPY was confirmed with the old file, if somebody had touched that and deleted the pending one.
 - [`external-touched-file-taken-for-output`](bugs/external-touched-file-taken-for-output.md). A COPY was confirmed because somebody had touched the file that it was to replace.
 - [`external-two-clusters-one-folder`](bugs/external-two-clusters-one-folder.md). Two COPYs that no catalog kept apart left a confirmed folder unreadable.
+- [`external-unsynced-file-confirmed`](bugs/external-unsynced-file-confirmed.md). A COPY to a single file was confirmed although its folder could not be synced.
+- [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md). A COPY to a single file ran again if it appeared, and was taken, just as its owner gave it up.
 
 ### SQL's values
 - [`sql-abs-taken-for-a-product`](bugs/sql-abs-taken-for-a-product.md). An absolute value could fail as a product that is too small.
 - [`sql-bitwise-not-precedence`](bugs/sql-bitwise-not-precedence.md). `~a & b` was `~(a & b)`.
+- [`sql-catalog-queries-compare-and-group-wrongly`](bugs/sql-catalog-queries-compare-and-group-wrongly.md). Queries of the catalogs, and the arguments of EXECUTE, compared, summed and grouped otherwise than jobs.
 - [`sql-catalog-queries-differ`](bugs/sql-catalog-queries-differ.md). Queries of the catalogs accepted ungrouped columns.
 - [`sql-catalog-query-sees-half-a-commit`](bugs/sql-catalog-query-sees-half-a-commit.md). A query of information_schema could see half of another session's COMMIT.
 - [`sql-catalog-results-in-utc`](bugs/sql-catalog-results-in-utc.md). A query of the catalogs showed instants in UTC.
@@ -449,6 +492,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-create-index-search-path`](bugs/sql-create-index-search-path.md). CREATE INDEX failed under a search path.
 - [`sql-ctas-rounds-later-writes`](bugs/sql-ctas-rounds-later-writes.md). A DECIMAL column of CREATE TABLE AS rounded later writes.
 - [`sql-current-schema-is-public`](bugs/sql-current-schema-is-public.md). current_schema() was always public in a job.
+- [`sql-custom-setting-reads-empty`](bugs/sql-custom-setting-reads-empty.md). A client's own setting read as an empty text.
 - [`sql-date-widened-without-zone`](bugs/sql-date-widened-without-zone.md). date_trunc, date_bin and generate_series of DATEs ignored the zone.
 - [`sql-decimal-join-overflows`](bugs/sql-decimal-join-overflows.md). A join of DECIMALs of very different scales overflowed.
 - [`sql-decimal-math-in-doubles`](bugs/sql-decimal-math-in-doubles.md). Functions of exact numbers rounded their arguments.
@@ -469,8 +513,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-interval-fractions-differ`](bugs/sql-interval-fractions-differ.md). Fractions of an INTERVAL, and elements of a jsonb scalar, differed.
 - [`sql-interval-hours-become-days`](bugs/sql-interval-hours-become-days.md). Hours wrapped at 24.
 - [`sql-interval-literal-misread`](bugs/sql-interval-literal-misread.md). The standard's forms of an INTERVAL were read as seconds.
+- [`sql-jdbc-rounds-to-earlier-scale`](bugs/sql-jdbc-rounds-to-earlier-scale.md). JDBC rounded a statement's numbers to the scale of its fifth run.
 - [`sql-jsonb-acts-as-text`](bugs/sql-jsonb-acts-as-text.md). jsonb was compared and joined as text.
 - [`sql-jsonb-with-places-is-no-integer`](bugs/sql-jsonb-with-places-is-no-integer.md). A jsonb number with places could not be cast to an integer.
+- [`sql-last-fixes-review`](bugs/sql-last-fixes-review.md). An attempt to break thirteen fixes of SQL and of the commands.
 - [`sql-last-review`](bugs/sql-last-review.md). What an independent review of the last fixes tried and found.
 - [`sql-later-review`](bugs/sql-later-review.md). What an independent review of the later fixes tried and found.
 - [`sql-leads`](bugs/sql-leads.md). Leads on SQL.
@@ -478,18 +524,26 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-month-of-dates-depends-on-zone`](bugs/sql-month-of-dates-depends-on-zone.md). DROP SUBPARTITION of a month of DATEs did nothing in another zone.
 - [`sql-nested-aggregate-internal-error`](bugs/sql-nested-aggregate-internal-error.md). An outer aggregate within another failed with XX000.
 - [`sql-odd-texts-differ`](bugs/sql-odd-texts-differ.md). A few odd texts and casts gave another value than in PostgreSQL.
+- [`sql-old-subpartitions-hide-rows`](bugs/sql-old-subpartitions-hide-rows.md). Subpartitions of the release before hid rows once their function had been corrected.
+- [`sql-old-view-cannot-be-replaced`](bugs/sql-old-view-cannot-be-replaced.md). A view of the release before could not be replaced by its own text.
 - [`sql-operands-keep-their-type`](bugs/sql-operands-keep-their-type.md). USING, NULLIF, lists, arrays and parameters gave a value another type than PostgreSQL does.
+- [`sql-parameter-fails-its-description`](bugs/sql-parameter-fails-its-description.md). A statement with a parameter as a unit, a format or a window's number could not be prepared.
+- [`sql-parameter-has-another-type`](bugs/sql-parameter-has-another-type.md). A parameter had another type than in PostgreSQL in round, in windows and as an array.
+- [`sql-parameter-is-typed-at-each-use`](bugs/sql-parameter-is-typed-at-each-use.md). A parameter beside a CHAR(n) had another type than in PostgreSQL.
+- [`sql-parameter-used-twice-is-cut`](bugs/sql-parameter-used-twice-is-cut.md). A parameter that was written to two columns was cut to the type of the first.
 - [`sql-plain-numeric-drops-digits`](bugs/sql-plain-numeric-drops-digits.md). NUMERIC without a scale dropped digits.
 - [`sql-product-of-few-places-vanishes`](bugs/sql-product-of-few-places-vanishes.md). A product of two NUMERICs with few places was rounded to those.
 - [`sql-product-of-root-overflows`](bugs/sql-product-of-root-overflows.md). A product of a root overflowed at 1e15, and a variance could not be stored in a plain NUMERIC.
 - [`sql-product-taken-for-quotient`](bugs/sql-product-taken-for-quotient.md). A stored product with exactly 16 places was rounded like a quotient.
 - [`sql-rare-readings-differ`](bugs/sql-rare-readings-differ.md). Five rare forms gave another value than PostgreSQL.
+- [`sql-rare-statements-differ`](bugs/sql-rare-statements-differ.md). Three rare statements ended otherwise than in PostgreSQL.
 - [`sql-real-in-list`](bugs/sql-real-in-list.md). IN with a REAL compared DOUBLEs.
 - [`sql-regex-captures-differ`](bugs/sql-regex-captures-differ.md). Regular expressions captured other text than PostgreSQL's.
 - [`sql-review`](bugs/sql-review.md). What an independent review of these fixes tried and found.
 - [`sql-rounded-variance-has-wrong-digits`](bugs/sql-rounded-variance-has-wrong-digits.md). A variance that was rounded or cast had only a DOUBLE's digits.
 - [`sql-schema-of-column-ignored`](bugs/sql-schema-of-column-ignored.md). The schema in a column's name was ignored, so a DELETE removed the wrong rows.
 - [`sql-second-review`](bugs/sql-second-review.md). What a second independent review of SQL's values tried and found.
+- [`sql-series-in-a-choice-multiplies-rows`](bugs/sql-series-in-a-choice-multiplies-rows.md). generate_series in a CASE or COALESCE repeated or dropped the rows that did not choose it.
 - [`sql-six-digit-date-misread`](bugs/sql-six-digit-date-misread.md). '240115' was a day of the year 2401.
 - [`sql-small-wrong-values`](bugs/sql-small-wrong-values.md). Ten rare forms gave wrong values.
 - [`sql-sometimes-right-forms-refused`](bugs/sql-sometimes-right-forms-refused.md). Forms that were right for some values were refused for all.
@@ -514,6 +568,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Rights and secrets
 - [`access-added-coordinator-unguarded`](bugs/access-added-coordinator-unguarded.md). Nobody guarded the ports of a coordinator that was added to a running cluster.
+- [`access-admin-password-breaks-commands`](bugs/access-admin-password-breaks-commands.md). A local cluster's commands failed, and printed the password, if that had a sign in it.
 - [`access-bounds-leak-to-other-user`](bugs/access-bounds-leak-to-other-user.md). A new range table took over the bounds of another user's table.
 - [`access-bounds-sampled-before-filter`](bugs/access-bounds-sampled-before-filter.md). A new table's bounds were keys of rows that its query had left out.
 - [`access-catalog-user-in-errors`](bugs/access-catalog-user-in-errors.md). The error of a failed login to an Iceberg catalog named catalog_user.
@@ -604,15 +659,22 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`build-clean-races-with-launcher`](bugs/build-clean-races-with-launcher.md). `./mvnw clean verify` raced with the build of `./stowage`.
 - [`catalog-hunt`](bugs/catalog-hunt.md). What a new hunt in the catalog tried and found.
 - [`catalog-last-review`](bugs/catalog-last-review.md). What an independent review of the last fixes tried and found.
+- [`clients-last-hunt`](bugs/clients-last-hunt.md). A search for bugs in the clients and connectors.
+- [`core-last-hunt`](bugs/core-last-hunt.md). What a last hunt in the core tried and found.
 - [`functions-hunt`](bugs/functions-hunt.md). What a new hunt in functions tried and found.
+- [`keys-last-fixes-review`](bugs/keys-last-fixes-review.md). An attempt to break the fixes of keys, COMMIT and system tables.
+- [`operator-last-hunt`](bugs/operator-last-hunt.md). What a test of the operator's procedures tried and found.
+- [`promise-last-hunt`](bugs/promise-last-hunt.md). The promise check, seeds 901 to 912, and requests that it does not send.
 - [`second-review`](bugs/second-review.md). What a second review of the later fixes tried and found.
 - [`storage-hunt`](bugs/storage-hunt.md). What a new hunt in storage tried and found.
 - [`storage-last-review`](bugs/storage-last-review.md). What an independent review of the last fixes tried and found.
 - [`storage-later-review`](bugs/storage-later-review.md). What an independent review of the later fixes tried and found.
 - [`storage-second-review`](bugs/storage-second-review.md). What a second independent review of the catalog's log, stored files and jobs tried and found.
 - [`storage-third-review`](bugs/storage-third-review.md). What an independent review of the later fixes tried and found.
+- [`store-last-fixes-review`](bugs/store-last-fixes-review.md). An attempt to break the last fixes of storage, admission and external files.
 - [`test-clusters-chose-one-port`](bugs/test-clusters-chose-one-port.md). Two clusters with `--port 0` chose the same port.
 - [`test-first-login-timed-out`](bugs/test-first-login-timed-out.md). A benchmark could not log in to its new cluster in time.
+- [`test-late-rollback-meets-new-snapshot`](bugs/test-late-rollback-meets-new-snapshot.md). The upgrade test knew only one of an old member's two refusals.
 - [`test-listing-session-shared-by-threads`](bugs/test-listing-session-shared-by-threads.md). `ListingSnapshotTest` used one session from two threads, and failed now and then.
 - [`test-network-faults-got-40001`](bugs/test-network-faults-got-40001.md). `NetworkFaultsTest` once saw a keyed transaction get 40001.
 - [`test-simulated-client-skips-settling`](bugs/test-simulated-client-skips-settling.md). The simulation's clients did not settle their errors as the gateway does.
@@ -672,7 +734,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Not started
 - The Spark engine.
 - [Some of the long runs](long-runs.md) on the code as fixed. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
-- The `*-review` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
+- The `*-review` and `*-hunt` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
 
 ### The console and the job API
 - A coordinator's restart loses its recent plans and its history of load. A running stage shows no figures for its operators until it ends, and a failed job's row has none of its unfinished run's.

@@ -1,6 +1,6 @@
 # A table that moved within the search path was said to be missing
 
-**Scripts.** `job-moved-table-told-missing`, `job-moved-table-misses-comment`
+**Scripts.** `job-moved-table-told-missing`
 
 **Found by.** A tester of jobs and transactions.
 
@@ -13,8 +13,6 @@ and the session resolves the names again and sends it again, up to 16 times. A s
 
 **Test.** `MovedTablesTest`.
 
-**Attempt.** The fix does not reach statements that the catalog runs itself under a key, since it records their errors in the same step. Renames, comments, grants and COMPACT are left out
-even without a key, since a transaction uses the names of some of them again at its COMMIT. A job that is taken over has no path, and a DROP ... IF EXISTS has no error to start from.
-For these the catalog would have to resolve names in the command itself, which changes its log. `job-moved-table-misses-comment` stays open.
+[Statements about a table itself](job-moved-table-misses-comment.md) can still miss it.
 
 **Cost.** A 42P01 for an unqualified name, under a path of several schemas, takes up to two more reads of the catalog. `system.jobs` lists a refused job for each miss.

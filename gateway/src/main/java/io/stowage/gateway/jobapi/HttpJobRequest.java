@@ -26,6 +26,7 @@ record HttpJobRequest(String sql, List<ParameterValue> parameters, Map<String, S
     List<ParameterValue> parameters = new ArrayList<>();
     SequencedMap<String, String> settings = new LinkedHashMap<>();
     List<String> keys = new ArrayList<>();
+    Optional<String> readOnly = Optional.empty();
     for (Map.Entry<String, JsonNode> property : body.properties()) {
       JsonNode value = property.getValue();
       switch (property.getKey()) {
@@ -48,8 +49,7 @@ record HttpJobRequest(String sql, List<ParameterValue> parameters, Map<String, S
             if (setting.getKey().equalsIgnoreCase(JOB_KEY)) {
               keys.add(text(setting.getValue()));
             } else if (setting.getKey().equalsIgnoreCase("transaction_read_only")) {
-              // The job's transaction begins only after its settings have been made.
-              settings.put("default_transaction_read_only", text(setting.getValue()));
+              readOnly = Optional.of(text(setting.getValue()));
             } else {
               settings.put(setting.getKey(), text(setting.getValue()));
             }
@@ -61,6 +61,8 @@ record HttpJobRequest(String sql, List<ParameterValue> parameters, Map<String, S
     }
     require(keys.size() <= 1, "gives its key twice; leave \"job_key\" out of its \"settings\"");
     keys.forEach(key -> settings.putFirst(JOB_KEY, key));
+    // The job's transaction begins only after its settings have been made.
+    readOnly.ifPresent(mode -> settings.putLast("default_transaction_read_only", mode));
     return new HttpJobRequest(text(body.path("sql")), parameters, settings);
   }
 

@@ -121,6 +121,15 @@ final class HttpJobApiTest {
   }
 
   @Test
+  void aJobsOwnReadOnlyModeOverridesADefaultThatFollowsIt() {
+    String job =
+        """
+        {"sql": "DROP TABLE t",
+         "settings": {"transaction_read_only": "on", "default_transaction_read_only": "off"}}""";
+    assertThat(call("POST", "/api/jobs?wait=30", ADMIN, job).at("/error/code")).isEqualTo("25006");
+  }
+
+  @Test
   void answersCountUntilTheyHaveBeenSent() throws Exception {
     backend.shiftingName = "\u0001".repeat(2_000_000);
     String job = call("POST", "/api/jobs", ADMIN, "{\"sql\": \"SELECT n FROM shifting\"}").job();

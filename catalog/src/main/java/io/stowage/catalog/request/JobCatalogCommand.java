@@ -1,6 +1,7 @@
 package io.stowage.catalog.request;
 
 import io.stowage.catalog.job.ChangedFiles;
+import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -169,5 +170,13 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    * sees the rows of both sendings. Replies whether it is open. It needs cluster version 5.
    */
   record WatchKey(long transaction, UserIdentity user, String key)
+      implements JobCatalogCommand<Boolean> {}
+
+  /**
+   * Keeps the error of an open transaction, or forgets it once that has recovered. It becomes the
+   * outcome of its key if another sending arrives meanwhile, or the transaction ends. Replies
+   * whether the transaction is open. It needs cluster version 5.
+   */
+  record HoldFailure(long transaction, Optional<HeldFailure> failure)
       implements JobCatalogCommand<Boolean> {}
 }

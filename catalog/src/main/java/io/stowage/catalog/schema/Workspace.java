@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,8 @@ public final class Workspace {
       List<HeldRights> heldRights,
       Optional<ByteString> watchedKey,
       boolean overtaken,
-      List<CatalogUser> successors) {}
+      List<CatalogUser> successors,
+      Optional<HeldFailure> heldFailure) {}
 
   final long number;
   final String token;
@@ -50,7 +52,11 @@ public final class Workspace {
   /** Whether another sending has committed that key. */
   boolean overtaken;
 
+  /** The error that the transaction has not recovered from yet. */
+  Optional<HeldFailure> heldFailure;
+
   Workspace(WorkspaceImage image) {
+    heldFailure = image.heldFailure();
     watchedKey = image.watchedKey();
     overtaken = image.overtaken();
     image.successors().forEach(user -> successors.put(user.name(), user));
@@ -70,7 +76,8 @@ public final class Workspace {
         List.copyOf(heldRights.values()),
         watchedKey,
         overtaken,
-        List.copyOf(successors.values()));
+        List.copyOf(successors.values()),
+        heldFailure);
   }
 
   void put(Draft draft) {

@@ -1,6 +1,7 @@
 package io.stowage.catalog.schema;
 
 import com.google.protobuf.ByteString;
+import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
@@ -9,6 +10,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,9 @@ public final class WorkspaceRegistry {
   private final CatalogMemoryLimit memory;
   private final Map<Long, Workspace> byNumber = new TreeMap<>();
   private final Map<String, Workspace> byToken = new HashMap<>();
+
+  /** Those of the workspaces that the present command has closed. Empty between commands. */
+  private final List<HeldFailure> abandonedFailures = new ArrayList<>();
 
   public WorkspaceRegistry(
       List<Workspace.WorkspaceImage> stored,
@@ -143,6 +148,31 @@ public final class WorkspaceRegistry {
         .toList();
   }
 
+  /** Returns whether the transaction is open. */
+  public boolean holdFailure(long transaction, Optional<HeldFailure> failure) {
+    find(transaction).ifPresent(workspace -> workspace.heldFailure = failure);
+    return find(transaction).isPresent();
+  }
+
+  /** The errors of the other open transactions that have the key of this submission. */
+  public List<HeldFailure> failuresOfOtherSendings(JobSubmission sending) {
+    return byNumber.values().stream()
+        .filter(workspace -> workspace.heldFailure.isPresent())
+        .filter(workspace -> !sending.transaction().equals(Optional.of(workspace.number)))
+        .map(workspace -> workspace.heldFailure.orElseThrow())
+        .filter(
+            held ->
+                held.submission().key().equals(sending.key())
+                    && held.submission().principal().equals(sending.principal()))
+        .toList();
+  }
+
+  public List<HeldFailure> takeAbandonedFailures() {
+    List<HeldFailure> taken = List.copyOf(abandonedFailures);
+    abandonedFailures.clear();
+    return taken;
+  }
+
   public boolean isOvertaken(long transaction) {
     return find(transaction).filter(workspace -> workspace.overtaken).isPresent();
   }
@@ -169,6 +199,7 @@ public final class WorkspaceRegistry {
     byNumber.remove(workspace.number);
     byToken.remove(workspace.token);
     onClose.accept(workspace.number);
+    workspace.heldFailure.ifPresent(abandonedFailures::add);
     objects
         .keysStartingWith(StorageKeys.inWorkspace(workspace.number, ""))
         .forEach(objects::remove);
@@ -195,7 +226,15 @@ public final class WorkspaceRegistry {
     long number = objects.sequence().getAsLong();
     add(
         new Workspace.WorkspaceImage(
-            number, token, coordinator, List.of(), List.of(), Optional.empty(), false, List.of()));
+            number,
+            token,
+            coordinator,
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            false,
+            List.of(),
+            Optional.empty()));
     return number;
   }
 

@@ -266,6 +266,7 @@ public final class CatalogState {
           case ReplicaCatalogCommand copy -> applyToReplicas(copy);
           case WorkspaceCommand workspace -> workspaces.apply(workspace);
         };
+    jobs.recordFailures(workspaces.takeAbandonedFailures(), now);
     return (R) reply;
   }
 

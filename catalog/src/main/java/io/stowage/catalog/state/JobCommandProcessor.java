@@ -4,6 +4,7 @@ import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.UsableLocation;
+import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobCrashHistory;
 import io.stowage.catalog.job.JobFailure;
@@ -146,10 +147,15 @@ final class JobCommandProcessor {
       case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
           jobStore.holderOf(user, key, now);
       case JobCatalogCommand.WatchKey watch -> overtaken.watch(watch, now);
+      case JobCatalogCommand.HoldFailure hold ->
+          workspaces.holdFailure(hold.transaction(), hold.failure());
     };
   }
 
   private SubmitReply addJob(JobCatalogCommand.NewJob newJob, CatalogTime now) {
+    if (newJob.submission().key().isPresent()) {
+      recordFailures(workspaces.failuresOfOtherSendings(newJob.submission()), now);
+    }
     requireFreshView(newJob, now);
     if (!(newJob instanceof JobCatalogCommand.RunSchemaCommand run
         && run.schemaCommand() instanceof SchemaCommand.CommitTransaction)) {
@@ -183,6 +189,28 @@ final class JobCommandProcessor {
       committer.close();
     }
     return reply;
+  }
+
+  /**
+   * Makes errors the outcomes of their keys, where those are free. Their clients have been told
+   * that nothing will be published, so this stands even if the present command is then rejected.
+   */
+  void recordFailures(List<HeldFailure> failures, CatalogTime now) {
+    for (HeldFailure held : failures) {
+      JobSubmission submission = held.submission();
+      try {
+        if (jobStore.madeBy(submission).isEmpty() && holderOfKey(submission, now).isEmpty()) {
+          end(
+              record(submission, accessControl.requireUser(submission.principal()), now),
+              JobState.after(held.failure().state()),
+              Optional.of(held.failure()),
+              JobMetrics.NONE,
+              now);
+        }
+      } catch (StowageException _) {
+        // Another job has the key, or none can be recorded under it.
+      }
+    }
   }
 
   /** Rejects a CREATE VIEW before it is recorded, so that its coordinator can bind it again. */

@@ -1,10 +1,15 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.job.HeldFailure;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogQuery.ReadTables;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.statement.RequiredPrivileges;
 import io.stowage.model.access.UserIdentity;
@@ -95,6 +100,25 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
   @Override
   public void watchKey(long transaction, UserIdentity user, String key) {
     var _ = context.catalog().call(new JobCatalogCommand.WatchKey(transaction, user, key));
+  }
+
+  @Override
+  public boolean holdFailure(
+      long transaction, JobSettings settings, String text, StowageException error) {
+    var held =
+        new HeldFailure(
+            JobSubmissionCodec.of(settings, text, context.clusterView().self())
+                .within(JobSubmission.SHOWN_CHARS),
+            JobFailure.of(error));
+    return context
+        .catalog()
+        .call(new JobCatalogCommand.HoldFailure(transaction, Optional.of(held)));
+  }
+
+  @Override
+  public void releaseFailure(long transaction) {
+    var _ =
+        context.catalog().call(new JobCatalogCommand.HoldFailure(transaction, Optional.empty()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
@@ -40,6 +41,14 @@ public interface SessionWorkspaces {
    * Has the catalog discard all but the transaction's temporary writes once the key is committed.
    */
   void watchKey(long transaction, UserIdentity user, String key);
+
+  /**
+   * Has the catalog make an error the outcome of the settings' key, if another sending arrives or
+   * the transaction ends before {@link #releaseFailure}. Returns whether the transaction is open.
+   */
+  boolean holdFailure(long transaction, JobSettings settings, String text, StowageException error);
+
+  void releaseFailure(long transaction);
 
   int clusterVersion();
 }

@@ -4,6 +4,7 @@ import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -134,6 +135,25 @@ final class KeyOutcomes {
               : record(key, text, error)
                   .map(holder -> outcomeOf(holder.job(), error))
                   .orElse(error);
+        });
+  }
+
+  /**
+   * For a recoverable error, which its client may yet take for the outcome. See {@link
+   * SessionWorkspaces#holdFailure}.
+   */
+  StowageException hold(String key, String text, WorkspaceSlot workspace, StowageException error) {
+    return answer(
+        error,
+        () -> {
+          workspace.open();
+          JobSettings keyed = settings.forJob(user).withKey(Optional.of(key));
+          return executor
+                  .workspaces()
+                  .orElseThrow()
+                  .holdFailure(workspace.number(), keyed, text, error)
+              ? unlessTaken(key, error)
+              : JobFailure.LOST_TRANSACTION.toException();
         });
   }
 

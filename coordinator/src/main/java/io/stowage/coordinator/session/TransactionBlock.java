@@ -54,6 +54,9 @@ final class TransactionBlock {
   /** What the client was told, while the state is FAILED. */
   private volatile Optional<StowageException> failure = Optional.empty();
 
+  /** Whether the catalog may have been told of it. */
+  private boolean isFailureHeld;
+
   /** Counts what the session has begun, to tell which cursors a rollback undoes. */
   private long position;
 
@@ -184,11 +187,13 @@ final class TransactionBlock {
         settle(
             isPartlyPublished ? partlyPublished(error) : error, writes.changes().hasSavepoints());
     if (state == State.OPEN) {
-      if (!writes.forgives(error, told)) {
-        state = State.FAILED;
-        failure = Optional.of(told);
+      if (writes.forgives(error, told)) {
+        return told;
       }
-      return told;
+      state = State.FAILED;
+      StowageException held = holdIfRecoverable(told);
+      failure = Optional.of(held);
+      return held;
     }
     Optional<String> published = writes.changes().firstPublished();
     end(false);
@@ -376,9 +381,7 @@ final class TransactionBlock {
    * outcome after all. Any thread may call this.
    */
   Optional<StowageException> settleUnrecoveredError() {
-    return failure
-        .filter(told -> writes.changes().hasSavepoints() && !told.state().leavesOutcomeUnknown())
-        .map(told -> settle(told, false));
+    return failure.filter(this::isRecoverable).map(told -> settle(told, false));
   }
 
   void apply(SqlStatement.Savepoint statement) {
@@ -393,6 +396,7 @@ final class TransactionBlock {
         TransactionChanges.Savepoint savepoint = writes.changes().returnTo(statement.name());
         settings.returnTo(savepoint.settings());
         onRollback.accept(savepoint.position());
+        releaseFailure();
       }
     }
     state = State.OPEN;
@@ -428,6 +432,25 @@ final class TransactionBlock {
         .orElse(error);
   }
 
+  private boolean isRecoverable(StowageException error) {
+    return writes.changes().hasSavepoints() && !error.state().leavesOutcomeUnknown();
+  }
+
+  private StowageException holdIfRecoverable(StowageException error) {
+    Optional<String> key =
+        writes.keyToSettle().filter(_ -> isRecoverable(error) && keysCoverContext());
+    isFailureHeld = key.isPresent();
+    return key.map(own -> outcomes.hold(own, writes.textOfFailure(), workspace, error))
+        .orElse(error);
+  }
+
+  private void releaseFailure() {
+    if (isFailureHeld) {
+      executor.workspaces().orElseThrow().releaseFailure(workspace());
+      isFailureHeld = false;
+    }
+  }
+
   private Optional<StowageException> failureIfUnknown() {
     return failure.filter(told -> writes.key().isPresent() && told.state().leavesOutcomeUnknown());
   }
@@ -441,6 +464,7 @@ final class TransactionBlock {
     settings.endTransaction(committed);
     state = State.NONE;
     failure = Optional.empty();
+    isFailureHeld = false;
     userChanges = new PostponedUserChanges();
     isPartlyPublished = false;
     hasRun = false;

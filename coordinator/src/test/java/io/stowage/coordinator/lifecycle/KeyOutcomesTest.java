@@ -136,6 +136,39 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(client.error("COMMIT")).startsWith("22012");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "INSERT INTO t VALUES (1)", "DELETE FROM t; INSERT INTO t VALUES (1)"})
+  void anErrorAfterASavepointFencesAnotherSendingAtOnce(String writes) {
+    String start = KEY + "BEGIN; " + writes + "; SAVEPOINT p";
+    String rest = "INSERT INTO t VALUES (2); COMMIT";
+    client.run(start);
+    assertThat(other.error(start + "; SELECT 1 / 0")).startsWith("22012");
+    assertThat(other.error("ROLLBACK TO unknown")).startsWith("3B001");
+
+    assertThat(client.error(rest)).startsWith("22012");
+    assertThat(other.error("ROLLBACK TO p; " + rest)).as("one outcome").startsWith("22012");
+    assertThat(client.run("TABLE t")).isEmpty();
+  }
+
+  @Test
+  void anErrorAfterASavepointIsTheOutcomeOnceItsCoordinatorDies() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT p";
+    other.run(start);
+    assertThat(client.error(start + "; SELECT 1 / 0")).startsWith("22012");
+    cluster.declareDead(cluster.first());
+    assertThat(other.error("COMMIT")).startsWith("22012");
+  }
+
+  @Test
+  void aSendingThatHasRecoveredFencesNoOther() {
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT p";
+    assertThat(other.error(start + "; SELECT 1 / 0")).startsWith("22012");
+    other.run("ROLLBACK TO p");
+    assertThat(client.run(start + "; COMMIT; TABLE t")).isEqualTo("1");
+    assertThat(other.run("COMMIT; TABLE t")).isEqualTo("1");
+  }
+
   @Test
   void aClientThatLeavesAfterItHasRecoveredLeavesItsKeyFree() {
     String start = KEY + "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT p";

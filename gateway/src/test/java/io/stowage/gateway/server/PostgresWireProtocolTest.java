@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -354,6 +355,15 @@ final class PostgresWireProtocolTest {
 
     @Override
     public void watchKey(long transaction, UserIdentity user, String key) {}
+
+    @Override
+    public boolean holdFailure(
+        long transaction, JobSettings settings, String text, StowageException error) {
+      return true;
+    }
+
+    @Override
+    public void releaseFailure(long transaction) {}
 
     @Override
     public int clusterVersion() {

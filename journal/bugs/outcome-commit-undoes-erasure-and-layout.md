@@ -16,3 +16,6 @@
 
 **Still open: the erasure.** No query sees the deleted row. Failing the transaction would break P70, by which a compaction causes no conflict, and failing the COMPACT would refuse what works beside most transactions.
 The catalog would have to note at COMMIT that an erasure was undone, and have the system repeat it, also if the committing coordinator dies. That was not built.
+Two smaller ways were weighed against the code, and not built either. A job that the catalog records at COMMIT would not run: coordinators look for jobs without an owner only when their own list changes,
+and a job that is taken over skips `DeletedRowEraser`, so it would erase only as much as one job can. A COMPACT that the committing session repeats would hold its COMMIT up for another user's compaction of the whole table, and be lost with its coordinator.
+What is left is a mark on the table that maintenance acts on.

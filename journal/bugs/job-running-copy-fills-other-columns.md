@@ -8,7 +8,7 @@
 
 **Cause.** The statement was bound again, by position, when its input had ended, and at every retry.
 
-**Fix.** The input keeps the columns that the client was asked for. They must still be the table's first columns, under whatever names, and later ones get their defaults. Otherwise the COPY fails with 40001.
+**Fix.** The input keeps the columns that the client was asked for. They must still be the table's first columns, [under the same names](job-running-copy-fills-replaced-table.md), and later ones get their defaults. Otherwise the COPY fails with 40001.
 An INSERT that starts again is still bound anew. Its client has been told nothing about the columns, so that is as if it had come after the change.
 
 **Test.** `ConcurrentWritesTest.aCopyFillsOnlyTheColumnsThatItBeganWith`, which fails without the fix. The script held, and was removed.

@@ -75,10 +75,10 @@ record CopyFromPlanner(
     return now.subList(0, then.size());
   }
 
-  /** A renamed column has an identity. Those of a table that was replaced have only positions. */
+  /** Every table's ids begin as positions, so a renamed column looks like one of another table. */
   private static boolean isSame(Field then, Field now, int position) {
     return then.identityAt(position).id() == now.identityAt(position).id()
-        && (now.identity().isPresent() || then.name().equals(now.name()));
+        && then.name().equals(now.name());
   }
 
   private SqlStatement.Planned asWrite() {

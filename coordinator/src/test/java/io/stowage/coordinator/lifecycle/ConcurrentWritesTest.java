@@ -228,11 +228,13 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
       textBlock =
           """
           ALTER TABLE sums ADD tax INT DEFAULT 7;                       1|119|100|7
-          ALTER TABLE sums RENAME gross TO total;                       1|119|100
+          ALTER TABLE sums RENAME gross TO total;                       40001
           CREATE OR REPLACE TABLE sums (id INT, gross INT, net INT);    1|119|100
           ALTER TABLE sums DROP gross, ADD tax INT;                     40001
           ALTER TABLE sums DROP net;                                    40001
           CREATE OR REPLACE TABLE sums (id INT, net INT, gross INT);    40001
+          'CREATE OR REPLACE TABLE sums (id INT, net INT, gross INT); ALTER TABLE sums ADD tax INT'; 40001
+          'CREATE OR REPLACE TABLE sums (id INT, fee INT, tip INT); ALTER TABLE sums ADD tax INT';   40001
           """)
   void aCopyFillsOnlyTheColumnsThatItBeganWith(String change, String expected) {
     client.run("CREATE TABLE sums (id INT, gross INT, net INT)");

@@ -9,7 +9,6 @@
 **Cause.** URLs were compared as they were spelled.
 
 **Fix.** A job also touches the real path of each file URL, as the command's machine sees it. It cannot see links that only the cluster's machines have, and the documents say so.
-They now also say that the reader of an Iceberg table does not wait for a later file that creates it. Those jobs run in the order given.
 
 **Test.** `JobDependencyGraphTest.aUrlIsTheSameThroughALinkToItsFolder`.
 

@@ -9,7 +9,7 @@
 **Cause.** `ExternalTableResolver` kept opened tables by the text of the call, so each spelling asked the Iceberg catalog anew.
 
 **Fix.** An attempt asks once for each table of a location (`PinnedTables`), and every call chooses its snapshot from that answer.
-Two locations that share a catalog still count as having different tables.
+Two locations that share a catalog needed [a fix of their own](external-iceberg-two-locations.md).
 
 **Test.** `IcebergReadTest.aTableThatIsNamedInTwoWaysIsReadAtOneSnapshot`, which appends before each answer of the catalog.
 

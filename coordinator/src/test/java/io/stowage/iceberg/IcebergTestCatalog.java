@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
@@ -104,6 +105,12 @@ public final class IcebergTestCatalog implements AutoCloseable {
 
   public void rename(String name, String to) {
     connection.catalog().renameTable(TableIdentifier.parse(name), TableIdentifier.parse(to));
+  }
+
+  /** The copy has the table's id, and stays as it is when the table changes. */
+  public void registerCopy(String name, String copy) {
+    String metadata = ((BaseTable) table(name)).operations().current().metadataFileLocation();
+    connection.catalog().registerTable(TableIdentifier.parse(copy), metadata);
   }
 
   public void drop(String name) {

@@ -2,7 +2,6 @@ package io.stowage.cli.night;
 
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
-import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * Keeps the jobs that touch the same external files in the order given, if one of them writes them.
  * A job is taken to touch whatever starts with any URL that it spells out, up to the first
- * wildcard, and any Iceberg table that it names.
+ * wildcard.
  */
 final class ExternalFileOrder {
   private final List<ScriptJob> jobs;
@@ -34,8 +33,6 @@ final class ExternalFileOrder {
         List<String> own = new ArrayList<>();
         for (SqlStatement statement : jobs.get(job).statements()) {
           own.addAll(urlsIn(statement.text()));
-          IcebergTableReference.allIn(statement.text())
-              .forEach(table -> own.add("iceberg:" + table + "/"));
         }
         if (!own.isEmpty()) {
           urls.put(job, own);

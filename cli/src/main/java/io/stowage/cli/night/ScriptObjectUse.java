@@ -6,6 +6,7 @@ import com.google.common.graph.Traverser;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -19,8 +20,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Tells which tables, views and schemas each job of a night may read and change. Using a view reads
- * all that is below it, and using a table reads its schema.
+ * Tells which tables, views and schemas each job of a night may read and change, Iceberg tables
+ * included. Using a view reads all that is below it, and using a table reads its schema.
  *
  * <p>What an unqualified name means depends on what exists when its job runs. So under {@code SET
  * search_path = stage, public}, {@code t} counts as both {@code stage.t} and {@code public.t}.
@@ -33,12 +34,17 @@ final class ScriptObjectUse {
   private record Readings(List<SqlStatement> underEachSchema) {}
 
   private final ClusterNames cluster;
+  private final boolean writesToIceberg;
   private final SetMultimap<String, String> viewInputs = HashMultimap.create();
   private final SetMultimap<String, String> viewsAbove = HashMultimap.create();
   private final List<List<Readings>> jobs = new ArrayList<>();
 
   ScriptObjectUse(List<ScriptJob> night, ClusterNames cluster) {
     this.cluster = cluster;
+    this.writesToIceberg =
+        night.stream()
+            .flatMap(job -> job.statements().stream())
+            .anyMatch(statement -> icebergTarget(statement).isPresent());
     cluster.viewInputs().forEach(this::link);
     for (ScriptJob job : night) {
       String path = cluster.searchPath();
@@ -58,18 +64,17 @@ final class ScriptObjectUse {
 
   /** The tables and views that the job's queries read. */
   Set<String> queriedBy(int job) {
-    return closure(viewInputs, readingsOf(job).flatMap(it -> it.reads().stream()).toList());
+    return closure(viewInputs, readingsOf(job).flatMap(this::reads).toList());
   }
 
   /** A transaction that creates a table and then reads it does not read the old rows. */
   boolean queriesBeforeWriting(int job, String object) {
     for (Readings readings : jobs.get(job)) {
       List<SqlStatement> all = readings.underEachSchema();
-      if (closure(viewInputs, all.stream().flatMap(it -> it.reads().stream()).toList())
-          .contains(object)) {
+      if (closure(viewInputs, all.stream().flatMap(this::reads).toList()).contains(object)) {
         return true;
       }
-      if (all.getFirst().changes().contains(object)) {
+      if (changes(all.getFirst()).contains(object)) {
         return false;
       }
     }
@@ -92,23 +97,50 @@ final class ScriptObjectUse {
 
   Set<String> changedBy(int job) {
     Set<String> changed = new TreeSet<>();
-    readingsOf(job).forEach(statement -> changed.addAll(statement.changes()));
+    readingsOf(job).forEach(statement -> changed.addAll(changes(statement)));
     return changed;
   }
 
   /** The job's statements that may change an object. */
   List<SqlStatement> changesOf(int job, String object) {
-    return readingsOf(job).filter(statement -> statement.changes().contains(object)).toList();
+    return readingsOf(job).filter(statement -> changes(statement).contains(object)).toList();
   }
 
   /** Whether the first thing that the job does to an object of this very name is to create it. */
   boolean creates(int job, String object) {
     return jobs.get(job).stream()
         .map(readings -> readings.underEachSchema().getFirst())
-        .filter(statement -> statement.changes().contains(object))
+        .filter(statement -> changes(statement).contains(object))
         .map(StatementEffect::of)
         .limit(1)
         .anyMatch(StatementEffect::creates);
+  }
+
+  private Stream<String> reads(SqlStatement statement) {
+    List<IcebergTableReference> iceberg = new ArrayList<>();
+    if (writesToIceberg) {
+      iceberg.addAll(IcebergTableReference.allIn(statement.text()));
+      // Only a second mention reads the target.
+      icebergTarget(statement).ifPresent(iceberg::remove);
+    }
+    return Stream.concat(statement.reads().stream(), iceberg.stream().map(ScriptObjectUse::nameOf));
+  }
+
+  private static Collection<String> changes(SqlStatement statement) {
+    return Stream.concat(
+            statement.changes().stream(),
+            icebergTarget(statement).map(ScriptObjectUse::nameOf).stream())
+        .toList();
+  }
+
+  private static Optional<IcebergTableReference> icebergTarget(SqlStatement statement) {
+    return StatementEffect.withoutExplain(statement) instanceof SqlStatement.WriteToIceberg write
+        ? Optional.of(write.table())
+        : Optional.empty();
+  }
+
+  private static String nameOf(IcebergTableReference table) {
+    return "iceberg:" + table;
   }
 
   private Stream<SqlStatement> readingsOf(int job) {
@@ -130,9 +162,7 @@ final class ScriptObjectUse {
   private void noteViews(List<SqlStatement> readings) {
     for (SqlStatement statement : readings) {
       if (statement instanceof SqlStatement.CreateView create) {
-        readings.stream()
-            .flatMap(reading -> reading.reads().stream())
-            .forEach(input -> link(create.view(), input));
+        readings.stream().flatMap(this::reads).forEach(input -> link(create.view(), input));
       } else if (statement instanceof SqlStatement.ChangeSchema change
           && change.command() instanceof SchemaCommand.RenameObject rename) {
         for (String from : withContents(rename.name()).toList()) {

@@ -51,6 +51,29 @@ final class JobDependencyGraphTest {
   }
 
   @Test
+  void aReaderWaitsForALaterFileThatCreatesAndFillsAnIcebergTable() {
+    for (String table : List.of("lake.db.t", "read_iceberg('lake', 'db.t')")) {
+      assertThat(
+              steps(
+                  NO_VIEWS,
+                  "INSERT INTO lake.db.u SELECT * FROM " + table,
+                  "CREATE TABLE lake.db.t AS TABLE b; INSERT INTO lake.db.t TABLE c"))
+          .extracting(step -> step.job().file() + " " + step.needs())
+          .containsExactly("1.sql []", "1.sql [0]", "0.sql [1]");
+    }
+  }
+
+  @Test
+  void aReaderOfAnIcebergTableWaitsNeitherForALaterAppendNorForItsOwnOutput() {
+    for (String later :
+        List.of("INSERT INTO lake.db.t TABLE b", "CREATE TABLE lake.db.t AS TABLE a")) {
+      assertThat(steps(NO_VIEWS, "CREATE TABLE a AS SELECT * FROM lake.db.t", later))
+          .extracting(step -> step.job().file() + " " + step.follows())
+          .containsExactly("0.sql []", "1.sql [0]");
+    }
+  }
+
+  @Test
   void jobsWaitThroughViewsSchemasAndRenames() {
     String script =
         "CREATE SCHEMA s; CREATE TABLE s.a (n INTEGER); ALTER TABLE s.a RENAME TO b; CREATE TABLE c AS TABLE stored; INSERT INTO s.b VALUES (1)";

@@ -9,7 +9,9 @@ import io.stowage.model.limit.ListingLimit;
 import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,6 +34,9 @@ final class ExternalFileLister {
   private static final Pattern GLOB_TOKEN =
       Pattern.compile("\\*\\*/|\\*+|\\?|\\[!?[\\w-]+]|\\{[^{}/*?]*,[^{}/*?]*}");
 
+  /** A file, and the URL that names it. */
+  private record Listed(String url, StoredObject file) {}
+
   private final ObjectStore store;
   private final SortedMap<String, StoredObject> found = new TreeMap<>();
 
@@ -45,15 +50,29 @@ final class ExternalFileLister {
 
   /** The files of each URL in the order of their names. One that two URLs name is listed twice. */
   static List<StoredObject> list(Location location, List<String> urls, LongSupplier nanos) {
+    return list(location, urls, new HashMap<>(), nanos);
+  }
+
+  /** As the other, but a URL that is in {@code pinned} keeps its files, and new ones are added. */
+  static List<StoredObject> list(
+      Location location,
+      List<String> urls,
+      Map<String, List<StoredObject>> pinned,
+      LongSupplier nanos) {
     ObjectStore store = ObjectStore.of(location);
     int globFrom = location.url().length();
     ListingLimit limit =
         new ListingLimit(
             nanos, "read it a part at a time, with a subfolder or a glob whose start is fixed");
-    List<StoredObject> files =
+    List<Listed> listed =
         FolderMarkers.listWhole(
-            () -> listOnce(store, urls, globFrom, limit),
-            StoredObject::url,
+            () ->
+                listOnce(
+                    store,
+                    urls.stream().distinct().filter(url -> !pinned.containsKey(url)).toList(),
+                    globFrom,
+                    limit),
+            each -> each.file().url(),
             folders ->
                 ConcurrentFileActions.forEach(folders, folder -> requireComplete(store, folder)));
     ConcurrentFileActions.forEach(
@@ -63,6 +82,13 @@ final class ExternalFileLister {
             throw refusalFor(log);
           }
         });
+    listed.forEach(
+        each -> pinned.computeIfAbsent(each.url(), _ -> new ArrayList<>()).add(each.file()));
+    List<StoredObject> files = new ArrayList<>();
+    for (String url : urls) {
+      files.addAll(pinned.get(url));
+      limit.check(url, 0, files.size());
+    }
     return files;
   }
 
@@ -88,9 +114,9 @@ final class ExternalFileLister {
     return FolderMarkers.refusal(ExternalUrls.folderOf(marker), ExternalUrls.nameOf(marker));
   }
 
-  private static List<StoredObject> listOnce(
+  private static List<Listed> listOnce(
       ObjectStore store, List<String> urls, int globFrom, ListingLimit limit) {
-    List<StoredObject> files = new ArrayList<>();
+    List<Listed> files = new ArrayList<>();
     for (String url : urls) {
       ExternalFileLister lister = new ExternalFileLister(store, limit);
       lister.list(url, globFrom);
@@ -98,7 +124,7 @@ final class ExternalFileLister {
         throw new StowageException(
             SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
       }
-      files.addAll(lister.found.values());
+      lister.found.values().forEach(file -> files.add(new Listed(url, file)));
       limit.check(url, files.size(), files.size());
     }
     return files;

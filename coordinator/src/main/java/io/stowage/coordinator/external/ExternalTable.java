@@ -42,7 +42,12 @@ public interface ExternalTable {
    */
   static ExternalTable ofLocalFiles(ExternalTableName call, List<String> starts) {
     return ListedFilesTable.open(
-        call, call.urls(), LocalFiles.LOCATION, starts, false, ListingLimit.UNTIMED);
+        call,
+        () -> ExternalFileLister.list(LocalFiles.LOCATION, call.urls(), ListingLimit.UNTIMED),
+        LocalFiles.LOCATION,
+        starts,
+        false,
+        ListingLimit.UNTIMED);
   }
 
   /** The least input that is worth a task of its own. */

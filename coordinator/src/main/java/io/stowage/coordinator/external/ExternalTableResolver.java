@@ -15,6 +15,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -42,6 +43,7 @@ public final class ExternalTableResolver {
   private final Map<String, ExternalTable> opened = new HashMap<>();
   private final Map<String, IcebergAppendTarget> appendTargets = new HashMap<>();
   private final PinnedTables pinned = new PinnedTables();
+  private final Map<String, List<StoredObject>> listings = new HashMap<>();
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
@@ -192,6 +194,11 @@ public final class ExternalTableResolver {
     return CancellableIo.call(
         () ->
             ListedFilesTable.open(
-                call, urls, location, List.of(location.url()), trustsClaims, nanos));
+                call,
+                () -> ExternalFileLister.list(location, urls, listings, nanos),
+                location,
+                List.of(location.url()),
+                trustsClaims,
+                nanos));
   }
 }

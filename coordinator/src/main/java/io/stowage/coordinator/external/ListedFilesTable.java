@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -104,20 +105,14 @@ final class ListedFilesTable implements ExternalTable {
    */
   static ExternalTable open(
       ExternalTableName call,
-      List<String> urls,
+      Supplier<List<StoredObject>> listing,
       Location location,
       List<String> starts,
       boolean maySplitText,
       LongSupplier nanos) {
     ExternalReadOptions options = ExternalReadOptions.of(call);
     return new ListedFilesTable(
-        call,
-        options,
-        location,
-        starts,
-        ExternalFileLister.list(location, urls, nanos),
-        maySplitText,
-        nanos);
+        call, options, location, starts, listing.get(), maySplitText, nanos);
   }
 
   /** The name of each column that the table may have, and its name in the files or folders. */

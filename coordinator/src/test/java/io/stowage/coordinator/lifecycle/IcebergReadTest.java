@@ -235,4 +235,32 @@ class IcebergReadTest extends IcebergClusterTestBase {
                     .formatted(option)))
         .isEqualTo("2|2");
   }
+
+  @Test
+  void aTableOfTwoLocationsThatShareACatalogIsReadAtOneSnapshot() {
+    admin.run(
+        """
+        CREATE LOCATION alias '%s' WITH (catalog 'jdbc', catalog_uri '%s', catalog_name 'lake');
+        GRANT SELECT ON LOCATION alias TO ann"""
+            .formatted(warehouse, lake.jdbcUri()));
+    client.run(
+        """
+        CREATE TABLE lake.db.t AS SELECT 1 AS id;
+        CREATE TABLE lake.db.more AS SELECT 2 AS id""");
+    lake.beforeLoad = () -> lake.borrowFiles("db.t", "db.more", _ -> {});
+    assertThat(
+            client.run(
+                "SELECT (SELECT count(*) FROM alias.db.t) - (SELECT count(*) FROM lake.db.t)"))
+        .isEqualTo("0");
+  }
+
+  @Test
+  void aRegisteredCopyOfATableHasSnapshotsOfItsOwn() {
+    client.run("CREATE TABLE lake.db.t AS SELECT 1 AS id");
+    lake.registerCopy("db.t", "db.saved");
+    client.run("INSERT INTO lake.db.t VALUES (2)");
+    String counts = "SELECT (SELECT count(*) FROM lake.db.%s), (SELECT count(*) FROM lake.db.%s)";
+    assertThat(client.run(counts.formatted("saved", "t"))).isEqualTo("1|2");
+    assertThat(client.run(counts.formatted("t", "saved"))).isEqualTo("2|1");
+  }
 }

@@ -87,7 +87,7 @@ public interface ObjectStore {
 
   /**
    * Frees one unpublished file, if it is still there. It can then never appear. Returns false if it
-   * was gone before this call, as far as the store tells.
+   * may have been gone before this call, as far as the store tells.
    */
   boolean discard(String url, String token);
 

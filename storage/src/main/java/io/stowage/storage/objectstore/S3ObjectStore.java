@@ -319,7 +319,8 @@ final class S3ObjectStore implements ObjectStore {
             if (e.statusCode() != NOT_FOUND) {
               throw e;
             }
-            return wasRepeated(e);
+            // Even if the request was repeated, the upload may have been completed instead.
+            return false;
           }
         });
   }

@@ -18,6 +18,7 @@ and knows the primary keys of real tables only. Four rare forms that gave wrong 
 
 A review of this fix wrote `sql-catalog-queries-rare-forms`, which holds now. A set in a CASE or COALESCE [multiplied the rows](sql-series-in-a-choice-multiplies-rows.md) here too, and is refused.
 And the fix had come to refuse three right forms, which work again: a sum as the bound of a series, and GROUP BY of a USING column by the side that needs no conversion, or by both sides of a FULL JOIN.
+A later review found that GROUP BY of one of two columns with the same name let the other pass. The check now tells them apart by their order.
 
 **Test.** `PgCatalogTest`: `aQueryOfTheCatalogsComparesAndGroupsAsAJobDoes` and `aQueryOfTheCatalogsIsRefusedRatherThanAnsweredWrongly`.
 

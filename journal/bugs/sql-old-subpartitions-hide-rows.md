@@ -11,9 +11,10 @@
 **Fix.** `FunctionHistory` lists the functions whose values have changed. A subpartitioning with one of them records whether it was declared at version 5, when all workers compute the new values.
 Otherwise no file is skipped or dropped by its recorded value: queries and DELETE read them all, and DROP and REPLACE SUBPARTITION fail with 55000 and say what to do.
 
-Two changes are not listed, since that would hit the common `text::date` and `doc ->> 'key'` for inputs that such a table hardly has. A date of six digits without marks was read with a year of four, and failed for many days.
-And the text at an empty path of a JSON with spaces around it now keeps them.
+The first fix left out two changes, to spare the common `text::date` and `doc ->> 'key'`. They count now, and these still stay trusted. The text of a JSON counts only at an empty path, where it now keeps its spaces.
+A date of six digits was read with a year of four, whose last two were its month. So a date that is cast from a text, and at most truncated, counts only while a file records a year that ends in 00 to 12.
 
-**Test.** `valuesOfACorrectedFunctionAreNotTrustedUntilTheyAreDeclaredAgain` and `theUsualExpressionsStayTrusted` in `SubpartitionsAcrossUpgradeTest`.
+**Test.** `FunctionHistoryTest`, and `valuesOfACorrectedFunctionAreNotTrustedUntilTheyAreDeclaredAgain`, `datesOfTextsAreTrustedUnlessOneMayHaveHadSixDigits` and `theUsualExpressionsStayTrusted` in `SubpartitionsAcrossUpgradeTest`.
 
 **Cost.** Such a table is read whole, and refuses those two statements, from the upgrade of the coordinators until it has been rewritten at version 5. Format: `Subpartitioning.needs_version5`.
+That also hits a `text::date` with real dates from 2000 to 2012, and any other function of one, such as `to_char`, whose values do not show how it was read.

@@ -13,5 +13,5 @@
 
 **Test.** `OlderViewTest.aReplacementMayKeepTheTypesThatReadersGetNow`.
 
-**Cost.** The listings show the former type until the view is dropped and created again; its rows and their description have the new one. A view must also be dropped first if
+**Cost.** [The listings show the former type](sql-old-view-lists-former-type.md) until the view is dropped and created again; its rows and their description have the new one. A view must also be dropped first if
 such a column stays while the new query no longer reads one of the old one's tables.

@@ -149,3 +149,13 @@ SELECT round('1234567890123456789.125', 2)::text AS a, round('0.5', 0)::text AS 
 PREPARE cast_first AS INSERT INTO scans (id, day, at) SELECT 5, $1::date, $1;
 EXECUTE cast_first('2024-03-13 17:45');
 SELECT at FROM scans WHERE id = 5;
+CREATE TABLE padded (k int, code char(4), note text);
+PREPARE char_row_first AS INSERT INTO padded VALUES (1, $1, 'x'), (2, 'x', $1);
+EXECUTE char_row_first('ab  ');
+PREPARE text_row_first AS INSERT INTO padded VALUES (3, 'x', $1), (4, $1, 'x');
+EXECUTE text_row_first('ab  ');
+PREPARE char_clause_first AS MERGE INTO padded USING (VALUES (1), (5)) s (k) ON padded.k = s.k WHEN MATCHED THEN UPDATE SET code = $1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 'x', $1);
+EXECUTE char_clause_first('cd  ');
+PREPARE text_filter_first AS UPDATE padded SET code = $1 WHERE note = $1;
+EXECUTE text_filter_first('ab  ');
+SELECT k, code, length(note) FROM padded ORDER BY k;

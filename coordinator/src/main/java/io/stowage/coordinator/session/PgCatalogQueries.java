@@ -173,6 +173,11 @@ final class PgCatalogQueries implements CatalogSession {
   }
 
   @Override
+  public boolean hasSetting(String name) {
+    return settings.has(name);
+  }
+
+  @Override
   public String setting(String name) {
     SettingDefinition setting = SettingDefinition.named(name);
     onRead.accept(setting.name(), settings.get(setting));

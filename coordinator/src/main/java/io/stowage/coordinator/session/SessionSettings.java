@@ -241,6 +241,11 @@ final class SessionSettings {
     return all;
   }
 
+  boolean has(String name) {
+    return all().keySet().stream().anyMatch(name::equalsIgnoreCase)
+        || ownNames.contains(name.toLowerCase(Locale.ROOT).hashCode());
+  }
+
   Map<String, String> reported() {
     return SettingDefinition.ALL.stream()
         .filter(SettingDefinition::reported)

@@ -38,12 +38,6 @@ record ReplaceSubpartitionPlanner(
                     new StowageException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "table \"%s\" has no subpartitions; use DELETE".formatted(table.name())));
-    if (subpartitioning.mayBeStale()) {
-      throw new StowageException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the subpartitions of table \"%s\" were declared before cluster version 5, which corrects a function of theirs; use DELETE, or declare them again at that version with ALTER TABLE ... SET SUBPARTITIONED BY"
-              .formatted(table.name()));
-    }
     NamedSubpartition named =
         NamedSubpartition.of(
             statement.value(), subpartitioning, table.fields(), snapshot.cluster());
@@ -67,6 +61,12 @@ record ReplaceSubpartitionPlanner(
       throws InterruptedException {
     TableManifest target = context.input(statement.table());
     Table table = target.table();
+    if (target.subpartitionsMayBeStale()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the subpartitions of table \"%s\" were declared before cluster version 5, which corrects a function of theirs; use DELETE, or declare them again at that version with ALTER TABLE ... SET SUBPARTITIONED BY"
+              .formatted(table.name()));
+    }
     TableChange.TableContents written =
         insert.isPresent()
                 && context.run(insert.get()).output()

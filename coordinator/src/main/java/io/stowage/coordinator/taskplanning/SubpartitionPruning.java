@@ -79,7 +79,8 @@ public final class SubpartitionPruning {
     if (scan.filter().equals(Literal.TRUE)) {
       return _ -> true;
     }
-    if (table.layout().subpartitioning().filter(by -> !by.mayBeStale()).isEmpty()
+    if (table.layout().subpartitioning().isEmpty()
+        || manifest.subpartitionsMayBeStale()
         || manifest.files().isEmpty()) {
       return _ -> !all;
     }

@@ -31,6 +31,14 @@ class ColumnConstraintsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aDefaultLosesTheSpacesByWhichItIsTooLong() {
+    client.run("CREATE TABLE t (k int, v varchar(2) DEFAULT 'ab   '); INSERT INTO t VALUES (1)");
+    client.run("ALTER TABLE t ADD w varchar(2) DEFAULT 'é   '");
+    assertThat(client.run("SELECT v || w || '!' FROM t")).isEqualTo("abé !");
+    assertThat(client.error("ALTER TABLE t ADD x varchar(2) DEFAULT 'ab c'")).startsWith("22001");
+  }
+
+  @Test
   void aTableMadeFromAQueryHasNoRules() {
     client.run(CREATE + "; CREATE TABLE u AS TABLE t; INSERT INTO u VALUES (NULL, 'long')");
     assertThat(client.run("SELECT code FROM u WHERE n IS NULL")).isEqualTo("long");

@@ -91,6 +91,7 @@ class PgCatalogTest extends InMemoryClusterTestBase {
           SELECT (i / 4)::int, count(*) FROM a GROUP BY CAST(i / 4 AS integer) => 0|3
           SELECT i <> 4, upper("t") > '' FROM a GROUP BY i != 4, upper(A.T) > '' => t|t
           SELECT i FROM a WHERE i = 1 GROUP BY i::int => 1
+          SELECT * FROM (SELECT 7 AS i, i FROM a WHERE i = 1) b GROUP BY 1, 2 => 7|1
           SELECT generate_series(6, sum(i::bigint)) FROM a => 6
           SELECT i FROM a JOIN (SELECT 1::bigint AS i) b USING (i) GROUP BY b.i => 1
           SELECT i FROM a FULL JOIN (SELECT 7 AS i) b USING (i) WHERE i = 7 GROUP BY a.i, b.i => 7
@@ -112,6 +113,7 @@ class PgCatalogTest extends InMemoryClusterTestBase {
           SELECT t ~ 'A' FROM a GROUP BY t ~ 'a' => 42803
           SELECT t BETWEEN 'A' AND 'b' FROM a GROUP BY t BETWEEN 'a' AND 'b' => 42803
           SELECT i FROM (SELECT 1 AS oid, i FROM a) b GROUP BY oid => 42803
+          SELECT * FROM (SELECT 1 AS i, i FROM a) b GROUP BY 1 => 42803
           SELECT i, count(*) FROM a LEFT JOIN (SELECT 1 AS i) b USING (i) GROUP BY b.i => 42803
           SELECT unnest(ARRAY[i, 1]) AS u, count(*) FROM a GROUP BY u => 0A000
           SELECT generate_series(0.5, i) FROM a => 0A000

@@ -32,6 +32,14 @@ class SessionSettingsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aClientsOwnSettingIsEmptyAndNotMissingAfterReset() {
+    String read = "SELECT coalesce(current_setting('app.tenantId', true), 'missing') || '!'";
+    assertThat(client.run(read)).isEqualTo("missing!");
+    client.run("SET app.tenantId = '5'; RESET app.tenantId");
+    assertThat(client.run(read)).isEqualTo("!");
+  }
+
+  @Test
   void aMessageThatFailsLeavesNoSetting() {
     assertThatThrownBy(() -> client.message("SET planner = naive; TABLE missing"))
         .hasMessageContaining("missing");

@@ -92,6 +92,25 @@ class SubpartitionsAcrossUpgradeTest {
     client.run("ALTER TABLE t DROP SUBPARTITION (NULL)");
   }
 
+  /** Version 4 recorded 2401-01-05 for the text 240115. */
+  @ParameterizedTest
+  @ValueSource(strings = {"doc::date", "date_trunc('month', doc::date)", "doc::timestamp"})
+  void datesOfTextsAreTrustedUnlessOneMayHaveHadSixDigits(String expression) {
+    String declare = "ALTER TABLE t SET SUBPARTITIONED BY (%s)".formatted(expression);
+    client.run("UPDATE t SET doc = day::text");
+    client.run(declare);
+    finalizeUpgrade();
+    assertThat(filesRead("doc = '2024-04-01'")).isEqualTo(1);
+    client.run("ALTER TABLE t DROP SUBPARTITION (NULL)");
+
+    client.run("INSERT INTO t (k, doc) VALUES (3, '2401-01-05')");
+
+    assertThat(filesRead("doc = '2024-04-01'")).isEqualTo(3);
+    assertThat(client.error("ALTER TABLE t DROP SUBPARTITION (NULL)")).startsWith("55000");
+    client.run(declare);
+    assertThat(filesRead("doc = '2024-04-01'")).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"to_char(day, 'YYYY-MM')", "date_trunc('month', day)", "day"})
   void theUsualExpressionsStayTrusted(String expression) {

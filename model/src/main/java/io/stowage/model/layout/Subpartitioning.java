@@ -3,11 +3,13 @@ package io.stowage.model.layout;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Divides every partition of a table further, so that all rows of a file have the same value of an
@@ -36,9 +38,9 @@ public record Subpartitioning(
     return new Column(number, "$" + number, type);
   }
 
-  /** Whether a file may record another value than the expression now has for its rows. */
-  public boolean mayBeStale() {
-    return !needsVersion5 && FunctionHistory.hasChanged(expression);
+  /** Whether one of the files' values may be another than the expression now has for its rows. */
+  public boolean mayBeStale(Stream<Value> recorded) {
+    return !needsVersion5 && FunctionHistory.mayBeFormer(expression, recorded);
   }
 
   /** The type of the files' values. */

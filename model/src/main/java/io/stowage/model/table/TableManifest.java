@@ -123,4 +123,13 @@ public record TableManifest(Table table, List<DataFile> files, Map<String, Layou
             new TableStatistics(rows, rows, kept.size(), unknown)),
         kept);
   }
+
+  /** Whether its files may record the values that a corrected function had before. */
+  public boolean subpartitionsMayBeStale() {
+    return table
+        .layout()
+        .subpartitioning()
+        .filter(by -> by.mayBeStale(files.stream().flatMap(file -> file.subpartition().stream())))
+        .isPresent();
+  }
 }

@@ -17,18 +17,20 @@ record ColumnScope(
   /**
    * A column of a FROM clause.
    *
+   * @param namesakes how many earlier columns of its table have the same name
    * @param primaryKey the names of the columns that tell apart its table's rows, if any do
    * @param needsTable whether USING has merged it with another, so that its bare name means that
    */
   record VisibleColumn(
       String table,
       String name,
+      long namesakes,
       InterpretedExpression value,
       List<RowVariable> reads,
       List<String> primaryKey,
       boolean needsTable) {
     VisibleColumn merged() {
-      return new VisibleColumn(table, name, value, reads, primaryKey, true);
+      return new VisibleColumn(table, name, namesakes, value, reads, primaryKey, true);
     }
 
     InterpretedExpression read(InterpreterContext context, SqlToken at) {

@@ -87,7 +87,9 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
     List<VisibleColumn> columns = new ArrayList<>();
     for (InterpretedExpression value : PredicateInterpreter.columnsOf(table, row)) {
       String column = table.columns().get(columns.size()).name();
-      columns.add(new VisibleColumn(qualifier, column, value, List.of(row), primaryKey, false));
+      long namesakes = columns.stream().filter(other -> other.name().equals(column)).count();
+      columns.add(
+          new VisibleColumn(qualifier, column, namesakes, value, List.of(row), primaryKey, false));
     }
     return new CompiledFrom(
         new JoinTree.Leaf(context, row, table, !source.reads().isEmpty()), columns);
@@ -171,12 +173,19 @@ record FromClauseInterpreter(ExpressionInterpreter outside) {
             ? new VisibleColumn(
                 "",
                 a.name(),
+                0,
                 ExpressionInterpreter.coalesce(sides),
                 concat(a.reads(), b.reads()),
                 List.of(),
                 false)
             : new VisibleColumn(
-                "", a.name(), sides.get(isRight ? 1 : 0), side.reads(), side.primaryKey(), false));
+                "",
+                a.name(),
+                0,
+                sides.get(isRight ? 1 : 0),
+                side.reads(),
+                side.primaryKey(),
+                false));
     return JoinCondition.equality(
         new Tracked<>(a.value(), Set.copyOf(a.reads())),
         new Tracked<>(b.value(), Set.copyOf(b.reads())),

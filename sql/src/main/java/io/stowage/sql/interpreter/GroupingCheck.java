@@ -23,9 +23,9 @@ final class GroupingCheck {
   record ColumnRead(VisibleColumn column, SqlToken at) {}
 
   /** A column, whether it is named with its table or as USING has merged it. */
-  private record SourceColumn(String name, List<RowVariable> rows) {
+  private record SourceColumn(String name, long namesakes, List<RowVariable> rows) {
     SourceColumn(VisibleColumn column) {
-      this(column.name(), column.reads());
+      this(column.name(), column.namesakes(), column.reads());
     }
   }
 
@@ -114,10 +114,13 @@ final class GroupingCheck {
     return keyColumns.contains(new SourceColumn(column))
         // The column that a FULL JOIN merges is made of those of its sides.
         || column.reads().stream()
-            .allMatch(row -> keyColumns.contains(new SourceColumn(column.name(), List.of(row))))
+            .allMatch(
+                row ->
+                    keyColumns.contains(
+                        new SourceColumn(column.name(), column.namesakes(), List.of(row))))
         || (!column.primaryKey().isEmpty()
             && column.primaryKey().stream()
-                .allMatch(name -> keyColumns.contains(new SourceColumn(name, column.reads()))));
+                .allMatch(name -> keyColumns.contains(new SourceColumn(name, 0, column.reads()))));
   }
 
   /** That of an expression which has just been compiled, and made the reads from {@code first}. */

@@ -13,6 +13,9 @@ public interface CatalogSession {
   /** All settings, by name. */
   Map<String, String> settings();
 
+  /** A setting of the client's own exists once it has been set, also after RESET. */
+  boolean hasSetting(String name);
+
   /** The value of a setting. Throws if there is no such setting. */
   String setting(String name);
 

@@ -260,8 +260,7 @@ final class PgCatalogFunctions {
   private static Object setting(Call call) {
     String name = call.text(0);
     boolean mayBeMissing = call.arguments().size() > 1 && call.truth(1);
-    return mayBeMissing
-            && call.session().settings().keySet().stream().noneMatch(name::equalsIgnoreCase)
+    return mayBeMissing && !call.session().hasSetting(name)
         ? Value.NULL
         : call.session().setting(name);
   }

@@ -72,9 +72,21 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
 
   /** The field with this as its DEFAULT. */
   public Field asDefaultOf(Field field) {
-    Value value = token.locateErrors(() -> valueOf(term(), field));
+    Value value = withoutExcessSpaces(token.locateErrors(() -> valueOf(term(), field)), field);
     return field.withRules(
         field.rules().withFallback(value).withZonedDefault(beforeZonedCast(field.type())));
+  }
+
+  /** As in PostgreSQL, a text may be longer than a VARCHAR(n) by spaces, which are cut off. */
+  private static Value withoutExcessSpaces(Value value, Field field) {
+    int most = field.rules().length().orElse(Integer.MAX_VALUE);
+    if (value instanceof Value.Text(String whole) && whole.codePoints().count() > most) {
+      int end = whole.offsetByCodePoints(0, most);
+      if (whole.substring(end).chars().allMatch(c -> c == ' ')) {
+        return new Value.Text(whole.substring(0, end));
+      }
+    }
+    return value;
   }
 
   /** The constant, if it is cast to or from a TIMESTAMPTZ on its way into the column. */

@@ -101,6 +101,16 @@ public final class PaddedText {
     return term.detail().equals(TypeDetail.Padded.ANY_LENGTH);
   }
 
+  /** A value for a CHAR column. A parameter is read as a CHAR alone, and not also as a TEXT. */
+  static Expr written(BoundExpression term, OptionalInt length) {
+    term.describeAs(PgBaseType.BPCHAR);
+    return held(
+        term instanceof BoundExpression.Untyped untyped
+            ? BoundExpression.Untyped.of(untyped.text())
+            : term,
+        length);
+  }
+
   /** Any value as a CHAR of this length holds it. */
   static Expr held(BoundExpression term, OptionalInt length) {
     if (length.isPresent()) {

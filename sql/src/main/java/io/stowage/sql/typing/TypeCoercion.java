@@ -73,7 +73,7 @@ public final class TypeCoercion {
           .value();
     }
     if (field.rules().padded()) {
-      return PaddedText.held(term, field.rules().length());
+      return PaddedText.written(term, field.rules().length());
     }
     return field.rules().fewestPlaces().isPresent()
         ? OpenScaleDecimals.assign(term, field.type())

@@ -1,5 +1,6 @@
 package io.stowage.sql.typing;
 
+import java.math.RoundingMode;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -61,6 +62,17 @@ public final class LiteralTyping {
     }
     BigDecimal number = new BigDecimal(text.strip());
     return narrowest(number).or(() -> narrowest(number.stripTrailingZeros()));
+  }
+
+  /** The number without its last places, if it has too many for a DECIMAL. One digit is left spare. */
+  static String cutToDecimal(String text) {
+    if (decimalType(text).isPresent()
+        || !text.strip().matches("[+-]?\\d{1,37}(\\.\\d{1,1100})?([eE]-\\d{1,3})?")) {
+      return text;
+    }
+    BigDecimal number = new BigDecimal(text.strip());
+    int whole = Math.max(number.precision() - number.scale(), 0);
+    return number.setScale(DataType.MAX_PRECISION - 1 - whole, RoundingMode.DOWN).toPlainString();
   }
 
   private static Optional<DataType> narrowest(BigDecimal number) {

@@ -8,7 +8,7 @@
 
 **Cause.** That fix took any sign after the slashes for the start of a path.
 
-**Fix.** A letter, digit or underscore must follow, as before.
+**Fix.** [A name must follow](command-run-misses-some-paths.md), before any wildcard.
 
 **Test.** `JobDependencyGraphTest.aPatternIsNoUrl`.
 

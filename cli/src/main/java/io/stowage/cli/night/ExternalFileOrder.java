@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,6 +24,12 @@ import java.util.stream.Stream;
  * wildcard.
  */
 final class ExternalFileOrder {
+  /** A bare path must name a folder before any wildcard, or {@code '/.*'} would be the root. */
+  private static final Pattern URL =
+      Pattern.compile("(?s)(?:s3a?://\\w|file:/|/[/.]*[^/.\\s*?\\[{]).*");
+
+  private static final int MOST_LINKS = 40;
+
   private final List<ScriptJob> jobs;
   private final Map<Integer, List<String>> urls = new TreeMap<>();
 
@@ -80,7 +87,7 @@ final class ExternalFileOrder {
     return TokenCursor.of(statement).takeUntil(_ -> false).stream()
         .filter(token -> token.kind() == SqlToken.Kind.STRING)
         .map(SqlToken::value)
-        .filter(text -> text.matches("(?s)(?:s3a?://\\w|file:/|/+\\w).*"))
+        .filter(URL.asMatchPredicate())
         .flatMap(text -> canonical(text.split("[*?\\[{]", 2)[0]).stream())
         .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
         .distinct()
@@ -93,15 +100,21 @@ final class ExternalFileOrder {
       return Optional.empty();
     }
     try {
-      Path path = Path.of(ExternalUrls.withoutScheme(url));
-      Path existing = path;
-      while (existing.getParent() != null && !Files.exists(existing)) {
-        existing = existing.getParent();
-      }
-      return canonical(existing.toRealPath().resolve(existing.relativize(path)).toString());
+      return canonical(followed(Path.of(ExternalUrls.withoutScheme(url)), MOST_LINKS).toString());
     } catch (IOException | InvalidPathException _) {
       return Optional.empty();
     }
+  }
+
+  /** A link may lead to a folder that the night has yet to make. */
+  private static Path followed(Path path, int links) throws IOException {
+    Path parent = path.getParent();
+    if (parent == null || Files.exists(path)) {
+      return path.toRealPath();
+    }
+    return links > 0 && Files.isSymbolicLink(path)
+        ? followed(parent.resolve(Files.readSymbolicLink(path)), links - 1)
+        : followed(parent, links).resolve(path.getFileName());
   }
 
   private static Optional<String> canonical(String text) {

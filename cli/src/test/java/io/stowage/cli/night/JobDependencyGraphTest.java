@@ -246,6 +246,20 @@ final class JobDependencyGraphTest {
   }
 
   @Test
+  void anyFolderMayBeginAPathAndALinkMayLeadToANewOne(@TempDir Path lake) throws IOException {
+    Files.createSymbolicLink(lake.resolve("current"), Path.of("day"));
+    String script =
+        """
+        COPY t TO '%1$s/day'; COPY t TO '/.snap/t.csv'; COPY t TO '/$/t.csv';
+        CREATE TABLE a AS SELECT * FROM read_parquet('%1$s/current/*.parquet');
+        CREATE TABLE b AS SELECT * FROM read_csv('/.snap/t.csv') x, read_csv('/./$/t.csv') y WHERE s ~ '/.*'"""
+            .formatted(lake);
+    assertThat(steps(NO_VIEWS, script))
+        .extracting(JobWithDependencies::needs)
+        .containsExactly(Set.of(), Set.of(), Set.of(), Set.of(0), Set.of(1, 2));
+  }
+
+  @Test
   void aPatternIsNoUrl() {
     assertThat(
             steps(

@@ -1,6 +1,5 @@
 package io.stowage.sql.typing;
 
-import java.math.RoundingMode;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -14,6 +13,7 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -64,7 +64,9 @@ public final class LiteralTyping {
     return narrowest(number).or(() -> narrowest(number.stripTrailingZeros()));
   }
 
-  /** The number without its last places, if it has too many for a DECIMAL. One digit is left spare. */
+  /**
+   * The number without its last places, if it has too many for a DECIMAL. One digit is left spare.
+   */
   static String cutToDecimal(String text) {
     if (decimalType(text).isPresent()
         || !text.strip().matches("[+-]?\\d{1,37}(\\.\\d{1,1100})?([eE]-\\d{1,3})?")) {

@@ -238,13 +238,14 @@ final class MathFunctionSignatures {
   }
 
   private static BoundExpression rounded(ScalarFunction function, FunctionArguments written) {
-    FunctionArguments a = written.size() == 2 ? asNumeric(withoutExcessPlaces(written), 0) : written;
+    FunctionArguments a =
+        written.size() == 2 ? asNumeric(withoutExcessPlaces(written), 0) : written;
     return a.approximateResult(round(function, a));
   }
 
   /**
-   * A driver sends a float's exact value, of some 50 digits. Cutting off those that no DECIMAL holds
-   * changes no rounding to fewer places.
+   * A driver sends a float's exact value, of some 50 digits. Cutting off those that no DECIMAL
+   * holds changes no rounding to fewer places.
    */
   private static FunctionArguments withoutExcessPlaces(FunctionArguments a) {
     if (!(a.get(0) instanceof BoundExpression.Untyped untyped)) {
@@ -253,7 +254,8 @@ final class MathFunctionSignatures {
     Optional<String> text = untyped.text().map(LiteralTyping::cutToDecimal);
     return new FunctionArguments(
         a.function(),
-        List.of(new BoundExpression.Untyped(text, untyped.onTyped(), untyped.writtenIn()), a.get(1)));
+        List.of(
+            new BoundExpression.Untyped(text, untyped.onTyped(), untyped.writtenIn()), a.get(1)));
   }
 
   /**

@@ -114,7 +114,7 @@ public final class ClientMessageLoop {
     String text = message.string();
     long bytes =
         MessageMemoryEstimator.of(message, text.chars().filter(letter -> letter == ';').count());
-    client.memory().reserve(bytes);
+    client.memory().reserveOrWait(bytes);
     try {
       execute(client.session().parse(text));
     } finally {

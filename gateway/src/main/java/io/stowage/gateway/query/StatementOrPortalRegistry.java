@@ -58,7 +58,7 @@ final class StatementOrPortalRegistry<T> {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a connection may keep %d %ss; close some".formatted(MAX_ENTRIES, kind));
     }
-    memory.reserve(bytes);
+    memory.reserveOrWait(bytes);
     entries.put(name, new Entry<>(value, bytes));
   }
 

@@ -1,9 +1,13 @@
 package io.stowage.gateway.wire;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -19,6 +23,13 @@ public final class ClientMemoryPool {
   private static final long ALLOWANCE_BYTES = 16 << 10;
   private static final long MAX_SESSION_BYTES = 256 << 20;
 
+  /** A session that needs no more than this may wait for the statements of those that hold more. */
+  private static final long SMALL_BYTES = 1 << 20;
+
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final Duration POLL = Duration.ofMillis(50);
+
+  private final Set<SessionMemory> running = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> heldByUser = new HashMap<>();
   private final AtomicInteger passingCharges = new AtomicInteger();
   private final long largestCharge;
@@ -62,6 +73,30 @@ public final class ClientMemoryPool {
       if (!tryReserve(bytes)) {
         throw refusal(bytes);
       }
+    }
+
+    /**
+     * Likewise, but a small need waits while large statements run. They grow until they are
+     * refused, and so can leave their user's other sessions no room at all for a moment.
+     */
+    public void reserveOrWait(long bytes) {
+      // A statement does not run between two of its messages, so one quiet look is not enough.
+      for (long polls = 0, quiet = 0; !tryReserve(bytes); polls++) {
+        quiet = running.stream().anyMatch(other -> other.held() > SMALL_BYTES) ? 0 : quiet + 1;
+        if (held() + bytes > SMALL_BYTES || quiet > 2 || polls > PATIENCE.dividedBy(POLL)) {
+          throw refusal(bytes);
+        }
+        Uninterruptibles.sleepUninterruptibly(POLL);
+      }
+    }
+
+    private synchronized long held() {
+      return held;
+    }
+
+    /** Notes whether a message is being handled, whose end may give memory back. */
+    void setRunning(boolean now) {
+      var _ = now ? running.add(this) : running.remove(this);
     }
 
     /**

@@ -1,19 +1,18 @@
 package io.stowage.gateway.wire;
 
+import static io.stowage.gateway.wire.ClientMemoryPool.PATIENCE;
+import static io.stowage.gateway.wire.ClientMemoryPool.POLL;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
 import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
-import java.time.Duration;
 
 /**
  * Charges a session for the largest plan that is made while it handles one message. Such a charge
  * passes with its statement, so one that finds no room waits for the others before it is refused.
  */
 public final class PlanningCharge {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final Duration POLL = Duration.ofMillis(50);
-
   private static final ScopedValue<PlanningCharge> CURRENT = ScopedValue.newInstance();
 
   private final SessionMemory session;
@@ -30,10 +29,14 @@ public final class PlanningCharge {
   public static <T, X extends Throwable> T during(
       SessionMemory memory, ScopedValue.CallableOp<T, X> work) throws X {
     PlanningCharge charge = new PlanningCharge(memory);
+    memory.setRunning(true);
+    charge.memory.setRunning(true);
     try {
       return PlanningMemory.chargedTo(charge::holdAtLeast).where(CURRENT, charge).call(work);
     } finally {
       charge.memory.close();
+      charge.memory.setRunning(false);
+      memory.setRunning(false);
       charge.setPassing(false);
     }
   }
@@ -52,7 +55,7 @@ public final class PlanningCharge {
       charge.held = 0;
       charge.setPassing(false);
     }
-    memory.reserve(bytes);
+    memory.reserveOrWait(bytes);
   }
 
   private void holdAtLeast(long bytes) {

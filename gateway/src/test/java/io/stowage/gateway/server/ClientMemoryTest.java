@@ -3,10 +3,15 @@ package io.stowage.gateway.server;
 import static io.stowage.gateway.server.RawProtocolClient.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.gateway.wire.ClientMemoryPool;
+import io.stowage.gateway.wire.PlanningCharge;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +96,25 @@ final class ClientMemoryTest {
       client.send(message('Q', "SELECT n FROM shifting" + list));
     }
     assertThat(client.answers()).isEqualTo("T D C Z:I");
+  }
+
+  @Test
+  void aSmallStatementWaitsForALargeOneThatHasTakenAllOfItsUsersShare() throws Exception {
+    var pool = new ClientMemoryPool(8 * MB);
+    ClientMemoryPool.SessionMemory large = pool.open("ann");
+    var small =
+        new FutureTask<>(() -> PlanningCharge.reserveForResult(pool.open("ann"), 66_417), true);
+    PlanningCharge.during(
+        large,
+        () -> {
+          large.reserve(4 * MB);
+          Thread.ofVirtual().start(small);
+          assertThatThrownBy(() -> small.get(500, TimeUnit.MILLISECONDS))
+              .isInstanceOf(TimeoutException.class);
+          large.release(4 * MB);
+          return true;
+        });
+    assertThat(small.get()).isTrue();
   }
 
   @Test

@@ -1,10 +1,8 @@
-# Open: rank 3.
 """Broken promise: if one job names the same files by two different URLs, such as a folder and a glob in it, a file that arrives while the job is planned may be read through only one of them.
 
 Promise: a job reads one snapshot of all its inputs together (P3).
 Shown: a producer adds a file to the folder after each listing.
 Cause: a listing is pinned by its URL, and a store has no snapshot that two listings could share.
-Fix: collect all URLs of a job before any is opened, and list each outermost prefix once. Until then, use one URL in both calls.
 """
 from _files import S3
 from harness import cluster, expect_equal, main

@@ -9,9 +9,7 @@ import io.stowage.model.limit.ListingLimit;
 import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -34,44 +32,42 @@ final class ExternalFileLister {
   private static final Pattern GLOB_TOKEN =
       Pattern.compile("\\*\\*/|\\*+|\\?|\\[!?[\\w-]+]|\\{[^{}/*?]*,[^{}/*?]*}");
 
-  /** A file, and the URL that names it. */
-  private record Listed(String url, StoredObject file) {}
+  /** A file, and the listing that found it. */
+  private record Listed(ExternalFileLister by, StoredObject file) {}
 
   private final ObjectStore store;
+  private final String url;
   private final SortedMap<String, StoredObject> found = new TreeMap<>();
 
   private final ListingLimit limit;
   private long seen;
 
-  private ExternalFileLister(ObjectStore store, ListingLimit limit) {
+  /** Empty if the URL is that of one file. */
+  private Optional<PinnedFiles.Scope> scope = Optional.empty();
+
+  private ExternalFileLister(ObjectStore store, String url, ListingLimit limit) {
+    this.url = url;
     this.limit = limit;
     this.store = store;
   }
 
   /** The files of each URL in the order of their names. One that two URLs name is listed twice. */
   static List<StoredObject> list(Location location, List<String> urls, LongSupplier nanos) {
-    return list(location, urls, new HashMap<>(), nanos);
+    return list(location, urls, new PinnedFiles(), nanos);
   }
 
-  /** As the other, but a URL that is in {@code pinned} keeps its files, and new ones are added. */
+  /** As the other, but the files agree with those that are pinned, and are then pinned too. */
   static List<StoredObject> list(
-      Location location,
-      List<String> urls,
-      Map<String, List<StoredObject>> pinned,
-      LongSupplier nanos) {
+      Location location, List<String> urls, PinnedFiles pinned, LongSupplier nanos) {
     ObjectStore store = ObjectStore.of(location);
     int globFrom = location.url().length();
     ListingLimit limit =
         new ListingLimit(
             nanos, "read it a part at a time, with a subfolder or a glob whose start is fixed");
+    List<String> unlisted = urls.stream().distinct().filter(url -> !pinned.has(url)).toList();
     List<Listed> listed =
         FolderMarkers.listWhole(
-            () ->
-                listOnce(
-                    store,
-                    urls.stream().distinct().filter(url -> !pinned.containsKey(url)).toList(),
-                    globFrom,
-                    limit),
+            () -> listOnce(store, unlisted, globFrom, limit),
             each -> each.file().url(),
             folders ->
                 ConcurrentFileActions.forEach(folders, folder -> requireComplete(store, folder)));
@@ -82,8 +78,10 @@ final class ExternalFileLister {
             throw refusalFor(log);
           }
         });
-    listed.forEach(
-        each -> pinned.computeIfAbsent(each.url(), _ -> new ArrayList<>()).add(each.file()));
+    listed.stream()
+        .map(Listed::by)
+        .distinct()
+        .forEach(each -> pinned.add(each.url, each.scope, each.found.values()));
     List<StoredObject> files = new ArrayList<>();
     for (String url : urls) {
       files.addAll(pinned.get(url));
@@ -118,20 +116,19 @@ final class ExternalFileLister {
       ObjectStore store, List<String> urls, int globFrom, ListingLimit limit) {
     List<Listed> files = new ArrayList<>();
     for (String url : urls) {
-      ExternalFileLister lister = new ExternalFileLister(store, limit);
-      lister.list(url, globFrom);
+      ExternalFileLister lister = new ExternalFileLister(store, url, limit);
+      lister.list(globFrom);
       if (lister.found.isEmpty()) {
-        throw new StowageException(
-            SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
+        throw PinnedFiles.noFiles(url);
       }
-      lister.found.values().forEach(file -> files.add(new Listed(url, file)));
+      lister.found.values().forEach(file -> files.add(new Listed(lister, file)));
       limit.check(url, files.size(), files.size());
     }
     return files;
   }
 
   /** No character before {@code globFrom} is a wildcard, so a glob stays within its location. */
-  private void list(String url, int globFrom) {
+  private void list(int globFrom) {
     Matcher wildcard = GLOB_TOKEN.matcher(url);
     boolean isGlob = wildcard.find(globFrom);
     store.find(url).ifPresent(file -> found.put(url, file));
@@ -143,22 +140,42 @@ final class ExternalFileLister {
     Pattern names = isGlob ? patternOf(url.substring(folder.length())) : Pattern.compile("(?s).*");
     String prefix = isGlob ? url.substring(0, wildcard.start()) : folder;
     List<StoredObject> hidden = new ArrayList<>();
+    List<String> unfollowed = new ArrayList<>();
     store.list(
         prefix,
         file -> {
           limit.check(url, ++seen, found.size());
           String path = file.url().substring(folder.length());
-          if (Stream.of(path.split("/", -1)).anyMatch(ExternalUrls::isHidden)) {
+          if (isHidden(path)) {
             markerIn(path)
                 .ifPresent(marker -> hidden.add(new StoredObject(folder + marker, 0, "")));
-          } else if (names.matcher(path).matches() && (file.size() > 0 || countsIfEmpty(path))) {
+          } else if (matches(names, path, file)) {
             found.put(file.url(), file);
           }
-        });
+        },
+        unfollowed::add);
+    scope =
+        Optional.of(
+            new PinnedFiles.Scope(
+                prefix,
+                file -> {
+                  String path = file.url().substring(folder.length());
+                  return matches(names, path, file)
+                      && !isHidden(path)
+                      && unfollowed.stream().noneMatch(link -> file.url().startsWith(link + "/"));
+                }));
     if (!prefix.equals(folder)) {
       store.find(folder + FolderMarkers.INCOMPLETE).ifPresent(hidden::add);
     }
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
+  }
+
+  private static boolean isHidden(String path) {
+    return Stream.of(path.split("/", -1)).anyMatch(ExternalUrls::isHidden);
+  }
+
+  private static boolean matches(Pattern names, String path, StoredObject file) {
+    return names.matcher(path).matches() && (file.size() > 0 || countsIfEmpty(path));
   }
 
   /** An empty Parquet file is damaged, and an empty file of a COPY is its whole output. */

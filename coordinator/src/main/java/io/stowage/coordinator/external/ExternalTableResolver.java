@@ -15,7 +15,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
-import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -43,7 +42,10 @@ public final class ExternalTableResolver {
   private final Map<String, ExternalTable> opened = new HashMap<>();
   private final Map<String, IcebergAppendTarget> appendTargets = new HashMap<>();
   private final PinnedTables pinned = new PinnedTables();
-  private final Map<String, List<StoredObject>> listings = new HashMap<>();
+
+  /** By endpoint, since two stores may each have a bucket of one name. */
+  private final Map<Optional<String>, PinnedFiles> listings = new HashMap<>();
+
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
@@ -191,11 +193,13 @@ public final class ExternalTableResolver {
                 .formatted(url, location));
       }
     }
+    PinnedFiles files =
+        listings.computeIfAbsent(location.option(Location.ENDPOINT), _ -> new PinnedFiles());
     return CancellableIo.call(
         () ->
             ListedFilesTable.open(
                 call,
-                () -> ExternalFileLister.list(location, urls, listings, nanos),
+                () -> ExternalFileLister.list(location, urls, files, nanos),
                 location,
                 List.of(location.url()),
                 trustsClaims,

@@ -69,15 +69,25 @@ final class FileSystemObjectStore implements ObjectStore {
 
   @Override
   public void list(String prefix, Consumer<StoredObject> found) {
+    list(prefix, found, _ -> {});
+  }
+
+  @Override
+  public void list(String prefix, Consumer<StoredObject> found, Consumer<String> unfollowed) {
     String start = ExternalUrls.nameOf(prefix);
-    listFolder(folderOf(prefix), start, List.of(), found);
+    listFolder(folderOf(prefix), start, List.of(), found, unfollowed);
   }
 
   /** {@code ancestors} are the real paths of the folders above, to which a link might lead back. */
   private void listFolder(
-      String folder, String start, List<Path> ancestors, Consumer<StoredObject> found) {
+      String folder,
+      String start,
+      List<Path> ancestors,
+      Consumer<StoredObject> found,
+      Consumer<String> unfollowed) {
     Path real = perform("list", folder, path -> path);
     if (ancestors.contains(real)) {
+      unfollowed.accept(folder);
       return;
     }
     List<Path> chain = Stream.concat(ancestors.stream(), Stream.of(real)).toList();
@@ -90,7 +100,7 @@ final class FileSystemObjectStore implements ObjectStore {
         for (Path entry : entries) {
           String name = entry.getFileName().toString();
           if (name.startsWith(start)) {
-            listEntry(folder + "/" + name, entry, chain, found);
+            listEntry(folder + "/" + name, entry, chain, found, unfollowed);
           }
         }
       }
@@ -102,7 +112,12 @@ final class FileSystemObjectStore implements ObjectStore {
     }
   }
 
-  private void listEntry(String url, Path entry, List<Path> ancestors, Consumer<StoredObject> found)
+  private void listEntry(
+      String url,
+      Path entry,
+      List<Path> ancestors,
+      Consumer<StoredObject> found,
+      Consumer<String> unfollowed)
       throws IOException {
     if (ExternalUrls.isHidden(ExternalUrls.nameOf(url))) {
       found.accept(new StoredObject(url, 0, ""));
@@ -115,8 +130,9 @@ final class FileSystemObjectStore implements ObjectStore {
     if (attributes.isEmpty()) {
       // Nothing is told of its target. A job fails only if it goes on to open the link.
       found.accept(new StoredObject(url, 1, ""));
+      unfollowed.accept(url);
     } else if (attributes.get().isDirectory()) {
-      listFolder(url, "", ancestors, found);
+      listFolder(url, "", ancestors, found, unfollowed);
     } else {
       found.accept(describe(url, attributes.get()));
     }

@@ -33,6 +33,11 @@ public interface ObjectStore {
    */
   void list(String prefix, Consumer<StoredObject> found);
 
+  /** As the other, but also tells the URL of each symbolic link that the listing does not enter. */
+  default void list(String prefix, Consumer<StoredObject> found, Consumer<String> unfollowed) {
+    list(prefix, found);
+  }
+
   ObjectReader open(StoredObject object);
 
   /** Starts a file that nobody sees until it is {@linkplain #publish published}. */

@@ -1,0 +1,91 @@
+package io.stowage.coordinator.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.external.StoredObject;
+import io.stowage.storage.external.FolderMarkers;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The files that one attempt has listed in a store. Whether a file exists, and in which version, is
+ * settled by the first listing that covers it, so URLs that overlap agree.
+ */
+final class PinnedFiles {
+  /** The files that the listing of a folder or glob finds, if they exist. */
+  record Scope(String prefix, Predicate<StoredObject> test) {
+    boolean covers(StoredObject file) {
+      return file.url().startsWith(prefix) && test.test(file);
+    }
+  }
+
+  private final Map<String, List<StoredObject>> listings = new HashMap<>();
+  private final SortedMap<String, StoredObject> files = new TreeMap<>();
+  private final List<Scope> scopes = new ArrayList<>();
+
+  static StowageException noFiles(String url) {
+    return new StowageException(SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
+  }
+
+  boolean has(String url) {
+    return listings.containsKey(url);
+  }
+
+  /** The files of a URL that has been added, in the order of their names. */
+  List<StoredObject> get(String url) {
+    return Objects.requireNonNull(listings.get(url));
+  }
+
+  /** Pins what a listing has found. The URL of a single file has no scope. */
+  void add(String url, Optional<Scope> scope, Collection<StoredObject> found) {
+    String prefix = scope.map(Scope::prefix).orElse(url);
+    List<Scope> overlapping =
+        scopes.stream()
+            .filter(other -> prefix.startsWith(other.prefix()) || other.prefix().startsWith(prefix))
+            .toList();
+    List<StoredObject> unsettled =
+        found.stream()
+            .filter(file -> !files.containsKey(file.url()))
+            .filter(file -> overlapping.stream().noneMatch(other -> other.covers(file)))
+            .toList();
+    unsettled.forEach(file -> files.put(file.url(), file));
+    List<StoredObject> agreed =
+        scope
+            .map(
+                own ->
+                    files.tailMap(prefix).values().stream()
+                        .takeWhile(file -> file.url().startsWith(prefix))
+                        .filter(own::covers))
+            .orElseGet(() -> Stream.ofNullable(files.get(url)))
+            .toList();
+    if (agreed.isEmpty()) {
+      throw noFiles(url);
+    }
+    // Some files of a COPY from this listing, beside others from an earlier one, may be half of it.
+    if (!partsIn(unsettled).isEmpty() && !partsIn(agreed).equals(partsIn(found))) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a COPY changed %s while it was listed; wait until the COPYs there have finished"
+              .formatted(url));
+    }
+    listings.put(url, agreed);
+    scope.ifPresent(scopes::add);
+  }
+
+  private static List<String> partsIn(Collection<StoredObject> listing) {
+    return listing.stream()
+        .map(StoredObject::url)
+        .filter(url -> FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(url)))
+        .toList();
+  }
+}

@@ -8,7 +8,7 @@
 
 **Cause.** Iceberg tables were ordered as external files are, which keep the order given.
 
-**Fix.** `ScriptObjectUse` counts them among the tables that a job reads and changes, so all rules for tables apply to them. A table is known by its location and name.
+**Fix.** `ScriptObjectUse` counts them among the tables that a job reads and changes, so all rules for tables apply to them. A table is known by its location and name, which leaves [an open bug](command-run-misses-iceberg-alias.md).
 
 **Test.** `JobDependencyGraphTest.aReaderWaitsForALaterFileThatCreatesAndFillsAnIcebergTable`. `aReaderOfAnIcebergTableWaitsNeitherForALaterAppendNorForItsOwnOutput` guards the cases that keep their order.
 

@@ -1,0 +1,33 @@
+# Open: rank 3.
+"""Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
+
+Promise: docs/commands.md: a night ends as if its jobs had run in the order given.
+Shown: one statement appends through `lake`, and the next counts through `alias`. The store holds the append until the count is published, or for 10 s.
+Cause: `run` knows an Iceberg table by its location and name, and is not told which locations share a catalog.
+Fix: have the cluster say which names are one table. See journal/bugs/command-run-misses-iceberg-alias.md.
+"""
+from _files import S3, wait_until
+from harness import cluster, expect_equal, main
+
+
+def reproduce():
+    with cluster() as c:
+        s, store = c.session(), S3()
+        for name in ('lake', 'alias'):
+            store.create_location(s, name, f", catalog 'jdbc', catalog_name 'lake', catalog_uri 'jdbc:sqlite:{c.scratch}/lake.db?busy_timeout=60000'")
+        s.run('CREATE TABLE lake.db.t AS SELECT 1 AS k')
+        held = []
+
+        def hold_append(operation, key):
+            if operation in ('PUT', 'CREATE') and key.endswith('.metadata.json') and not held:
+                held.append(key)
+                wait_until(lambda: s.outcome('TABLE counted') is None, 10)
+        store.before = hold_append
+        with open(f'{c.scratch}/night.sql', 'w') as night:
+            night.write('INSERT INTO lake.db.t VALUES (2); CREATE TABLE counted AS SELECT count(*) AS n FROM alias.db.t;')
+        c.stowage('run', night.name)
+        assert held
+        expect_equal('the count includes the appended row', s.rows('TABLE counted'), [(2,)])
+
+
+main(reproduce)

@@ -54,6 +54,10 @@ public sealed interface BoundExpression {
       return new Untyped(text, Optional.empty(), writtenIn);
     }
 
+    Untyped rewritten(UnaryOperator<String> change) {
+      return new Untyped(text.map(change), onTyped, writtenIn);
+    }
+
     Literal as(DataType type) {
       onTyped.ifPresent(listener -> listener.accept(PgType.of(type)));
       SqlTimeZone zone = writtenIn.orElseGet(SqlTimeZone::current);

@@ -1,5 +1,6 @@
 package io.stowage.sql.typing;
 
+import java.math.MathContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -75,6 +76,24 @@ public final class LiteralTyping {
     BigDecimal number = new BigDecimal(text.strip());
     int whole = Math.max(number.precision() - number.scale(), 0);
     return number.setScale(DataType.MAX_PRECISION - 1 - whole, RoundingMode.DOWN).toPlainString();
+  }
+
+  /**
+   * A driver sends the float 1.19 as its exact value, 1.189999999999999946709..., which no DECIMAL
+   * holds. That keeps 20 digits, of which the last is not 0 or 5, so that it compares with shorter
+   * numbers, and rounds to them, as the whole value does. Any other text stays as it is.
+   */
+  static String cutFloat(String text) {
+    if (decimalType(text).isPresent() || cutToDecimal(text).equals(text)) {
+      return text;
+    }
+    BigDecimal exact = new BigDecimal(text.strip());
+    if (exact.compareTo(new BigDecimal(exact.doubleValue())) != 0) {
+      return text;
+    }
+    BigDecimal cut = exact.round(new MathContext(20, RoundingMode.DOWN));
+    boolean isRound = cut.unscaledValue().mod(BigInteger.valueOf(5)).signum() == 0;
+    return (isRound ? exact.round(new MathContext(20, RoundingMode.UP)) : cut).toPlainString();
   }
 
   private static Optional<DataType> narrowest(BigDecimal number) {

@@ -212,9 +212,10 @@ public final class TypeCoercion {
       if (neighbour.kind() != Kind.DECIMAL) {
         return untyped.as(neighbour);
       }
-      DataType type = untyped.text().flatMap(LiteralTyping::decimalType).orElse(neighbour);
-      untyped.text().ifPresent(text -> ValueTextFormat.parseExactly(type, text));
-      return untyped.as(type);
+      BoundExpression.Untyped number = untyped.rewritten(LiteralTyping::cutFloat);
+      DataType type = number.text().flatMap(LiteralTyping::decimalType).orElse(neighbour);
+      number.text().ifPresent(text -> ValueTextFormat.parseExactly(type, text));
+      return number.as(type);
     }
     return term.value();
   }

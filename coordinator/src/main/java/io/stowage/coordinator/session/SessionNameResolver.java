@@ -171,8 +171,10 @@ final class SessionNameResolver {
                   .filter(schema -> !schema.equals(ObjectNames.TEMPORARY_SCHEMA))
                   .toList());
       again.schemas().forEach(schemas::putIfAbsent);
-      for (String name : names) {
-        schemas.computeIfAbsent(name, _ -> ObjectNames.schemaOf(again.existing(name)));
+      if (again.currentSchema().isPresent()) {
+        for (String name : names) {
+          schemas.computeIfAbsent(name, _ -> ObjectNames.schemaOf(again.existing(name)));
+        }
       }
     }
     schemas

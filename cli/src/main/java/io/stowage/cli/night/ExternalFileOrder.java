@@ -21,66 +21,62 @@ import java.util.stream.Stream;
 /**
  * Keeps the jobs that touch the same external files in the order given, if one of them writes them.
  * A job is taken to touch whatever starts with any URL that it spells out, up to the first
- * wildcard.
+ * wildcard, and to write only the targets of its COPYs.
  */
 final class ExternalFileOrder {
   /** A bare path must name a folder before any wildcard, or {@code '/.*'} would be the root. */
   private static final Pattern URL =
       Pattern.compile("(?s)(?:s3a?://\\w|file:/|/[/.]*[^/.\\s*?\\[{]).*");
 
+  private static final int LONGEST_URL = 4096;
   private static final int MOST_LINKS = 40;
 
-  private final List<ScriptJob> jobs;
   private final Map<Integer, List<String>> urls = new TreeMap<>();
+  private final Map<Integer, List<String>> targets = new TreeMap<>();
 
   ExternalFileOrder(List<ScriptJob> jobs) {
-    this.jobs = jobs;
-    if (IntStream.range(0, jobs.size()).anyMatch(this::writesFiles)) {
-      for (int job = 0; job < jobs.size(); job++) {
-        List<String> own = new ArrayList<>();
-        for (SqlStatement statement : jobs.get(job).statements()) {
-          own.addAll(urlsIn(statement.text()));
+    for (int job = 0; job < jobs.size(); job++) {
+      for (SqlStatement statement : jobs.get(job).statements()) {
+        if (StatementEffect.withoutExplain(statement) instanceof SqlStatement.CopyToLocation copy) {
+          targets.computeIfAbsent(job, _ -> new ArrayList<>()).addAll(spellingsOf(copy.url()));
         }
-        if (!own.isEmpty()) {
-          urls.put(job, own);
-        }
+      }
+    }
+    for (int job = 0; job < jobs.size() && !targets.isEmpty(); job++) {
+      List<String> own = new ArrayList<>(targets.getOrDefault(job, List.of()));
+      jobs.get(job).statements().forEach(statement -> own.addAll(urlsIn(statement.text())));
+      if (!own.isEmpty()) {
+        urls.put(job, own);
       }
     }
   }
 
   /** The earlier jobs that write files which this one touches. */
   Stream<Integer> needs(int job) {
-    return touchingBefore(job).filter(this::writesFiles);
+    return before(job).filter(other -> writesFor(other, job));
   }
 
   /** The earlier jobs that read files which this one may replace. */
   Stream<Integer> follows(int job) {
-    return touchingBefore(job).filter(other -> writesFiles(job) && !writesFiles(other));
+    return before(job).filter(other -> writesFor(job, other) && !writesFor(other, job));
   }
 
   /** The later jobs that need or follow this one. */
   Stream<Integer> orderedAfter(int job) {
     return urls.keySet().stream()
         .filter(other -> urls.containsKey(job) && other > job)
-        .filter(other -> (writesFiles(job) || writesFiles(other)) && touch(job, other));
+        .filter(other -> writesFor(job, other) || writesFor(other, job));
   }
 
-  private Stream<Integer> touchingBefore(int job) {
-    return urls.keySet().stream()
-        .takeWhile(other -> urls.containsKey(job) && other < job)
-        .filter(other -> touch(job, other));
+  private Stream<Integer> before(int job) {
+    return urls.keySet().stream().takeWhile(other -> urls.containsKey(job) && other < job);
   }
 
-  private boolean touch(int job, int other) {
-    List<String> own = urls.getOrDefault(job, List.of());
+  /** Whether one job writes files that the other touches. */
+  private boolean writesFor(int writer, int other) {
+    List<String> written = targets.getOrDefault(writer, List.of());
     return urls.getOrDefault(other, List.of()).stream()
-        .anyMatch(url -> own.stream().anyMatch(it -> it.startsWith(url) || url.startsWith(it)));
-  }
-
-  private boolean writesFiles(int job) {
-    return jobs.get(job).statements().stream()
-        .map(StatementEffect::withoutExplain)
-        .anyMatch(SqlStatement::writesOutside);
+        .anyMatch(url -> written.stream().anyMatch(it -> it.startsWith(url) || url.startsWith(it)));
   }
 
   private static List<String> urlsIn(String statement) {
@@ -88,9 +84,14 @@ final class ExternalFileOrder {
         .filter(token -> token.kind() == SqlToken.Kind.STRING)
         .map(SqlToken::value)
         .filter(URL.asMatchPredicate())
-        .flatMap(text -> canonical(text.split("[*?\\[{]", 2)[0]).stream())
-        .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
+        .flatMap(text -> spellingsOf(text.split("[*?\\[{]", 2)[0]).stream())
         .distinct()
+        .toList();
+  }
+
+  private static List<String> spellingsOf(String text) {
+    return canonical(text).filter(url -> url.length() <= LONGEST_URL).stream()
+        .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
         .toList();
   }
 

@@ -1,6 +1,6 @@
 # A small request was refused while large statements of its user ran
 
-**Scripts.** None.
+**Scripts.** `limits-small-statement-refused-at-once`, by which a tester showed that the first fix had left out the arrival of a message
 
 **Found by.** The developers' run of `bench hostile --episodes 132 --seed 7` at 4c63b358.
 
@@ -11,6 +11,6 @@ The run does not record who held the memory, so this was read from the code.
 
 **Fix.** A session that needs under 1 MB in all waits up to 30 s, as long as any statement runs that holds more. The shares are as they were.
 
-**Test.** `ClientMemoryTest.aSmallStatementWaitsForALargeOneThatHasTakenAllOfItsUsersShare`.
+**Test.** `ClientMemoryTest.aSmallStatementWaitsForALargeOneThatHasTakenAllOfItsUsersShare` and `aSmallMessageWaitsLikewise`.
 
-**Cost.** Such a refusal comes a tenth of a second later, or up to 30 s beside large statements, and a cancel does not end that wait.
+**Cost.** Such a refusal comes a tenth of a second later, or up to 30 s beside large statements, and neither a cancel nor `statement_timeout` ends that wait.

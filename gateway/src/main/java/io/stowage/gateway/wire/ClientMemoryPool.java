@@ -80,14 +80,21 @@ public final class ClientMemoryPool {
      * refused, and so can leave their user's other sessions no room at all for a moment.
      */
     public void reserveOrWait(long bytes) {
+      if (!tryReserveOrWait(bytes)) {
+        throw refusal(bytes);
+      }
+    }
+
+    boolean tryReserveOrWait(long bytes) {
       // A statement does not run between two of its messages, so one quiet look is not enough.
       for (long polls = 0, quiet = 0; !tryReserve(bytes); polls++) {
         quiet = running.stream().anyMatch(other -> other.held() > SMALL_BYTES) ? 0 : quiet + 1;
         if (held() + bytes > SMALL_BYTES || quiet > 2 || polls > PATIENCE.dividedBy(POLL)) {
-          throw refusal(bytes);
+          return false;
         }
         Uninterruptibles.sleepUninterruptibly(POLL);
       }
+      return true;
     }
 
     private synchronized long held() {

@@ -110,7 +110,7 @@ public final class ClientMessageQueue implements AutoCloseable {
       for (Header header = reader.nextHeader();
           header.type() != FrontendMessage.TERMINATE;
           header = reader.nextHeader()) {
-        if (reserve(header.length())) {
+        if (reserve(header.length()) || memory.tryReserveOrWait(header.length())) {
           put(reader.read(header));
         } else {
           reader.skip(header);

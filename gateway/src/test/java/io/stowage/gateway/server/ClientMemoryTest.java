@@ -118,6 +118,17 @@ final class ClientMemoryTest {
   }
 
   @Test
+  void aSmallMessageWaitsLikewise() throws Exception {
+    try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
+      other.send(message('Q', "SELECT n FROM slow -- " + "x".repeat(1_360_000)));
+      server.started.acquire();
+      client.send(message('Q', padded(200_000)));
+      Thread.sleep(300);
+    }
+    assertThat(client.answers()).isEqualTo("T D C Z:I");
+  }
+
+  @Test
   void savepointsAndSettingsCountUntilTheirTransactionEnds() throws IOException {
     byte[] savepoints = message('Q', ("SAVEPOINT " + "s".repeat(1000) + ";").repeat(100));
     assertThat(ask(client, message('Q', "BEGIN"))).isEqualTo("C Z:T");

@@ -150,18 +150,23 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
 - [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
 - [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 if both are NUMERICs without a scale or for a user who reads them only through a view, fail with 22003, where the release before rounded them.
+- [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md). Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
 - [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
 - [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
 - [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md). Broken promise: a COPY to a single file ends with "its output may exist" if the store's answer is lost just as the file appears, and a consumer takes it at once or its location may not read it.
+- [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md). Broken promise: a COPY to a single file is said to have failed, or after a takeover runs again, if the store refuses to publish it, a delayed request publishes it all the same just as it is given up, and a consumer takes it at once.
+- [`job-moved-table-misses-comment`](bugs/job-moved-table-misses-comment.md). Broken promise: a statement about a table itself, such as COMMENT, GRANT or RENAME, is told that the table does not exist while that moves between two schemas of its search path.
 - [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md). Broken promise: a query that is sent again under its key gets 0A000, and not the rows of its first outcome.
 - [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md). Broken promise: a keyed message or batch of several writes that is sent once to a coordinator of the release before version 5, and once to one of this release, gets 22023 instead of its first outcome. It writes nothing. No fix is possible, since the older release records the key for the first write alone.
 - [`sql-rare-types-differ`](bugs/sql-rare-types-differ.md). Broken promise: `x::numeric` fails with 22003 for a DOUBLE from 1e18 on, if it is computed or if its column also holds numbers below 1.
 
 ### Open, for want of time
-- `job-moved-table-misses-comment`. Broken promise: a statement about a table itself, such as COMMENT, GRANT or RENAME, is told that the table does not exist while that moves between two schemas of its search path.
+- [`outcome-error-undone-by-driver-then-published`](bugs/outcome-error-undone-by-driver-then-published.md). Wrong answer: a keyed transaction that is sent again fails with a definite error and is rolled back, and its first sending is published afterwards. It takes a client that sends ROLLBACK TO by itself before it reports the error, as psycopg's nested transaction() does.
 - [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). Broken promise: if an open transaction has updated, deleted from or altered a table, its COMMIT puts back the files that another session's `ALTER TABLE t COMPACT` has replaced meanwhile. Their deleted rows stay deleted, but are on disk again.
-- [`outcome-error-after-savepoint-then-published`](bugs/outcome-error-after-savepoint-then-published.md). Broken promise: if a keyed transaction is sent again and fails after a SAVEPOINT, its first sending can still be committed until the client rolls back or leaves. A client that leaves without a ROLLBACK is not told so.
 - [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md). Broken promise: until the upgrade to cluster version 5 is finalized, system.jobs shows a write that was rolled back as done.
+- [`sql-old-view-lists-former-type`](bugs/sql-old-view-lists-former-type.md). Broken promise: a view of the release before version 5 with `date_trunc` of a DATE, or with a root, power or logarithm of a DECIMAL, is listed in the catalogs with its former type, while its rows come in the present one.
+- [`sql-rare-parameters-fail`](bugs/sql-rare-parameters-fail.md). Broken promise: asyncpg cannot prepare `read_csv($1)`, and in a JDBC transaction `power(n, ?)` of a DECIMAL fails with 0A000 once the statement has run five times, if an exponent gives its result another type.
+- [`sql-written-spaces-differ`](bugs/sql-written-spaces-differ.md). Broken promise: a written value that is longer than its VARCHAR(n) only by spaces fails with 22001, where PostgreSQL cuts them off.
 
 ### The catalog's log
 - [`raft-candidate-never-stands-again`](bugs/raft-candidate-never-stands-again.md). A candidate that could not write its term never stood again.
@@ -244,6 +249,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-cycle-of-views`](bugs/outcome-cycle-of-views.md). Two sessions could commit a cycle of views.
 - [`outcome-drop-user-conflicts-with-itself`](bugs/outcome-drop-user-conflicts-with-itself.md). A transaction that dropped a user failed with 40001, although nobody else had changed anything.
 - [`outcome-drop-user-splits-message`](bugs/outcome-drop-user-splits-message.md). A message that failed at or after a DROP USER left the statements before it published.
+- [`outcome-error-after-savepoint-then-published`](bugs/outcome-error-after-savepoint-then-published.md). A keyed transaction was published after its repeat had got an error behind a savepoint.
 - [`outcome-execute-arguments-and-cursors`](bugs/outcome-execute-arguments-and-cursors.md). EXECUTE converted its arguments by way of text, and cursors outlived a rollback.
 - [`outcome-execute-ignores-settings`](bugs/outcome-execute-ignores-settings.md). A keyed EXECUTE was dropped if its arguments read a setting that had changed.
 - [`outcome-execute-key-across-upgrade`](bugs/outcome-execute-key-across-upgrade.md). An EXECUTE that was repeated after the upgrade was told that it is another job.
@@ -327,10 +333,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`command-run-ignores-transactions`](bugs/command-run-ignores-transactions.md). `stowage run` ignored BEGIN and COMMIT, and destroyed the input of a failed job.
 - [`command-run-keeps-corrected-failure`](bugs/command-run-keeps-corrected-failure.md). A failed job whose only correction was an earlier statement failed again.
 - [`command-run-misses-linked-folder`](bugs/command-run-misses-linked-folder.md). `run` did not order a file's reader after its writer if one of them used a link.
+- [`command-run-misses-some-paths`](bugs/command-run-misses-some-paths.md). `stowage run` did not order the jobs of a path that begins with a sign, or of a link to a new folder.
 - [`command-run-misses-view-inputs`](bugs/command-run-misses-view-inputs.md). `stowage run` started a job before the table under its view was written.
 - [`command-run-new-table-before-done-insert`](bugs/command-run-new-table-before-done-insert.md). A resumed night reported success although a new table should have got the rows of a job that was done.
 - [`command-run-overtakes-unknown`](bugs/command-run-overtakes-unknown.md). `stowage run` added rows that a job of unknown outcome might still read.
 - [`command-run-reads-after-rebuild`](bugs/command-run-reads-after-rebuild.md). `stowage run` moved a reader behind a table that is made from its own rows.
+- [`command-run-reads-iceberg-too-early`](bugs/command-run-reads-iceberg-too-early.md). `run` did not wait for a later file that creates an Iceberg table.
 - [`command-run-reads-too-early`](bugs/command-run-reads-too-early.md). `stowage run` started a job before one whose work it read.
 - [`command-run-reformatted-transaction`](bugs/command-run-reformatted-transaction.md). A night could not be resumed after a finished transaction had been reformatted.
 - [`command-run-repeats-night`](bugs/command-run-repeats-night.md). `stowage run --night` repeated finished jobs.
@@ -339,6 +347,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`command-run-resumed-reader-sees-later-rows`](bugs/command-run-resumed-reader-sees-later-rows.md). A corrected job of a resumed night read rows that a later INSERT had added.
 - [`command-run-skips-respelled-job`](bugs/command-run-skips-respelled-job.md). A resumed night called a job done whose spelling and search path had both changed.
 - [`command-run-takes-pattern-for-url`](bugs/command-run-takes-pattern-for-url.md). `stowage run` took a regular expression for the root folder.
+- [`command-run-takes-shared-pattern-for-url`](bugs/command-run-takes-shared-pattern-for-url.md). `stowage run` took every text of an export that looks like a path for its target.
 - [`command-sql-drops-writes`](bugs/command-sql-drops-writes.md). `stowage sql` dropped rows and reported success.
 - [`command-sql-ignores-write-errors`](bugs/command-sql-ignores-write-errors.md). `stowage sql` ignored output that it could not write.
 - [`command-sql-leaves-transaction-open`](bugs/command-sql-leaves-transaction-open.md). `stowage sql` reported success for writes that it never committed.
@@ -387,6 +396,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-result-not-recomputed`](bugs/job-result-not-recomputed.md). A query failed if a worker was lost while its rows were being read.
 - [`job-review`](bugs/job-review.md). What an independent review of these fixes tried and found.
 - [`job-running-copy-fills-other-columns`](bugs/job-running-copy-fills-other-columns.md). A running COPY stored its values in other columns if the table's columns were changed.
+- [`job-running-copy-fills-replaced-table`](bugs/job-running-copy-fills-replaced-table.md). A running COPY still filled other columns of a table that was replaced and then altered.
 - [`job-second-layout-reorders-export`](bugs/job-second-layout-reorders-export.md). A second layout changed the order in which an ordered table was exported.
 - [`job-shrunk-capacity-has-no-spare-places`](bugs/job-shrunk-capacity-has-no-spare-places.md). One user's endless jobs still starved the others once a coordinator's capacity had shrunk.
 - [`job-sorted-write-fills-heap`](bugs/job-sorted-write-fills-heap.md). A write of many partitions, sorted by a long text, filled the heap.
@@ -423,6 +433,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-export-not-synced`](bugs/external-export-not-synced.md). A COPY to a file system was confirmed before its last steps were on disk.
 - [`external-false-claim-fails-job`](bugs/external-false-claim-fails-job.md). A task that acted on a false claim failed a job that was right.
 - [`external-finalizing-hides-publication`](bugs/external-finalizing-hides-publication.md). After an upgrade was finalized, a job that had published could end with a definite error.
+- [`external-folder-listed-twice`](bugs/external-folder-listed-twice.md). Two calls with one URL read different files.
 - [`external-folder-named-incomplete`](bugs/external-folder-named-incomplete.md). A COPY into a folder called _INCOMPLETE made another's confirmed output unreadable.
 - [`external-full-disk-spoils-export`](bugs/external-full-disk-spoils-export.md). A COPY that could not write its marker made the earlier output unreadable.
 - [`external-glob-reads-half-published`](bugs/external-glob-reads-half-published.md). A glob read a part of the output of a COPY.
@@ -440,6 +451,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-iceberg-namesake-in-file-without-ids`](bugs/external-iceberg-namesake-in-file-without-ids.md). A new Iceberg column got the values of an older one of its name.
 - [`external-iceberg-old-snapshot-refused`](bugs/external-iceberg-old-snapshot-refused.md). An old Iceberg snapshot could not be read once a partition had the name that another column had then.
 - [`external-iceberg-time-travel-pruning`](bugs/external-iceberg-time-travel-pruning.md). Time travel skipped files by the bounds of another column.
+- [`external-iceberg-two-locations`](bugs/external-iceberg-two-locations.md). One job read two snapshots of an Iceberg table through two locations.
 - [`external-iceberg-two-snapshots`](bugs/external-iceberg-two-snapshots.md). One job read two snapshots of an Iceberg table.
 - [`external-iceberg-uuid-lost`](bugs/external-iceberg-uuid-lost.md). A new Iceberg table stored none of a UUID column.
 - [`external-iceberg-wide-truncation-hides-rows`](bugs/external-iceberg-wide-truncation-hides-rows.md). Other engines missed rows that an INSERT wrote under a truncation of integers to more than 2^30.
@@ -457,6 +469,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-old-job-writes-outside-again`](bugs/external-old-job-writes-outside-again.md). A restored catalog ran an old COPY again.
 - [`external-other-format-read-as-nulls`](bugs/external-other-format-read-as-nulls.md). A file that was no CSV was read as rows of NULLs, or as none.
 - [`external-output-not-synced`](bugs/external-output-not-synced.md). New folders, and the file of `stowage export`, were not synced.
+- [`external-overlapping-urls-listed-apart`](bugs/external-overlapping-urls-listed-apart.md). A folder and a glob in it gave one job different files.
 - [`external-paused-coordinator-overwrites`](bugs/external-paused-coordinator-overwrites.md). A paused coordinator replaced newer output when it woke.
 - [`external-pending-file-taken`](bugs/external-pending-file-taken.md). A COPY to a single file was confirmed although somebody had deleted its pending file.
 - [`external-planning-ignores-timeout`](bugs/external-planning-ignores-timeout.md). Planning that waited for a silent store could not be cancelled.
@@ -475,10 +488,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-touched-file-taken-for-output`](bugs/external-touched-file-taken-for-output.md). A COPY was confirmed because somebody had touched the file that it was to replace.
 - [`external-two-clusters-one-folder`](bugs/external-two-clusters-one-folder.md). Two COPYs that no catalog kept apart left a confirmed folder unreadable.
 - [`external-unsynced-file-confirmed`](bugs/external-unsynced-file-confirmed.md). A COPY to a single file was confirmed although its folder could not be synced.
-- [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md). A COPY to a single file ran again if it appeared, and was taken, just as its owner gave it up.
 
 ### SQL's values
 - [`sql-abs-taken-for-a-product`](bugs/sql-abs-taken-for-a-product.md). An absolute value could fail as a product that is too small.
+- [`sql-asyncpg-float-beside-numeric-fails`](bugs/sql-asyncpg-float-beside-numeric-fails.md). A float from asyncpg failed beside any NUMERIC.
+- [`sql-asyncpg-round-refuses-float`](bugs/sql-asyncpg-round-refuses-float.md). `round($1, 2)` failed for a float from asyncpg.
 - [`sql-bitwise-not-precedence`](bugs/sql-bitwise-not-precedence.md). `~a & b` was `~(a & b)`.
 - [`sql-catalog-queries-compare-and-group-wrongly`](bugs/sql-catalog-queries-compare-and-group-wrongly.md). Queries of the catalogs, and the arguments of EXECUTE, compared, summed and grouped otherwise than jobs.
 - [`sql-catalog-queries-differ`](bugs/sql-catalog-queries-differ.md). Queries of the catalogs accepted ungrouped columns.
@@ -521,6 +535,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-later-review`](bugs/sql-later-review.md). What an independent review of the later fixes tried and found.
 - [`sql-leads`](bugs/sql-leads.md). Leads on SQL.
 - [`sql-missing-schema-has-other-code`](bugs/sql-missing-schema-has-other-code.md). DROP and ALTER in a schema that does not exist failed with 42P01, where PostgreSQL gives 3F000.
+- [`sql-missing-table-taken-for-system-table`](bugs/sql-missing-table-taken-for-system-table.md). Under a path of only `pg_temp`, a missing table was taken for a system table.
 - [`sql-month-of-dates-depends-on-zone`](bugs/sql-month-of-dates-depends-on-zone.md). DROP SUBPARTITION of a month of DATEs did nothing in another zone.
 - [`sql-nested-aggregate-internal-error`](bugs/sql-nested-aggregate-internal-error.md). An outer aggregate within another failed with XX000.
 - [`sql-odd-texts-differ`](bugs/sql-odd-texts-differ.md). A few odd texts and casts gave another value than in PostgreSQL.
@@ -647,6 +662,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`limits-prepared-parameters`](bugs/limits-prepared-parameters.md). Prepared statements with many parameters killed the coordinator.
 - [`limits-review`](bugs/limits-review.md). What an independent review of these fixes tried and found.
 - [`limits-savepoint-names-fill-heap`](bugs/limits-savepoint-names-fill-heap.md). Savepoints with long names filled the coordinator's heap.
+- [`limits-small-result-refused-beside-large-statements`](bugs/limits-small-result-refused-beside-large-statements.md). A small request was refused while large statements of its user ran.
 - [`limits-stage-cache-keeps-tables`](bugs/limits-stage-cache-keeps-tables.md). Forty queries of a table with a large definition, one after another, killed the coordinator.
 - [`limits-taken-over-job-has-no-clock`](bugs/limits-taken-over-job-has-no-clock.md). A job that was taken over was planned without a clock.
 - [`limits-unequal-members`](bugs/limits-unequal-members.md). A leader with more memory could fill the heaps of its followers.
@@ -661,8 +677,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`catalog-last-review`](bugs/catalog-last-review.md). What an independent review of the last fixes tried and found.
 - [`clients-last-hunt`](bugs/clients-last-hunt.md). A search for bugs in the clients and connectors.
 - [`core-last-hunt`](bugs/core-last-hunt.md). What a last hunt in the core tried and found.
+- [`files-last-fixes-review`](bugs/files-last-fixes-review.md). An attempt to break eight of the last fixes.
 - [`functions-hunt`](bugs/functions-hunt.md). What a new hunt in functions tried and found.
+- [`held-last-fixes-review`](bugs/held-last-fixes-review.md). An attempt to break five late fixes.
 - [`keys-last-fixes-review`](bugs/keys-last-fixes-review.md). An attempt to break the fixes of keys, COMMIT and system tables.
+- [`more-last-fixes-review`](bugs/more-last-fixes-review.md). An attempt to break eleven late fixes.
 - [`operator-last-hunt`](bugs/operator-last-hunt.md). What a test of the operator's procedures tried and found.
 - [`promise-last-hunt`](bugs/promise-last-hunt.md). The promise check, seeds 901 to 912, and requests that it does not send.
 - [`second-review`](bugs/second-review.md). What a second review of the later fixes tried and found.

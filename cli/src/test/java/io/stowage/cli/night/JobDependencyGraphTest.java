@@ -262,7 +262,11 @@ final class JobDependencyGraphTest {
   @Test
   void aTextThatNobodyWritesToOrdersNothing() {
     String condition = " WHERE s LIKE '/api/%' OR s = '" + "/9j".repeat(200_000) + "'";
-    assertThat(steps(NO_VIEWS, "COPY (SELECT * FROM a" + condition + ") TO '/lake/a.csv'", "CREATE OR REPLACE TABLE a AS SELECT * FROM u" + condition))
+    assertThat(
+            steps(
+                NO_VIEWS,
+                "COPY (SELECT * FROM a" + condition + ") TO '/lake/a.csv'",
+                "CREATE OR REPLACE TABLE a AS SELECT * FROM u" + condition))
         .extracting(step -> step.job().file())
         .containsExactly("1.sql", "0.sql");
   }

@@ -322,7 +322,8 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
     }
 
     assertThat(client.error(path + "TABLE t")).startsWith("42P01");
-    assertThat(client.run("SET search_path = pg_temp; DROP TABLE IF EXISTS t")).isEqualTo("DROP TABLE");
+    assertThat(client.run("SET search_path = pg_temp; DROP TABLE IF EXISTS t"))
+        .isEqualTo("DROP TABLE");
     client.run(path + "CREATE TABLE t AS SELECT 1 AS k; INSERT INTO t VALUES (2)");
     assertThat(client.run("SELECT name, row_count FROM system.tables")).isEqualTo("pg_temp.t|2");
   }

@@ -1,6 +1,5 @@
 package io.stowage.sql.typing;
 
-import java.math.MathContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -14,6 +13,7 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Optional;
 import java.util.OptionalLong;

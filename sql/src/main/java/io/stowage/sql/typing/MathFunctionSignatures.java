@@ -251,7 +251,8 @@ final class MathFunctionSignatures {
     if (!(a.get(0) instanceof BoundExpression.Untyped untyped)) {
       return a;
     }
-    return new FunctionArguments(a.function(), List.of(untyped.rewritten(LiteralTyping::cutToDecimal), a.get(1)));
+    return new FunctionArguments(
+        a.function(), List.of(untyped.rewritten(LiteralTyping::cutToDecimal), a.get(1)));
   }
 
   /**
@@ -262,7 +263,11 @@ final class MathFunctionSignatures {
     List<BoundExpression> terms = new ArrayList<>(a.terms());
     for (int index : indexes) {
       if (a.get(index) instanceof BoundExpression.Untyped untyped
-          && untyped.text().map(LiteralTyping::cutFloat).filter(text -> LiteralTyping.decimalType(text).isEmpty()).isEmpty()) {
+          && untyped
+              .text()
+              .map(LiteralTyping::cutFloat)
+              .filter(text -> LiteralTyping.decimalType(text).isEmpty())
+              .isEmpty()) {
         terms.set(index, OpenScaleDecimals.cast(untyped));
       }
     }

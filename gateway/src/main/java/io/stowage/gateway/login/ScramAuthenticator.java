@@ -29,7 +29,7 @@ final class ScramAuthenticator {
   private static final String BOUND_MECHANISM = ScramMechanism.SCRAM_SHA_256_PLUS.getName();
   private static final String BOUND_HEADER = "p=tls-server-end-point,,";
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int NONCE_CHARS = 24;
+  private static final int NONCE_BYTES = 18;
 
   /** The user named here is ignored, as PostgreSQL does: the startup message has named one. */
   private static final Pattern FIRST =
@@ -42,6 +42,13 @@ final class ScramAuthenticator {
           "(?<signed>c=(?<header>[^,]*),r=(?<nonce>[^,]*)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
   private ScramAuthenticator() {}
+
+  /** It has no equals sign, since asyncpg looks for "s=" and "i=" anywhere in the challenge. */
+  static String nonce() {
+    byte[] bytes = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
 
   /**
    * Returns only if the client knows the user's password.
@@ -70,7 +77,7 @@ final class ScramAuthenticator {
     Matcher first = match(FIRST, choice.value().map(FrontendMessage::text).orElse(""));
     String channel = channel(mechanism, first.group("header"), binding);
 
-    String nonce = first.group("nonce") + ScramFunctions.nonce(NONCE_CHARS, RANDOM);
+    String nonce = first.group("nonce") + nonce();
     String challenge = "r=%s,s=%s,i=%s".formatted(nonce, verifier.salt(), verifier.iterations());
     out.login(BackendMessageWriter.AuthenticationStep.CHALLENGE, challenge);
     out.flush();

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  * is reserved before its body is read, and is released when the next message is taken.
  */
 public final class ClientMessageQueue implements AutoCloseable {
+  private static final Set<Character> ENDS_OF_REQUESTS =
+      Set.of(
+          FrontendMessage.QUERY,
+          FrontendMessage.SYNC,
+          FrontendMessage.COPY_DONE,
+          FrontendMessage.COPY_FAIL);
+
   private static final int MAX_MESSAGES = 256;
   private static final int MAX_BYTES = 256 << 10;
 
@@ -106,16 +114,20 @@ public final class ClientMessageQueue implements AutoCloseable {
   }
 
   private void fill(FrontendMessageReader reader) {
+    // What follows a refused message is skipped, and must not each wait for room in turn.
+    boolean mayWait = true;
     try {
       for (Header header = reader.nextHeader();
           header.type() != FrontendMessage.TERMINATE;
           header = reader.nextHeader()) {
-        if (reserve(header.length()) || memory.tryReserveOrWait(header.length())) {
+        if (reserve(header.length()) || (mayWait && memory.tryReserveOrWait(header.length()))) {
           put(reader.read(header));
         } else {
           reader.skip(header);
           put(new FrontendMessage(header.type(), memory.refusal(header.length())));
+          mayWait = false;
         }
+        mayWait |= ENDS_OF_REQUESTS.contains(header.type());
       }
     } catch (StowageException e) {
       synchronized (this) {

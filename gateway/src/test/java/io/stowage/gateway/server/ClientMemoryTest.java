@@ -129,6 +129,17 @@ final class ClientMemoryTest {
   }
 
   @Test
+  void theMessagesAfterARefusedOneDoNotWait() throws Exception {
+    try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
+      other.send(message('Q', "SELECT n FROM slow -- " + "x".repeat(1_360_000)));
+      server.started.acquire();
+      client.send(message('P', "", padded(2 * MB), NONE));
+      byte[] small = message('P', "", padded(200_000), NONE);
+      assertThat(ask(client, small, small, small, message('S'))).isEqualTo(REFUSED);
+    }
+  }
+
+  @Test
   void savepointsAndSettingsCountUntilTheirTransactionEnds() throws IOException {
     byte[] savepoints = message('Q', ("SAVEPOINT " + "s".repeat(1000) + ";").repeat(100));
     assertThat(ask(client, message('Q', "BEGIN"))).isEqualTo("C Z:T");

@@ -111,6 +111,16 @@
 | 3cd12ced | 910 | 18 | 4,764 | Held |
 | 5287bc1e | 911 | 20 | 7,616 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5; [see below](#the-upgrades-in-seeds-801-904-and-911) |
 | 5287bc1e | 912 | 9 | 5,099 | **Broken**: P27, 140 times. The cluster stayed at version 4, where a write that was rolled back stays `done`: `outcome-rolled-back-write-done-at-version-4`. |
+| 5b21e620 | 921 | 14 | 4,156 | Held |
+| 5b21e620 | 922 | 14 | 8,769 | Held |
+| 5b21e620 | 923 | 18 | 7,847 | Held |
+| 5b21e620 | 924 | 45 | 11,716 | **Broken** before the upgrade was finalized, by bugs of 9b87dbd5 and by two keys that were sent to both releases; [see below](#the-upgrade-in-seed-924) |
+| 5b21e620 | 925 | 10 | 5,177 | Held |
+| 5b21e620 | 926 | 11 | 5,493 | Held |
+| 5b21e620 | 927 | 15 | 15,172 | Held |
+| 5b21e620 | 928 | 21 | 3,663 | **Broken**: P30, twelve times, three of them just after a fault; [see below](#the-exchanges-in-seed-928) |
+| 5b21e620 | 929 | 4 | 2,741 | Held |
+| 5b21e620 | 930 | 16 | 4,198 | Held. Its `garbled blocks` was not felt. |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -205,6 +215,8 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 911 | 30 | as 904 | as 904, with `--once-finalized churn` |
 | 912 | 80 | ledger, sessions, swap, values | aimed (3), pause, lost replies, kill, all coordinators, with `-Dstowage.version.newest=4` |
 
+Seeds 921 to 930 had the options of 901 to 910, in that order, except that 924 had those of 911. Each ran once and to its end, four at a time.
+
 The records of seeds 801 to 808 were lost with their machine, and with them their options and counts. From seed 902 on, runs that name faults had `--each-fault`.
 
 Seeds from 351 ran beside those from 301, mostly to try new parts of the check. Up to seed 213, only 203 and 211 drew a drain, and 203, 206 and 211 a restore. In seed 202 three queries failed cleanly with 58030 while their rows were being fetched.
@@ -253,6 +265,21 @@ each while a worker was away or blocks were being garbled. Their plans were not 
 
 The verdict was not eased, so such runs fail. **It was not counted as a bug of the system.** When no worker that can be reached holds both inputs of a partition, the job must move that partition, wait, or fail.
 P50 wants it to go on, and the agreed design says that "if one partition has no common holder, only that one is read remotely".
+
+## The upgrade in seed 924
+Every breaching request was sent before the upgrade was finalized. All but two went only to coordinators of 9b87dbd5.
+
+- **A keyed batch** was confirmed by an old coordinator, and its repeat got 22023 from a new one. That is the open [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md).
+- **Another write under a used key was acknowledged and dropped by a new coordinator** (P24). An old coordinator had committed a transaction under that key. One with other rows in its COPY then got `COPY 0` and `COMMIT`, and not 22023.
+  9b87dbd5 records nothing of those rows, so the new coordinator has nothing to compare, and a refusal would also hit true repeats. It is the limit that [the fix at version 4](bugs/outcome-key-drops-other-write-at-version-4.md) names as its cost.
+  No earlier run is recorded as showing it, and it had no script at 5b21e620.
+
+## The exchanges in seed 928
+Twelve of 77 jobs over fitting layouts had an exchange, and moved between 89 and 297 KB, where the naive plan moves over 2 MB. Their answers were right.
+Nine began while blocks were being garbled or workers killed, as in seed 908.
+
+**Three began with every worker up, 1.8 to 3.7 s after the garbling had ended.** The next, 9 s after it, had no exchange. Their plans were not kept, so the cause is not proved.
+Rows that were inserted during the fault may have lain on other workers until repair moved them. Or the coordinators still left out workers that jobs had failed to reach, as they do for a minute.
 
 ## Requests that the check does not send
 Three runs with other clients and another verdict used the check's cluster and faults: seeds 951 and 952 at 3cd12ced, and 953 at 5287bc1e, with 36 faults and 8,917 requests.

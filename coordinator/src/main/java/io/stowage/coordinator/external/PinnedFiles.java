@@ -71,8 +71,11 @@ final class PinnedFiles {
     if (agreed.isEmpty()) {
       throw noFiles(url);
     }
-    // Some files of a COPY from this listing, beside others from an earlier one, may be half of it.
-    if (!partsIn(unsettled).isEmpty() && !partsIn(agreed).equals(partsIn(found))) {
+    // The files of a COPY must all come from one listing, or they may be half of it.
+    List<StoredObject> parts =
+        Stream.concat(agreed.stream(), found.stream()).filter(PinnedFiles::isPart).toList();
+    if (!partsIn(agreed).equals(partsIn(found))
+        && overlapping.stream().noneMatch(other -> parts.stream().allMatch(other::covers))) {
       throw new StowageException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a COPY changed %s while it was listed; wait until the COPYs there have finished"
@@ -83,9 +86,10 @@ final class PinnedFiles {
   }
 
   private static List<String> partsIn(Collection<StoredObject> listing) {
-    return listing.stream()
-        .map(StoredObject::url)
-        .filter(url -> FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(url)))
-        .toList();
+    return listing.stream().filter(PinnedFiles::isPart).map(StoredObject::url).toList();
+  }
+
+  private static boolean isPart(StoredObject file) {
+    return FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(file.url()));
   }
 }

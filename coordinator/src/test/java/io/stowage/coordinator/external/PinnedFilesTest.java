@@ -46,6 +46,15 @@ class PinnedFilesTest {
   }
 
   @Test
+  void norIfTwoEarlierUrlsHaveDividedItsFiles() throws IOException {
+    write("in/part-aaaaaaaaaaaa-0-0.csv");
+    list("in/*-0.csv");
+    write("in/part-bbbbbbbbbbbb-0-0.csv", "in/part-bbbbbbbbbbbb-0-1.csv");
+    list("in/*-1.csv");
+    assertThatThrownBy(() -> list("in")).hasMessageContaining("a COPY changed");
+  }
+
+  @Test
   void whatAFolderPassesOverCanBeNamedBeforeAndAfterIt() throws IOException {
     write("in/a.csv", "in/_early/b.csv", "in/_late/b.csv");
     for (String when : List.of("early", "late")) {

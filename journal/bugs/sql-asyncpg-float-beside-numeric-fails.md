@@ -8,7 +8,7 @@
 
 **Cause.** The driver sends the float's exact value, of about 50 digits. The release before rounded that to the other operand's scale, and a later fix refused what it could not hold.
 
-**Fix.** Such a text, if it is exactly a double, keeps 20 digits, of which the last is never 0 or 5. It then compares with every shorter number, and rounds to it, as the whole value does. Any other is still refused.
+**Fix.** Such a text, if it is exactly a double, keeps 20 digits, or [more beside a longer number](sql-float-cut-gives-wrong-digits.md), of which the last is never 0 or 5. It then compares with every shorter number, and rounds to it, as the whole value does. Any other is still refused.
 
 **Test.** `of_float` in `prepared.sql` of `ScriptsAgreeWithPostgresTest`.
 

@@ -80,10 +80,10 @@ public final class LiteralTyping {
 
   /**
    * A driver sends the float 1.19 as its exact value, 1.189999999999999946709..., which no DECIMAL
-   * holds. That keeps 20 digits, of which the last is not 0 or 5, so that it compares with shorter
+   * holds. That keeps 20 digits, or one place more than the number beside it has, of which the last is not 0 or 5, so that it compares with shorter
    * numbers, and rounds to them, as the whole value does. Any other text stays as it is.
    */
-  static String cutFloat(String text) {
+  static String cutFloat(String text, int placesBeside) {
     if (decimalType(text).isPresent() || cutToDecimal(text).equals(text)) {
       return text;
     }
@@ -91,9 +91,10 @@ public final class LiteralTyping {
     if (exact.compareTo(new BigDecimal(exact.doubleValue())) != 0) {
       return text;
     }
-    BigDecimal cut = exact.round(new MathContext(20, RoundingMode.DOWN));
+    int digits = Math.max(20, exact.precision() - exact.scale() + placesBeside + 1);
+    BigDecimal cut = exact.round(new MathContext(digits, RoundingMode.DOWN));
     boolean isRound = cut.unscaledValue().mod(BigInteger.valueOf(5)).signum() == 0;
-    return (isRound ? exact.round(new MathContext(20, RoundingMode.UP)) : cut).toPlainString();
+    return (isRound ? exact.round(new MathContext(digits, RoundingMode.UP)) : cut).toPlainString();
   }
 
   private static Optional<DataType> narrowest(BigDecimal number) {

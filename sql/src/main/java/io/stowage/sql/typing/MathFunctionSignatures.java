@@ -265,7 +265,7 @@ final class MathFunctionSignatures {
       if (a.get(index) instanceof BoundExpression.Untyped untyped
           && untyped
               .text()
-              .map(LiteralTyping::cutFloat)
+              .map(text -> LiteralTyping.cutFloat(text, 0))
               .filter(text -> LiteralTyping.decimalType(text).isEmpty())
               .isEmpty()) {
         terms.set(index, OpenScaleDecimals.cast(untyped));

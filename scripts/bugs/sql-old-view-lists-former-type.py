@@ -15,31 +15,6 @@ CASTS = [b'::timestamp', b'::float8']
 VIEW = "CREATE VIEW v AS SELECT date_trunc('month', day::timestamp) AS month, sqrt(price::float8) AS root FROM t"
 
 
-def crc32c(data):
-    crc = 0xffffffff
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82f63b78 if crc & 1 else 0)
-    return crc ^ 0xffffffff
-
-
-def blank_casts(segment):
-    """After a header of 8 bytes, each entry is a varint, so many bytes, and a checksum of both."""
-    with open(segment, 'r+b') as file:
-        log, start = file.read(), 8
-        while start < len(log) and log[start]:
-            last = next(at for at in range(start, len(log)) if log[at] < 128)
-            end = last + 1 + sum((byte & 127) << 7 * i for i, byte in enumerate(log[start:last + 1]))
-            entry = log[start:end]
-            if CASTS[0] in entry:
-                for cast in CASTS:
-                    entry = entry.replace(cast, b' ' * len(cast))
-                file.seek(start)
-                file.write(entry + crc32c(entry).to_bytes(4, 'big'))
-            start = end + 4
-
-
 def reproduce():
     os.environ['STOWAGE_JAVA_OPTIONS'] = os.environ.get('STOWAGE_JAVA_OPTIONS', '') + ' -Dstowage.version.newest=4'
     with cluster(workers=2) as c:
@@ -48,7 +23,8 @@ def reproduce():
         c.stowage('down')
         for member in _raft.members(c):
             for segment in _raft.segments(c, member):
-                blank_casts(segment)
+                for cast in CASTS:
+                    _raft.replace_in_segment(segment, cast, b' ' * len(cast))
         c.stowage('up')
         s = c.session()
         assert '::' not in s.rows("SELECT pg_get_viewdef('v'::regclass)")[0][0]

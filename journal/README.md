@@ -141,9 +141,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The promise check](promise-check.md) records the runs that look for more.
 
 ### Open, and partly fixed or without a known fix
+- [`outcome-old-key-drops-other-write`](bugs/outcome-old-key-drops-other-write.md). Lost data: if a coordinator of the release before version 5 has used a key, a transaction with other COPY rows under that key is told success and stores nothing, where it should get 22023.
 - [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if its client waits for the answer to a failing statement before it sends the key.
 - [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md). Wrong answer: a product or quotient is rounded after 10 to 24 places, and variances that are not directly rounded or cast, most powers and the logarithms of numbers with over 20 places have a DOUBLE's 15 to 17 digits.
 - [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, such a CHAR(n) is a VARCHAR(n), and such a jsonb, or one in an Iceberg table, is a TEXT.
+- [`sql-float-cut-gives-wrong-digits`](bugs/sql-float-cut-gives-wrong-digits.md). Wrong answer: a float from asyncpg that is cast to NUMERIC keeps only 20 digits of its exact value, so a rounding to more has wrong ones.
 - [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md). Wrong answer: a value of a plain NUMERIC column loses the zeros that it was written with, so 1.50 becomes the text 1.5.
 - [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
 - [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.
@@ -484,6 +486,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-taken-file-published-again`](bugs/external-taken-file-published-again.md). A COPY to a single file runs again if its coordinator dies as the file appears, and another system takes the file away before the takeover.
 - [`external-taken-folder-published-again`](bugs/external-taken-folder-published-again.md). A COPY to a folder ran again if its files were taken or replaced just as they had appeared.
 - [`external-takeover-applies-copy-twice`](bugs/external-takeover-applies-copy-twice.md). A COPY that rewrote what it read was applied twice.
+- [`external-three-urls-read-half-a-copy`](bugs/external-three-urls-read-half-a-copy.md). A job with three URLs in one folder could read half of a COPY.
 - [`external-touched-file-confirmed`](bugs/external-touched-file-confirmed.md). A COPY was confirmed with the old file, if somebody had touched that and deleted the pending one.
 - [`external-touched-file-taken-for-output`](bugs/external-touched-file-taken-for-output.md). A COPY was confirmed because somebody had touched the file that it was to replace.
 - [`external-two-clusters-one-folder`](bugs/external-two-clusters-one-folder.md). Two COPYs that no catalog kept apart left a confirmed folder unreadable.
@@ -584,6 +587,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ### Rights and secrets
 - [`access-added-coordinator-unguarded`](bugs/access-added-coordinator-unguarded.md). Nobody guarded the ports of a coordinator that was added to a running cluster.
 - [`access-admin-password-breaks-commands`](bugs/access-admin-password-breaks-commands.md). A local cluster's commands failed, and printed the password, if that had a sign in it.
+- [`access-asyncpg-login-fails-at-random`](bugs/access-asyncpg-login-fails-at-random.md). One login in a few hundred with asyncpg failed.
 - [`access-bounds-leak-to-other-user`](bugs/access-bounds-leak-to-other-user.md). A new range table took over the bounds of another user's table.
 - [`access-bounds-sampled-before-filter`](bugs/access-bounds-sampled-before-filter.md). A new table's bounds were keys of rows that its query had left out.
 - [`access-catalog-user-in-errors`](bugs/access-catalog-user-in-errors.md). The error of a failed login to an Iceberg catalog named catalog_user.
@@ -660,6 +664,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`limits-planning-has-no-bound`](bugs/limits-planning-has-no-bound.md). Some valid statements were planned for minutes, and ignored their timeout.
 - [`limits-planning-kills-coordinator`](bugs/limits-planning-kills-coordinator.md). A large view, or many large statements at once, filled the coordinator's heap.
 - [`limits-prepared-parameters`](bugs/limits-prepared-parameters.md). Prepared statements with many parameters killed the coordinator.
+- [`limits-refused-batch-waits-for-each-message`](bugs/limits-refused-batch-waits-for-each-message.md). A batch that found no room waited 30 s for each of its messages.
 - [`limits-review`](bugs/limits-review.md). What an independent review of these fixes tried and found.
 - [`limits-savepoint-names-fill-heap`](bugs/limits-savepoint-names-fill-heap.md). Savepoints with long names filled the coordinator's heap.
 - [`limits-small-result-refused-beside-large-statements`](bugs/limits-small-result-refused-beside-large-statements.md). A small request was refused while large statements of its user ran.
@@ -678,6 +683,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`clients-last-hunt`](bugs/clients-last-hunt.md). A search for bugs in the clients and connectors.
 - [`core-last-hunt`](bugs/core-last-hunt.md). What a last hunt in the core tried and found.
 - [`files-last-fixes-review`](bugs/files-last-fixes-review.md). An attempt to break eight of the last fixes.
+- [`final-last-fixes-review`](bugs/final-last-fixes-review.md). Attempts to break the last five fixes.
 - [`functions-hunt`](bugs/functions-hunt.md). What a new hunt in functions tried and found.
 - [`held-last-fixes-review`](bugs/held-last-fixes-review.md). An attempt to break five late fixes.
 - [`keys-last-fixes-review`](bugs/keys-last-fixes-review.md). An attempt to break the fixes of keys, COMMIT and system tables.

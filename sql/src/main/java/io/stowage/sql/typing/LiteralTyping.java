@@ -80,8 +80,9 @@ public final class LiteralTyping {
 
   /**
    * A driver sends the float 1.19 as its exact value, 1.189999999999999946709..., which no DECIMAL
-   * holds. That keeps 20 digits, or one place more than the number beside it has, of which the last is not 0 or 5, so that it compares with shorter
-   * numbers, and rounds to them, as the whole value does. Any other text stays as it is.
+   * holds. That keeps 20 digits, or one place more than the number beside it has, of which the last
+   * is not 0 or 5, so that it compares with shorter numbers, and rounds to them, as the whole value
+   * does. Any other text stays as it is.
    */
   static String cutFloat(String text, int placesBeside) {
     if (decimalType(text).isPresent() || cutToDecimal(text).equals(text)) {

@@ -212,7 +212,8 @@ public final class TypeCoercion {
       if (neighbour.kind() != Kind.DECIMAL) {
         return untyped.as(neighbour);
       }
-      BoundExpression.Untyped number = untyped.rewritten(text -> LiteralTyping.cutFloat(text, neighbour.scale()));
+      BoundExpression.Untyped number =
+          untyped.rewritten(text -> LiteralTyping.cutFloat(text, neighbour.scale()));
       DataType type = number.text().flatMap(LiteralTyping::decimalType).orElse(neighbour);
       number.text().ifPresent(text -> ValueTextFormat.parseExactly(type, text));
       return number.as(type);

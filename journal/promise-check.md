@@ -121,6 +121,8 @@
 | 5b21e620 | 928 | 21 | 3,663 | **Broken**: P30, twelve times, three of them just after a fault; [see below](#the-exchanges-in-seed-928) |
 | 5b21e620 | 929 | 4 | 2,741 | Held |
 | 5b21e620 | 930 | 16 | 4,198 | Held. Its `garbled blocks` was not felt. |
+| 6c01b9af | 931 | 14 | 3,001 | Held |
+| 6c01b9af | 932 | 11 | 8,299 | Held |
 
 The runs on a branch were made by the developer of job keys, before that work was merged. The others' options, where they are not the default:
 
@@ -216,6 +218,7 @@ The runs on a branch were made by the developer of job keys, before that work wa
 | 912 | 80 | ledger, sessions, swap, values | aimed (3), pause, lost replies, kill, all coordinators, with `-Dstowage.version.newest=4` |
 
 Seeds 921 to 930 had the options of 901 to 910, in that order, except that 924 had those of 911. Each ran once and to its end, four at a time.
+Seeds 931 and 932 had the options of 921 and 922, and ran once each, side by side, after the four fixes that followed 5b21e620.
 
 The records of seeds 801 to 808 were lost with their machine, and with them their options and counts. From seed 902 on, runs that name faults had `--each-fault`.
 

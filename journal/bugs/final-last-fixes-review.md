@@ -17,3 +17,12 @@ One find has nothing to do with these fixes: `access-asyncpg-login-fails-at-rand
 Not tried: JDBC's batches beside a full share of memory, whether a disconnect is noticed while a message waits, nights with Iceberg tables or failed jobs, and COPY with OVERWRITE beside overlapping URLs.
 
 This is the report as it was made. [The index](../README.md#bugs) says which of its finds are still open.
+
+**The four fixes that followed** were tried at 6c01b9af by another tester, for a few minutes and without faults. No wrong row or lost data was found.
+With 14b7cb91, all logins succeeded: 2,170 with asyncpg, 200 each with psycopg2 and psycopg 3, 100 with JDBC and 30 with psql. JDBC and psql were refused a wrong password.
+The script `access-asyncpg-login-fails-at-random` met no failed login in about 80 s, but its cluster was stopped before it had made its 5,000.
+With e9f5a44e, the batch and the COPY of `limits-refused-batch-waits-for-each-message` both got 53000 in time; nothing else was tried on it.
+With 19abfadc, `external-three-urls-read-half-a-copy` passed, and 24 orders of three overlapping URLs of a finished COPY all gave the right counts.
+With c34d047d, 42 of 52 comparisons of a NUMERIC with a float from asyncpg agreed with exact arithmetic, and none was wrong. The other ten, all beside a NUMERIC of 36 to 38 places, were refused with 22003,
+as in `'0.5'::numeric(38,37) < $1` with 1.19. From the code, the fix causes some of these, since the float is now cut to more than 38 digits; the commit before was not run.
+Arithmetic still uses the cut float: `100.5::numeric(38,2) * $1` with 1.19 gave 119.594999999999994643350, whose digits differ from the exact product's from the 21st on.

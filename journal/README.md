@@ -145,7 +145,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if its client waits for the answer to a failing statement before it sends the key.
 - [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md). Wrong answer: a product or quotient is rounded after 10 to 24 places, and variances that are not directly rounded or cast, most powers and the logarithms of numbers with over 20 places have a DOUBLE's 15 to 17 digits.
 - [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, such a CHAR(n) is a VARCHAR(n), and such a jsonb, or one in an Iceberg table, is a TEXT.
-- [`sql-float-cut-gives-wrong-digits`](bugs/sql-float-cut-gives-wrong-digits.md). Wrong answer: a float from asyncpg that is cast to NUMERIC keeps only 20 digits of its exact value, so a rounding to more has wrong ones.
+- [`sql-float-cut-gives-wrong-digits`](bugs/sql-float-cut-gives-wrong-digits.md). Wrong answer: a float from asyncpg that is cast to NUMERIC or computed with keeps only 20 digits of its exact value, so a result with more has wrong ones. Beside a NUMERIC of over 35 places it can fail with 22003.
 - [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md). Wrong answer: a value of a plain NUMERIC column loses the zeros that it was written with, so 1.50 becomes the text 1.5.
 - [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
 - [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.
@@ -714,7 +714,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
 - To be tidied: `JobCommandProcessor` (775 lines) and `ExpressionAstBuilder` (536) should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
-- The SQL fuzzer's recorded run ended as failed, because of the five timeouts below. Four of them remain.
+- The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
+- [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. Three did so up to 4 s after one, for a reason that was not found.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
@@ -758,7 +759,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Not started
 - The Spark engine.
-- [Some of the long runs](long-runs.md) on the code as fixed. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
+- [The long runs](long-runs.md) on the very last commit. By arithmetic, 30,000 wide tables with bounds of their own may not fit a member of 4 GB.
 - The `*-review` and `*-hunt` entries under [Bugs](#bugs) list weaknesses that were read from the code and not reproduced.
 
 ### The console and the job API

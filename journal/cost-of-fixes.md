@@ -16,8 +16,10 @@ Both builds ran in turn, three times each, on 32 cores that ran nothing else. A 
 | 6291b34d, in turn with that | 173,176; 159,881; 168,043 | 150,116 | 124.9 | 308.7 |
 | 9b87dbd5, on a third occasion | 172,515; 180,290; 148,255 | 138,046 | 122.6 | 290.2 |
 | e4e5ae61, in turn with that | 171,842; 147,921; 150,448 | 136,654 | 124.9 | 308.7 |
+| 9b87dbd5, on a fourth occasion | 164,899; 184,328; 189,547 | 157,295 | 122.3 | 290.2 |
+| bc332a22, in turn with that | 163,612; 146,559; 174,995 | 113,634 | 124.9 | 308.7 |
 
-The median fell by 6% at first, which is within the spread of the old runs, and by 9% with the later fixes, which is not. On the third occasion it was 13% lower, but the machine was noisy, and the two builds' ranges overlap. We have not looked for the cause. Copies of outputs grew by 6 to 8% in every round, probably because computed DECIMAL columns are wider.
+The median fell by 6% at first, which is within the spread of the old runs, and by 9% with the later fixes, which is not. On the third occasion it was 13% lower, but the machine was noisy, and the two builds' ranges overlap. On the fourth it was 11% lower, and they overlap too; the run with the worst round had to wait for its processors. We have not looked for the cause. Copies of outputs grew by 6 to 8% in every round, probably because computed DECIMAL columns are wider.
 
 ## The plans of TPC-H and TPC-DS
 At 6291b34d, `bench tpch --scale 0.1 --layout-budget 0 --workers 4` shuffled exactly the bytes that it did at 9b87dbd5, and all 110 answers were right.
@@ -30,7 +32,8 @@ order as at 9b87dbd5, but for projections. 98 gave PostgreSQL's answer, 16 of th
 
 ## The reproductions as they were first written
 
-At f2927e2c, 161 of the 163 held. Four of them no longer test what they meant to, and have replacements in `scripts/bugs` that were [reviewed](bugs/external-review.md) [independently](bugs/raft-review.md):
+At 4fd7c7e2, 160 of the 163 held. One of the others, `replica-restore-after-compaction`, could not tell: at a load of over 100 its table was always compacted before the backup that it needs to come first.
+Run once more, alone, it held. Four of them no longer test what they meant to, and have replacements in `scripts/bugs` that were [reviewed](bugs/external-review.md) [independently](bugs/raft-review.md):
 
 | Script | As first written | Why |
 |---|---|---|

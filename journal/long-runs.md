@@ -1,6 +1,6 @@
 # The long runs on the fixed code
 
-Every run is listed, also those that failed or were cut short. All shared a machine of 32 cores at loads of 60 to 110.
+Every run is listed, also those that failed or were cut short. All shared a machine of 32 cores at loads of 60 to 110, and the last ones of up to 200.
 [The promise check](promise-check.md), [the cut links](../docs/scale.md#eighty-workers-with-cut-links) and [the costs](cost-of-fixes.md) have their own pages.
 
 | Run | Commit | Result |
@@ -15,8 +15,24 @@ Every run is listed, also those that failed or were cut short. All shared a mach
 | `scripts/simulate 200000 6000` | 1bc94d07 | All passed |
 | `scripts/fuzz 1000 20000`, `fuzz-second-layouts 1000 4000`, `fuzz-stored-joins 1000 4000` and `fuzz-ordered-tables 1000 1000` | b69750eb | All passed |
 | `scripts/fuzz-sql 5000 30000 4` | b69750eb | Passed. The longest planning took 2.4 s. |
+| `bench faults --seed 11 --upgrade-from` 9b87dbd5, `--faults 60 --jobs 1500` | 41dac5cf | **Failed.** Every promise about data held for 19,101 jobs under 97 faults and steps, but [one refusal was not seen](bugs/test-late-rollback-meets-new-snapshot.md). |
+| The same, to examine that | 3cd12ced | Kept every promise: 18,799 jobs, 97 faults and steps |
+| `bench faults --seed 12`, `scripts/simulate 300000 3000`, `scripts/fuzz-sql 7000 20000` and `scripts/planted-bugs` | 41dac5cf | Cut short when their machine was shut down. Until then 1,738 seeds had passed and about ten bugs had been caught; the other results were lost. |
+| `scripts/simulate 400000 3000` | a2d21993 | All passed |
+| `scripts/planted-bugs` | a2d21993 | All 29 caught, those for real clusters too |
+| The four layout fuzzers, as above | 197d762a | All passed |
+| `bench hostile --episodes 132 --seed 7 --time-cancels` | 4c63b358 | **Failed.** [A small request of the night was refused](bugs/limits-small-result-refused-beside-large-statements.md). |
+| The same with `--verbose` and without timing the cancels, to examine that | 4c63b358 | It did not show again, so the cause was read from the code |
+| The first of these two, after the fix | 4fd7c7e2 | No problem: 478 hostile statements beside 880 right jobs |
+| `scripts/simulate 100000 10000` | f24949ec | All passed |
+| `bench faults --seed 2` | f24949ec | Kept every promise: 37,254 jobs under 201 faults of 17 kinds |
+| `scripts/fuzz-sql 10000 100000 7` | f24949ec | **Failed its own check**, since 12 queries took 3 to 6 s of wall time to plan. Of the 99,347 that were judged, none had a wrong answer or a false error. |
+| `scripts/fuzz-sql 10344 300 1`, to examine the three of those that were printed | f24949ec | The longest planning took 1.3 s, so those were slow for want of a processor. The other nine were not examined. |
+| `bench faults --seed 13 --upgrade-from` 9b87dbd5, `--faults 60 --jobs 1500` | 5b21e620 | Kept every promise: 26,331 jobs, 97 faults and steps |
+| `./stowage demo`, in a fresh clone | 5b21e620 | All 80 answers right |
 
-Still to be run, on the final code: 10,000 seeds, 100,000 queries, the layout fuzzers, the long `bench faults`, `bench hostile`, and all planted bugs.
+None of these ran on the very last commit. After f24949ec came small fixes of the gateway's memory and login, of overlapping URLs, of floats as parameters, of `pg_temp` in a path, and of `stowage run`.
+None touches the optimizer or the catalog. The tests and two seeds of the promise check ran after them all.
 
 ## Publishing, with a fault at each step
 `scripts/publishing-faults kill|pause disk|s3proxy WRITE` ran once in each of its 16 combinations at 10e25ce1, at loads of 60 to 100. Each took one to seven minutes, and every job was held at its step.

@@ -9,5 +9,6 @@
 **Cause.** The float's exact value was cut to 20 digits, whatever stood beside it.
 
 **Attempt.** It now keeps one place more than the other operand has, so comparisons are right. A cast has no such operand, and does not know what is done with its result, so the rounding stays open.
+So do the last digits of a product. Where the further place makes more than 38 digits, the comparison is refused, as a second tester found.
 
 **Test.** `beside_wide` in `prepared.sql` of `ScriptsAgreeWithPostgresTest`, and the script, which is expected to fail.

@@ -1,5 +1,5 @@
 # Open: rank 3.
-"""Wrong answer: a float from asyncpg that is cast to NUMERIC keeps only 20 digits of its exact value, so a rounding to more has wrong ones.
+"""Wrong answer: a float from asyncpg that is cast to NUMERIC or computed with keeps only 20 digits of its exact value, so a result with more has wrong ones. Beside a NUMERIC of over 35 places it can fail with 22003.
 
 Promise: docs/clients.md, asyncpg works with its default settings; an answer is PostgreSQL's, or an error.
 Cause: LiteralTyping.cutFloat keeps more digits only for a longer operand, as in the comparison below, which holds.
@@ -32,6 +32,8 @@ async def check(**where):
         assert control == decimal.Decimal(wanted), (sql, control)
         got = await answer(sql, 0.1)
         expect(sql, got in ('refused', decimal.Decimal(wanted)), f'got {got}, wanted {wanted}')
+    got = await answer("SELECT '0.5'::numeric(38,37) < $1", 1.19)
+    expect('a comparison with a number of 37 places', got is True, got)
 
 
 def reproduce():

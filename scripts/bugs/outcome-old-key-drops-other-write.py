@@ -3,41 +3,28 @@
 
 Promise: P19 and P24, another write under a used key is refused.
 Cause: that release recorded nothing of those rows, so there is nothing to compare. See journal/bugs/outcome-old-key-drops-other-write.md.
-The older release is not at hand, so the script hides the record that this one makes, in the catalog's log.
 """
 import io
-import os
 
 import psycopg2
 
-import _raft
 from _session import column, transaction
 from harness import cluster, expect, main
 
 
 def load(session, value):
-    session.run("SET job_key = 'load'", 'BEGIN', 'INSERT INTO loads VALUES (1)')
+    session.run("SET job_key = 'load'", 'BEGIN', 'INSERT INTO loads VALUES (1, 1)')
     try:
-        session.connection.cursor().copy_expert('COPY t FROM STDIN', io.StringIO(f'{value}\n'))
+        session.connection.cursor().copy_expert('COPY loaded FROM STDIN', io.StringIO(f'{value}\t1\n'))
     except psycopg2.Error as error:
         return f'{error.pgcode}: {error}'
     return transaction(session, 'COMMIT')
 
 
 def reproduce():
-    os.environ['STOWAGE_JAVA_OPTIONS'] = os.environ.get('STOWAGE_JAVA_OPTIONS', '') + ' -Dstowage.version.newest=4'
-    with cluster(workers=2) as c:
-        c.session().run('CREATE TABLE t (i int)', 'CREATE TABLE loads (i int)')
-        assert load(c.session(), 1) is None
-        assert str(load(c.session(), 2)).startswith('22023'), 'the control, with the record'
-        _raft.kill(c, *_raft.members(c))
-        c.stowage('down')
-        for member in _raft.members(c):
-            for segment in _raft.segments(c, member):
-                _raft.replace_in_segment(segment, b'key_context', b'not_context')
-        c.stowage('up')
+    with cluster(recorded_version=4) as c:
         told = load(c.session(), 2)
-        expect('other rows under the key get 22023', str(told).startswith('22023'), f"told {told or 'success'}, and t has {column(c.session(), 'TABLE t')}")
+        expect('other rows under the key are not told success', str(told).startswith(('22023', '40003')), f"told {told or 'success'}, and the table has {column(c.session(), 'SELECT id FROM loaded')}")
 
 
 main(reproduce)

@@ -5,26 +5,18 @@ Promise: docs/sql.md: a query means what it means in PostgreSQL.
 Cause: their stored types cannot be told from declared ones.
 Until it is fixed: write the scale that you need, or make the table again with plain NUMERIC and CHAR(n) columns. See journal/bugs/sql-old-and-iceberg-columns-round.md.
 """
-import os
-
 from _sql import Checker
 from harness import cluster, main
 
 
 def reproduce():
-    os.environ['STOWAGE_JAVA_OPTIONS'] = '-Dstowage.version.newest=4'
-    with cluster(workers=2) as c:
-        c.session().run('CREATE TABLE old AS SELECT 0.0 AS d', 'CREATE TABLE codes (c char(4))', "CREATE TABLE docs AS SELECT '1.0'::jsonb AS doc")
-        c.stowage('down')
-        del os.environ['STOWAGE_JAVA_OPTIONS']
-        c.stowage('up')
-        c.stowage('upgrade', '--finalize')
+    with cluster(recorded_version=4) as c:
         s = Checker(c.url())
-        s.run("INSERT INTO codes VALUES ('AB  ')")
-        s.gives("SELECT count(*) FROM codes WHERE c = 'AB'", 1)
-        s.gives("SELECT count(*) FROM docs WHERE doc = '1'", 1)
-        if s.accepts('INSERT INTO old VALUES (0.25)'):
-            s.gives('SELECT max(d) FROM old', 0.25)
+        s.run("INSERT INTO late.hash_char VALUES (100, 'AB  ')")
+        s.gives("SELECT count(*) FROM late.hash_char WHERE k = 'AB'", 1)
+        s.gives('''SELECT count(*) FROM late.documents WHERE doc = '{"a": 1.0, "b": [1.5, null]}' ''', 1)
+        if s.accepts('INSERT INTO late.delivered VALUES (100, 0.125)'):
+            s.gives('SELECT k FROM late.delivered WHERE id = 100', 0.125)
 
 
 main(reproduce)

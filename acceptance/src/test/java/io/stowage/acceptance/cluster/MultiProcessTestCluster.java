@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,6 +41,12 @@ public final class MultiProcessTestCluster implements AutoCloseable {
    * their size.
    */
   public MultiProcessTestCluster(String... options) {
+    this(_ -> {}, options);
+  }
+
+  /** Likewise, on what {@code preparation} has put into the cluster's folder. */
+  MultiProcessTestCluster(Consumer<Path> preparation, String... options) {
+    preparation.accept(folder());
     boolean sized = Stream.of(options).anyMatch(option -> option.startsWith("--worker-"));
     try {
       local.start(

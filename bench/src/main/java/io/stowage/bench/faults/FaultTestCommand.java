@@ -8,17 +8,13 @@ import io.stowage.bench.faults.inject.FaultTargetRole;
 import io.stowage.bench.faults.inject.InjectedFaultKind;
 import io.stowage.bench.faults.inject.LinuxNamespaceSandbox;
 import io.stowage.bench.faults.inject.RandomFaultSchedule;
-import io.stowage.bench.faults.inject.RollingUpgradeDriver;
 import io.stowage.bench.faults.inject.SkewableProcessClock;
-import io.stowage.bench.reference.TemporaryFolder;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -81,21 +77,6 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "Clients that each run a freight night.")
   int analysts = 3;
 
-  // On, this or --upgrade-from adds the steps of an upgrade and a rollback to the faults, 37 in the
-  // recorded run. They are off because those steps lengthen the run. Turn one on before a release,
-  // and after a change to what is stored or sent. See journal/fault-testing.md.
-  @Option(
-      names = "--upgrade",
-      description =
-          "Between the faults, upgrade the nodes one by one, roll them back, upgrade them again and finalize. The previous release is this build, held back by one cluster version.")
-  boolean upgrade;
-
-  @Option(
-      names = "--upgrade-from",
-      paramLabel = "FILE",
-      description = "As --upgrade, from the release that this launcher starts.")
-  Optional<Path> upgradeFrom = Optional.empty();
-
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     Set<InjectedFaultKind> chosen =
@@ -117,21 +98,16 @@ public final class FaultTestCommand implements Callable<Integer> {
       victims.keySet().retainAll(roles);
     }
     RandomFaultSchedule schedule = new RandomFaultSchedule(chosen, victims, atOnce, setting.seed);
-    try (TemporaryFolder scratch = TemporaryFolder.in(setting.scratch)) {
-      Optional<Path> previous =
-          upgrade && upgradeFrom.isEmpty()
-              ? Optional.of(RollingUpgradeDriver.heldBack(shape.launcher, scratch.folder()))
-              : upgradeFrom;
-      FaultTestHistory history =
-          FaultTestRun.run(
-              setting,
-              shape,
-              previous.orElse(shape.launcher),
-              "A night under faults",
-              FaultHistoryEvent.AllowedFailures.DURING_FAULTS,
-              test -> runScenario(test, schedule, previous));
-      return CheckFaultHistoryCommand.report(history, setting.scratch, command);
-    }
+
+    FaultTestHistory history =
+        FaultTestRun.run(
+            setting,
+            shape,
+            shape.launcher,
+            "A night under faults",
+            FaultHistoryEvent.AllowedFailures.DURING_FAULTS,
+            test -> runScenario(test, schedule));
+    return CheckFaultHistoryCommand.report(history, setting.scratch, command);
   }
 
   private void skip(String need, Set<InjectedFaultKind> left) throws IOException {
@@ -141,28 +117,19 @@ public final class FaultTestCommand implements Callable<Integer> {
     command.commandLine().getErr().println(need + " They are skipped.");
   }
 
-  /**
-   * Injects faults until enough faults and enough jobs have been recorded. A rolling upgrade takes
-   * one step before each episode, so that faults hit a cluster that runs two releases.
-   */
-  private void runScenario(FaultTestRun test, RandomFaultSchedule schedule, Optional<Path> previous)
+  /** Injects faults until enough faults and enough jobs have been recorded. */
+  private void runScenario(FaultTestRun test, RandomFaultSchedule schedule)
       throws IOException, InterruptedException {
     HistoryRecorder recorder = test.clients().recorder();
     FaultEpisodeRunner episodeRunner =
         new FaultEpisodeRunner(test.cluster(), test.auditor(), recorder);
-    RollingUpgradeDriver rollout =
-        previous.isEmpty()
-            ? null
-            : new RollingUpgradeDriver(
-                test.cluster(), test.auditor(), recorder, previous.get(), shape.launcher);
+
     test.workload().startContention();
     test.workload().startNight(analysts, true);
     int injected = 0;
     while (test.workload().isRunning()) {
       boolean faultsAreDue = injected < faults || test.clients().jobsSent() < jobs;
-      if (rollout != null && !rollout.isOver()) {
-        report(test, "change   ", rollout.advance());
-      } else if (!faultsAreDue) {
+      if (!faultsAreDue) {
         return;
       }
       Thread.sleep(CALM);

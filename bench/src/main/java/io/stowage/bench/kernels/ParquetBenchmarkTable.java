@@ -12,7 +12,6 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.storage.external.ExternalParquetReader;
 import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.DataFileScanner;
@@ -75,9 +74,7 @@ final class ParquetBenchmarkTable implements AutoCloseable {
 
   DataFile write(List<Batch> rows) {
     WriteDestination only = new WriteDestination(RoutingInterval.ALL, 0, List.of(), List.of());
-    try (TableWriter writer =
-        new TableWriter(
-            store, shape, List.of(only), 1, tasks++, SoftwareRelease.CURRENT.newestVersion())) {
+    try (TableWriter writer = new TableWriter(store, shape, List.of(only), 1, tasks++, true)) {
       rows.forEach(writer::write);
       return writer.finish().files().getFirst().file();
     }

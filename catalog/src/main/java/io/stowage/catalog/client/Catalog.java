@@ -12,13 +12,14 @@ import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +84,13 @@ public interface Catalog {
     }
   }
 
+  /** Gives up the damaged replicas that these reports name, if there are any. */
+  default void dropDamaged(List<ReplicaReport> reports) {
+    if (!reports.isEmpty()) {
+      call(new ReplicaCatalogCommand.DropDamagedReplicas(reports));
+    }
+  }
+
   default ClusterTopology topology() {
     return call(new CatalogQuery.ReadTopology(0)).orElseThrow();
   }
@@ -97,23 +105,18 @@ public interface Catalog {
                     CatalogQuery.MAX_PAGE)));
   }
 
-  /** The second layouts of every table, in pages if the cluster's version has them. */
+  /** The second layouts of every table, likewise. */
   default Stream<SecondLayoutSummary> allSecondLayouts() {
-    return topology().clusterVersion() < SoftwareRelease.CATALOG_CAPACITY_VERSION
-        ? call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
-        : pages(
-            last ->
-                call(
-                    new CatalogQuery.ListSecondLayoutsAfter(
-                        last.map(SecondLayoutSummary::table).orElse(""))));
+    return pages(
+        last ->
+            call(
+                new CatalogQuery.ListSecondLayoutsAfter(
+                    last.map(SecondLayoutSummary::table).orElse(""))));
   }
 
   /** Every grant, likewise. Those on one object share its name, which may be long. */
   default Stream<TableGrant> allGrants() {
-    Stream<TableGrant> grants =
-        topology().clusterVersion() < SoftwareRelease.CATALOG_CAPACITY_VERSION
-            ? call(new CatalogQuery.ListGrants()).stream()
-            : pages(last -> call(new CatalogQuery.ListGrantsAfter(last)));
+    Stream<TableGrant> grants = pages(last -> call(new CatalogQuery.ListGrantsAfter(last)));
     Interner<String> names = Interners.newStrongInterner();
     return grants.map(grant -> grant.on(names.intern(grant.table())));
   }

@@ -5,7 +5,6 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.table.MetadataSize;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,10 +25,9 @@ public final class CommitSender {
     this.catalog = catalog;
   }
 
-  public CommitReply send(JobCatalogCommand.Commit commit, int clusterVersion) {
+  public CommitReply send(JobCatalogCommand.Commit commit) {
     ChangedFiles files = ChangedFiles.of(commit.change());
-    if (clusterVersion < SoftwareRelease.PAGED_FILES_VERSION
-        || MetadataSize.of(files) <= MetadataSize.PAGE) {
+    if (MetadataSize.of(files) <= MetadataSize.PAGE) {
       return catalog.call(commit);
     }
     List<ChangedFiles> pages = pagesOf(files);

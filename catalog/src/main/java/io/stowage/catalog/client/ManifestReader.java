@@ -13,7 +13,6 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,16 +37,14 @@ public final class ManifestReader {
   private ManifestReader() {}
 
   /** A table as it is now. Empty if there is none, or if it changed while it was being read. */
-  public static Optional<TableManifest> current(Catalog catalog, String table, int clusterVersion) {
-    return clusterVersion < SoftwareRelease.PAGED_FILES_VERSION
-        ? catalog.call(new CatalogQuery.ReadManifest(table))
-        : catalog
-            .call(new CatalogQuery.ReadFirstManifestPage(table))
-            .flatMap(
-                first ->
-                    first.next().isEmpty()
-                        ? Optional.of(first.manifest())
-                        : new ManifestReader().read(catalog, first));
+  public static Optional<TableManifest> current(Catalog catalog, String table) {
+    return catalog
+        .call(new CatalogQuery.ReadFirstManifestPage(table))
+        .flatMap(
+            first ->
+                first.next().isEmpty()
+                    ? Optional.of(first.manifest())
+                    : new ManifestReader().read(catalog, first));
   }
 
   /** The reply with all the files of its inputs, or as stale if its attempt has ended meanwhile. */

@@ -137,16 +137,16 @@ public final class RemoteCatalog implements Catalog {
 
   /**
    * Writes the catalog's current state to a file. The file appears only when it is complete and its
-   * checksum has been verified.
+   * checksum has been verified. Returns whether the files that it names are kept.
    */
-  public BackupRetention backUp(Path file) {
-    BackupRetention retention;
+  public boolean backUp(Path file) {
+    boolean pinned;
     AtomicLong backup = new AtomicLong();
     Path draft = file.resolveSibling(file.getFileName() + ".part");
     try {
-      // A wrong path must fail before collection is suspended, which cannot safely be taken back.
+      // A wrong path must fail before anything is pinned.
       Files.delete(OwnerOnlyFiles.newFile(draft));
-      retention = prepareBackup();
+      pinned = pinsBackups();
       atLeader(
           SqlState.CONNECTION_FAILURE,
           (member, _) -> {
@@ -161,30 +161,22 @@ public final class RemoteCatalog implements Catalog {
           "cannot write the backup to %s: %s".formatted(file, e.getMessage()),
           e);
     }
-    if (retention == BackupRetention.PINNED) {
+    if (pinned) {
       call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.of(backup.get())));
     }
-    return retention;
+    return pinned;
   }
 
-  private BackupRetention prepareBackup() {
+  private boolean pinsBackups() {
     try {
-      int version = topology().clusterVersion();
       // A catalog that no node has joined has no files, and no version yet.
-      if (version == 0) {
-        return BackupRetention.NONE;
-      }
-      if (version >= SoftwareRelease.BACKUP_PINS_VERSION) {
-        return BackupRetention.PINNED;
-      }
-      call(new ReplicaCatalogCommand.SuspendGarbageCollection(true));
-      return BackupRetention.NOTHING_DELETED;
+      return topology().clusterVersion() != 0;
     } catch (StowageException e) {
       // A catalog that has stopped itself answers nothing, and pins nothing.
       if (e.state() != SqlState.CANNOT_CONNECT_NOW) {
         throw e;
       }
-      return BackupRetention.NONE;
+      return false;
     }
   }
 
@@ -257,9 +249,8 @@ public final class RemoteCatalog implements Catalog {
           next = NodeAddress.parse(status.getLeader());
         }
       } catch (StowageException failure) {
-        // A member that is too old speaks only for itself. An earlier try may have been applied.
-        if (failure.state() != SqlState.CONNECTION_FAILURE
-            && !VersionedMessageCodec.isAboutUnknownFields(failure)) {
+
+        if (failure.state() != SqlState.CONNECTION_FAILURE) {
           throw failure;
         }
         unreachable.probe(member);

@@ -5,7 +5,6 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.schema.ObjectNames;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,17 +16,16 @@ public final class SchemaListing {
 
   private SchemaListing() {}
 
-  public static SchemaListing read(Catalog catalog, int clusterVersion) {
+  public static SchemaListing read(Catalog catalog) {
     SchemaListing listing = new SchemaListing();
-    if (clusterVersion >= SoftwareRelease.SCHEMAS_VERSION) {
-      long bytes = 0;
-      List<SchemaObject> page = catalog.call(new CatalogQuery.ListSchemaObjects(""));
-      while (!page.isEmpty()) {
-        bytes += page.stream().mapToLong(SchemaListing::heapBytes).sum();
-        PlanningMemory.holdAtLeast(bytes);
-        page.forEach(object -> listing.objects.put(object.name(), object));
-        page = catalog.call(new CatalogQuery.ListSchemaObjects(page.getLast().name()));
-      }
+
+    long bytes = 0;
+    List<SchemaObject> page = catalog.call(new CatalogQuery.ListSchemaObjects(""));
+    while (!page.isEmpty()) {
+      bytes += page.stream().mapToLong(SchemaListing::heapBytes).sum();
+      PlanningMemory.holdAtLeast(bytes);
+      page.forEach(object -> listing.objects.put(object.name(), object));
+      page = catalog.call(new CatalogQuery.ListSchemaObjects(page.getLast().name()));
     }
     return listing;
   }

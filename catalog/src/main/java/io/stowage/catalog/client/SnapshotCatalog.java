@@ -6,7 +6,6 @@ import io.stowage.catalog.request.SnapshotQuery;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -33,10 +32,8 @@ public final class SnapshotCatalog implements Catalog, AutoCloseable {
   }
 
   /** Does work that only reads, perhaps more than once. Its result must not read any later. */
-  public static <T> T read(
-      Catalog catalog, int clusterVersion, UserIdentity user, Function<Catalog, T> work) {
-    if (clusterVersion < SoftwareRelease.LISTING_SNAPSHOTS_VERSION
-        || catalog instanceof SnapshotCatalog) {
+  public static <T> T read(Catalog catalog, UserIdentity user, Function<Catalog, T> work) {
+    if (catalog instanceof SnapshotCatalog) {
       return work.apply(catalog);
     }
     for (int attempt = 1; ; attempt++) {

@@ -25,7 +25,7 @@ public final class RaftPeerRpcMethods {
    */
   public static final RpcMethod<byte[], Long> READ_TERM = number("read term");
 
-  /** The most heap that a member may use. Older releases turn this call away. */
+  /** The most heap that a member may use. */
   public static final RpcMethod<byte[], Long> READ_HEAP = number("read heap");
 
   public static final RpcMethod<byte[], CatalogTime> READ_CLOCK =

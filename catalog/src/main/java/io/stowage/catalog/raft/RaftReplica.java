@@ -1,7 +1,6 @@
 package io.stowage.catalog.raft;
 
 import com.google.common.base.Throwables;
-import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.rejoin.RaftLogPosition;
 import io.stowage.catalog.rejoin.RejoinStatus;
@@ -14,8 +13,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
-import io.stowage.protocol.version.SoftwareRelease;
-import io.stowage.protocol.version.VersionedMessageCodec;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -296,7 +293,7 @@ public final class RaftReplica implements AutoCloseable {
     }
     machine.state().requireTrusted();
     var message = RatisStateMachine.ENTRY.toMessage(machine.entryFor(command, now, heapBytes));
-    requireFinalized(message);
+
     byte[] entry = message.toByteArray();
 
     if (entry.length > MAX_COMMAND_BYTES) {
@@ -367,21 +364,6 @@ public final class RaftReplica implements AutoCloseable {
 
   private boolean leads() {
     return isAlive() && status.get().votes() && division.getInfo().isLeaderReady();
-  }
-
-  /**
-   * Rejects a command that a member of the previous release could not apply, until the upgrade is
-   * finalized.
-   */
-  private void requireFinalized(RequestsProto.LogEntry entry) {
-    int inForce = machine.state().clusterVersion().orElse(SoftwareRelease.CURRENT.newestVersion());
-    if (inForce < SoftwareRelease.CURRENT.newestVersion()
-        && VersionedMessageCodec.versionOf(entry) > inForce) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "this needs cluster version %d, and the cluster is at %d; upgrade every node, and then run `stowage upgrade --finalize`"
-              .formatted(VersionedMessageCodec.versionOf(entry), inForce));
-    }
   }
 
   private Optional<RaftClientReply> submit(Message message) {

@@ -106,12 +106,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   /** The log entry with which this member, as the leader, proposes a command. */
   CommandLogEntry entryFor(CatalogCommand<?> command, CatalogTime now, long heapBytes) {
-    return new CommandLogEntry(
-        now,
-        command,
-        state.clusterVersion().orElse(0) >= SoftwareRelease.CATALOG_CAPACITY_VERSION
-            ? CatalogMemoryLimit.capacityOf(heapBytes)
-            : CatalogMemoryLimit.NONE);
+    return new CommandLogEntry(now, command, CatalogMemoryLimit.capacityOf(heapBytes));
   }
 
   CatalogState state() {
@@ -203,9 +198,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void requireSupportedVersion() {
-    state
-        .clusterVersion()
-        .ifPresent(version -> SoftwareRelease.CURRENT.requireSupportFor(version, "this member"));
+    state.clusterVersion().ifPresent(version -> SoftwareRelease.CURRENT.requireAbleToOpen(version));
   }
 
   private CommandResult apply(CommandLogEntry entry) {

@@ -53,27 +53,21 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    */
   record ReadManifest(String table) implements CatalogQuery<Optional<TableManifest>> {}
 
-  /** The first page of the same. It needs cluster version 5. */
+  /** The first page of the same. */
   record ReadFirstManifestPage(String table) implements CatalogQuery<Optional<ManifestPage>> {}
 
-  /** Empty if that version is no longer current or pinned. It needs cluster version 5. */
+  /** Empty if that version is no longer current or pinned. */
   record ReadNextManifestPage(ManifestPosition from)
       implements CatalogQuery<Optional<ManifestPage>> {}
 
   /**
    * A page of the files of all current and pinned versions, in the order of their ids, with their
-   * holders. It needs cluster version 5.
+   * holders.
    */
   record ListLiveFiles(Optional<FileId> after) implements CatalogQuery<List<DataFile>> {}
 
-  /** Those of these files that belong to a second layout. It needs cluster version 5. */
+  /** Those of these files that belong to a second layout. */
   record FindSecondLayoutFiles(List<FileId> files) implements CatalogQuery<List<FileId>> {}
-
-  /**
-   * A few of the tables whose names come after {@code after}, in order, with their files and
-   * holders.
-   */
-  record ListManifests(String after) implements CatalogQuery<List<TableManifest>> {}
 
   /**
    * A page of the tables whose names come after {@code after}, in order. The first page comes after
@@ -95,23 +89,23 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /**
    * The second layouts of one table, or of all tables, whether or not they can be read. They are in
-   * the order of their tables' names, and then of their own. It needs cluster version 3.
+   * the order of their tables' names, and then of their own.
    */
   record ListSecondLayouts(Optional<String> table)
       implements CatalogQuery<List<SecondLayoutSummary>> {}
 
-  /** The same for the next few tables that have any. It needs cluster version 5. */
+  /** The same for the next few tables that have any. */
   record ListSecondLayoutsAfter(String after) implements CatalogQuery<List<SecondLayoutSummary>> {}
 
   /**
    * A page of the schemas, the views and the tables with comments whose names come after {@code
-   * after}, in order. It needs cluster version 4.
+   * after}, in order.
    */
   record ListSchemaObjects(String after) implements CatalogQuery<List<SchemaObject>> {}
 
   /**
    * Looks unqualified names up among the temporary tables, and then in those schemas of the path
-   * that the user may use. It needs cluster version 4.
+   * that the user may use.
    *
    * @param filled the one of the names that the statement puts rows into
    */
@@ -149,38 +143,41 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   record ListGrants() implements CatalogQuery<List<TableGrant>> {}
 
-  /** The next page of them. It needs cluster version 5. */
+  /** The next page of them. */
   record ListGrantsAfter(Optional<TableGrant> after) implements CatalogQuery<List<TableGrant>> {}
 
-  /** The locations that a user may use, with their credentials. It needs cluster version 4. */
+  /** The locations that a user may use, with their credentials. */
   record ListLocations(UserIdentity user) implements CatalogQuery<List<UsableLocation>> {}
 
   record ReadVisibility(UserIdentity user) implements CatalogQuery<SystemTableVisibility> {}
 
   /**
    * Has the leader keep what the system tables now list for a user, and returns the id by which a
-   * {@link SnapshotQuery} reads that. It needs cluster version 5.
+   * {@link SnapshotQuery} reads that.
    */
   record OpenListingSnapshot(UserIdentity user) implements CatalogQuery<Long> {}
 
   /**
    * Likewise for the user and session of the job with this token, but the snapshot is taken when
-   * that job next begins, in the step that pins its inputs. It needs cluster version 5.
+   * that job next begins, in the step that pins its inputs.
    */
   record OpenListingSnapshotAtBegin(String token) implements CatalogQuery<Long> {}
 
-  /** Frees its memory. Answers whether the leader still had it. It needs cluster version 5. */
+  /** Frees its memory. Answers whether the leader still had it. */
   record CloseListingSnapshot(long id) implements CatalogQuery<Boolean> {}
 
   /** Empty until the first coordinator has registered. */
   record ReadOrigin() implements CatalogQuery<Optional<CatalogOrigin>> {}
+
+  /** Whether the catalog has been migrated, and the upgrade is not finalized yet. */
+  record IsUpgradePending() implements CatalogQuery<Boolean> {}
 
   /** The topology, or empty if it still has this version. No topology has version 0. */
   record ReadTopology(long knownVersion) implements CatalogQuery<Optional<ClusterTopology>> {}
 
   /**
    * The different lists of workers that hold the files which a transaction has written. None if it
-   * has ended. It needs cluster version 5.
+   * has ended.
    */
   record ListWrittenHolders(SessionScope scope) implements CatalogQuery<List<List<WorkerId>>> {}
 
@@ -191,7 +188,7 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * Up to {@code limit} files to repair, of current tables and pinned snapshots alike.
    *
    * @param failedRoutes those on which copies have lately failed, so that other targets are
-   *     offered. It must be empty before cluster version 5.
+   *     offered.
    * @param unreadable files that no holder could read lately, and that are listed last. Likewise.
    */
   record FindRepairs(int limit, List<CopyRoute> failedRoutes, List<FileId> unreadable)
@@ -205,15 +202,11 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
     }
   }
 
-  /**
-   * Up to {@code limit} tables and second layouts that are due for compaction. It needs cluster
-   * version 3.
-   */
+  /** Up to {@code limit} tables and second layouts that are due for compaction. */
   record FindFragmentedTables(int limit) implements CatalogQuery<List<FragmentedTable>> {}
 
   /**
    * The range tables that are due for more partitions, up to a page, or just the one that is named.
-   * It needs cluster version 4.
    */
   record FindOvergrownTables(Optional<String> table)
       implements CatalogQuery<List<OvergrownTable>> {}

@@ -53,8 +53,7 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
 
   /**
    * Likewise for a schema command. A COMMIT is rejected with INSUFFICIENT_RESOURCES, and may be
-   * sent again, while a file that the transaction wrote is on fewer than two live machines. It
-   * needs cluster version 4.
+   * sent again, while a file that the transaction wrote is on fewer than two live machines.
    */
   record RunSchemaCommand(JobSubmission submission, SchemaCommand schemaCommand)
       implements NewJob {}
@@ -91,15 +90,14 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   }
 
   /**
-   * Keeps one page of the files of a live attempt's commit. Replies whether it did. It needs
-   * cluster version 5.
+   * Keeps one page of the files of a live attempt's commit. Replies whether it did.
    *
    * @param round higher for each new set of pages, which replaces the one before
    */
   record StageFiles(long attempt, int round, int page, ChangedFiles files)
       implements JobCatalogCommand<Boolean> {}
 
-  /** A commit whose files are those of so many pages of this round. It needs cluster version 5. */
+  /** A commit whose files are those of so many pages of this round. */
   record CommitStaged(Commit commit, int round, int pages)
       implements JobCatalogCommand<CommitReply> {}
 
@@ -159,7 +157,7 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
 
   /**
    * Finds the job that has a user's key. It changes nothing, but is a command because a key expires
-   * by the catalog's time, which only commands are given. It needs cluster version 5.
+   * by the catalog's time, which only commands are given.
    */
   record FindKeyHolder(UserIdentity user, String key)
       implements JobCatalogCommand<Optional<KeyHolder>> {}
@@ -167,7 +165,7 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   /**
    * Tells the catalog the key of an open transaction. From the moment when another sending commits
    * that key, the transaction keeps only its writes to temporary tables. So none of its statements
-   * sees the rows of both sendings. Replies whether it is open. It needs cluster version 5.
+   * sees the rows of both sendings. Replies whether it is open.
    */
   record WatchKey(long transaction, UserIdentity user, String key)
       implements JobCatalogCommand<Boolean> {}
@@ -175,7 +173,7 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   /**
    * Keeps the error of an open transaction, or forgets it once that has recovered. It becomes the
    * outcome of its key if another sending arrives meanwhile, or the transaction ends. Replies
-   * whether the transaction is open. It needs cluster version 5.
+   * whether the transaction is open.
    */
   record HoldFailure(long transaction, Optional<HeldFailure> failure)
       implements JobCatalogCommand<Boolean> {}

@@ -44,8 +44,8 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
    * with the worker in its resulting state: if that is another incarnation, or dead, it must
    * register again.
    *
-   * <p>From cluster version 5 on, an inventory may come in pages. Each speaks only for its range of
-   * ids, and the worker serves after the page whose range has no end.
+   * <p>An inventory may come in pages. Each speaks only for its range of ids, and the worker serves
+   * after the page whose range has no end.
    *
    * @param files listed after the incarnation was issued
    */
@@ -120,8 +120,17 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
       implements MembershipCatalogCommand<Long> {}
 
   /**
-   * Lets the formats of a later cluster version be used, for good. Rejected unless every live
-   * worker and coordinator supports it. Replies with the version then in force, which never falls.
+   * Only in logs of versions 1 to 5. It raised the version of a running cluster, unless a live node
+   * did not support that.
    */
   record RaiseClusterVersion(int version) implements MembershipCatalogCommand<Integer> {}
+
+  /**
+   * The first command that a release logs in a catalog that an earlier one has stored. It keeps all
+   * files until {@link FinalizeUpgrade}, and migrates the state. Replies with the version in force.
+   */
+  record MigrateCluster(int version) implements MembershipCatalogCommand<Integer> {}
+
+  /** Gives up the backup from before the migration. Replies with the version. */
+  record FinalizeUpgrade() implements MembershipCatalogCommand<Integer> {}
 }

@@ -35,15 +35,12 @@ public sealed interface ReplicaCatalogCommand extends CatalogCommand<Integer> {
    */
   record SuspendGarbageCollection(boolean suspended) implements ReplicaCatalogCommand {}
 
-  /**
-   * Pins the current version of every published table for a backup of this very state. It needs
-   * cluster version 5.
-   */
+  /** Pins the current version of every published table for a backup of this very state. */
   record PinBackup(long backup) implements ReplicaCatalogCommand {}
 
   /**
    * Unpins the backups that were begun before this one, now that it has been saved, or else all.
-   * Rejected if that one is no longer pinned. It needs cluster version 5.
+   * Rejected if that one is no longer pinned.
    */
   record ReleaseBackups(OptionalLong before) implements ReplicaCatalogCommand {}
 }

@@ -23,7 +23,7 @@ public record ReplicaReport(
     this(worker, incarnation, asOf, files, Optional.empty());
   }
 
-  /** The same report, naming the holder that has read the files. It needs cluster version 5. */
+  /** The same report, naming the holder that has read the files. */
   public ReplicaReport relyingOn(Optional<WorkerId> reader) {
     return new ReplicaReport(worker, incarnation, asOf, files, reader);
   }

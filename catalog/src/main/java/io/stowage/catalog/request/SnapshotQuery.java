@@ -2,8 +2,7 @@ package io.stowage.catalog.request;
 
 /**
  * A query that is answered as of the moment of a {@link CatalogQuery.OpenListingSnapshot}. It is
- * rejected with OBJECT_NOT_IN_PREREQUISITE_STATE if the leader does not have that snapshot. It
- * needs cluster version 5.
+ * rejected with OBJECT_NOT_IN_PREREQUISITE_STATE if the leader does not have that snapshot.
  */
 public record SnapshotQuery<R>(long snapshot, CatalogQuery<R> query) implements CatalogRead<R> {
   /** Whether a snapshot has the answer to this query. */

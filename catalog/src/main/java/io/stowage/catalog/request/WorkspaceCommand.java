@@ -5,7 +5,7 @@ import io.stowage.model.schema.SessionScope;
 
 /**
  * Opens and closes workspaces, which hold objects that only one session sees. The catalog closes a
- * dead coordinator's workspaces by itself. These need cluster version 4.
+ * dead coordinator's workspaces by itself.
  */
 public sealed interface WorkspaceCommand extends CatalogCommand<Long> {
   /**
@@ -20,7 +20,7 @@ public sealed interface WorkspaceCommand extends CatalogCommand<Long> {
 
   /**
    * Gives a transaction's copies the rows that others have appended since, as a job's Begin does.
-   * Answers with the transaction's number, or with 0 if it is not open. It needs cluster version 5.
+   * Answers with the transaction's number, or with 0 if it is not open.
    */
   record CatchUp(SessionScope scope) implements WorkspaceCommand {}
 }

@@ -34,6 +34,7 @@ import io.stowage.protocol.wire.MembershipMessageCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -156,6 +157,7 @@ final class CatalogClientService {
     return runningMember
         .get()
         .map(CatalogMemberRuntime::replica)
+        .filter(this::isMigrated)
         .filter(
             replica ->
                 !call.hasOrigin()
@@ -163,6 +165,25 @@ final class CatalogClientService {
         .filter(replica -> remembersAll(replica, request, call.getWitnessed()))
         .flatMap(replica -> reply(replica, request))
         .orElseGet(this::declined);
+  }
+
+  /**
+   * Migrates a catalog that an earlier release has stored, before anything else is asked of it.
+   * Returns false if only the leader can do that.
+   */
+  private boolean isMigrated(RaftReplica replica) {
+    int version = SoftwareRelease.CURRENT.newestVersion();
+    // A member that is still replaying its log may not know the cluster's version yet.
+    OptionalInt applied = replica.appliedState().clusterVersion();
+    return applied.equals(OptionalInt.of(version))
+        || replica
+            .currentState()
+            .filter(
+                state ->
+                    state.clusterVersion().orElse(version) == version
+                        || answer(replica, new MembershipCatalogCommand.MigrateCluster(version))
+                            .isPresent())
+            .isPresent();
   }
 
   /**
@@ -187,9 +208,7 @@ final class CatalogClientService {
       return false;
     }
     OptionalLong forgotten = current.get().forgottenNumber(request, witnessed);
-    if (forgotten.isPresent() && !current.get().recordsRollbacks()) {
-      current.get().rejectForForgetting(forgotten.getAsLong());
-    }
+
     return forgotten.isEmpty()
         || answer(replica, new MembershipCatalogCommand.VerifyNumber(forgotten.getAsLong()))
             .isPresent();
@@ -236,6 +255,7 @@ final class CatalogClientService {
   private Optional<CatalogImage> imageFor(long backup, RaftReplica replica) {
     return replica
         .currentState()
+        .filter(state -> !state.isTrusted() || isMigrated(replica))
         .flatMap(state -> state.backUp(backup, pin -> answer(replica, pin)));
   }
 

@@ -106,13 +106,6 @@ public final class CatalogServer implements AutoCloseable {
     return clients.isUp();
   }
 
-  /** As far as this member has applied the log, or 0. */
-  public int clusterVersion() {
-    return runningMember()
-        .map(running -> running.replica().appliedState().clusterVersion().orElse(0))
-        .orElse(0);
-  }
-
   /** Completes if the member has stopped for good, with what its operator must know. */
   public CompletableFuture<StowageException> fatalError() {
     return fatalError.copy();

@@ -162,7 +162,8 @@ public final class CatalogImage {
             List.of(),
             Map.of(),
             head.replicas().backups().reversed().stream().limit(1).toList(),
-            0);
+            0,
+            Optional.empty());
     return new CatalogImage(
         new ImageHeader(
             head.originState().restored(),

@@ -18,7 +18,6 @@ import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.TableVersionSetFormat;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.version.VersionedMessageCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -88,10 +87,7 @@ final class CatalogImageFormat {
   /** In the head, each grant would repeat its object's key, and so would its copy in memory. */
   private static void writeHead(CatalogImage.ImageHeader head, CodedOutputStream out)
       throws IOException {
-    if (head.nodes().clusterVersion() < SoftwareRelease.CATALOG_CAPACITY_VERSION) {
-      out.writeMessageNoTag(ImagePart.newBuilder().setHead(HEAD.toMessage(head)).build());
-      return;
-    }
+
     out.writeMessageNoTag(
         ImagePart.newBuilder().setHead(HEAD.toMessage(head.withGrants(List.of()))).build());
     for (var object : Multimaps.index(head.grants(), TableGrant::table).asMap().entrySet()) {

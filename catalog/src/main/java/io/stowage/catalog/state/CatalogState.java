@@ -60,7 +60,6 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.version.SoftwareRelease;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -86,8 +85,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogState {
   private static final int MAX_REPAIRS = 10_000;
-  private static final int MANIFESTS_PER_PAGE = 16;
-  private static final int FILES_PER_PAGE = 10_000;
+
   private static final int REPLICAS_PER_PAGE = 30_000;
 
   private final CatalogSequence sequence;
@@ -194,7 +192,7 @@ public final class CatalogState {
    */
   public Optional<CatalogImage> backUp(long backup, Consumer<CatalogCommand<?>> log) {
     // A catalog that has stopped itself takes no command, but can be kept by way of a backup.
-    if (nodes.clusterVersion() < SoftwareRelease.BACKUP_PINS_VERSION || !originState.isTrusted()) {
+    if (clusterVersion().isEmpty() || !isTrusted()) {
       return Optional.of(image());
     }
     awaitedImages.put(backup, Optional.empty());
@@ -312,7 +310,11 @@ public final class CatalogState {
     originState.requireTrusted();
   }
 
-  public boolean recordsRollbacks() {
+  public boolean isTrusted() {
+    return originState.isTrusted();
+  }
+
+  private boolean recordsRollbacks() {
     return clusterVersion().orElse(0) >= SoftwareRelease.ROLLBACK_DETECTION_VERSION;
   }
 
@@ -335,11 +337,6 @@ public final class CatalogState {
     return LongStream.concat(
             skipped, LongStream.of(witnessed, ofWorker).filter(seen -> !sequence.hasIssued(seen)))
         .max();
-  }
-
-  /** Rejects one request, at a cluster version that cannot record {@code VerifyNumber}. */
-  public void rejectForForgetting(long number) {
-    originState.afterForgetting(number).requireTrusted();
   }
 
   private Object applyToNodes(MembershipCatalogCommand<?> command, long now) {
@@ -378,19 +375,19 @@ public final class CatalogState {
         yield version;
       }
       case MembershipCatalogCommand.RaiseClusterVersion(int version) -> {
-        int before = nodes.clusterVersion();
-        int after = nodes.raiseClusterVersion(version, jobs.lastOutsideWriter());
-        if (before < SoftwareRelease.COMMIT_CONFLICTS_VERSION
-            && after >= SoftwareRelease.COMMIT_CONFLICTS_VERSION) {
-          workspaces.startTrackingAncestors();
-        }
-        if (before < SoftwareRelease.BACKUP_PINS_VERSION
-            && after >= SoftwareRelease.BACKUP_PINS_VERSION) {
-          replicas.startPinningBackups();
-        }
-        yield after;
+        nodes.requireSupportByLiveNodes(version);
+        yield migration().to(version);
+      }
+      case MembershipCatalogCommand.MigrateCluster(int version) -> migration().to(version);
+      case MembershipCatalogCommand.FinalizeUpgrade() -> {
+        replicas.releaseFilesOfUpgrade();
+        yield nodes.clusterVersion();
       }
     };
+  }
+
+  private ClusterMigration migration() {
+    return new ClusterMigration(nodes, jobs, workspaces, replicas);
   }
 
   private RegisteredWorker admit(MembershipCatalogCommand.ReportInventory inventory, long now) {
@@ -418,7 +415,7 @@ public final class CatalogState {
           ready(tables.filesAfter(after, REPLICAS_PER_PAGE));
       case CatalogQuery.FindSecondLayoutFiles(List<FileId> files) ->
           ready(files.stream().filter(tables::isInSecondLayout).toList());
-      case CatalogQuery.ListManifests(String after) -> manifests(after);
+
       case CatalogQuery.ListTables(String after, int limit) ->
           TableSummaryBuilder.page(
               names.tableKeysAfter(after).limit(pageSize(limit)).map(key -> ownedTable(names, key)),
@@ -458,6 +455,7 @@ public final class CatalogState {
       case CatalogQuery.OpenListingSnapshotAtBegin(String token) ->
           ready(snapshots.awaitBegin(token));
       case CatalogQuery.CloseListingSnapshot(long id) -> ready(snapshots.remove(id));
+      case CatalogQuery.IsUpgradePending() -> ready(replicas.keepsFilesForUpgrade());
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->
           ready(new TransactionCommitter(workspaces.namespaceOf(writer)).writtenHolders());
@@ -529,35 +527,15 @@ public final class CatalogState {
 
   private Supplier<Optional<ManifestPage>> firstPage(String key) {
     TableVersionSet versionSet = tables.versionsOf(key);
-    ManifestPager pager = ManifestPager.forOneReply(nodes.clusterVersion());
+    ManifestPager pager = ManifestPager.forOneReply();
     return () ->
         versionSet.current().map(version -> pager.first(key, versionSet, version, _ -> true));
   }
 
   private Supplier<Optional<ManifestPage>> nextPage(ManifestPosition from) {
     TableVersionSet versionSet = tables.versionsOf(from.key());
-    ManifestPager pager = ManifestPager.forOneReply(nodes.clusterVersion());
+    ManifestPager pager = ManifestPager.forOneReply();
     return () -> pager.next(versionSet, from);
-  }
-
-  private Supplier<List<TableManifest>> manifests(String after) {
-    List<TableVersionSet> candidates = tablesAfter(after, MANIFESTS_PER_PAGE);
-    return () -> {
-      List<TableManifest> page = new ArrayList<>();
-      for (int files = 0; page.size() < candidates.size() && files < FILES_PER_PAGE; ) {
-        TableVersionSet next = candidates.get(page.size());
-        page.add(next.manifest(next.current().orElseThrow()));
-        files += (int) page.getLast().allFiles().count();
-      }
-      return page;
-    };
-  }
-
-  private List<TableVersionSet> tablesAfter(String after, int limit) {
-    return tables.versionSets().tailMap(after, false).values().stream()
-        .filter(versionSet -> versionSet.current().isPresent())
-        .limit(limit)
-        .toList();
   }
 
   private Supplier<List<PartitionSummary>> partitions(String key) {

@@ -443,7 +443,7 @@ final class JobCommandProcessor {
   private BeginReply begun(JobRecord job, JobAttempt attempt, JobReadWriteSet readWriteSet) {
     Map<String, TableManifest> inputs = new TreeMap<>();
     List<ManifestPosition> unread = new ArrayList<>();
-    ManifestPager pager = ManifestPager.forOneReply(nodes.clusterVersion());
+    ManifestPager pager = ManifestPager.forOneReply();
     for (JobAttempt.PinnedInput input : attempt.inputs()) {
       String table = StorageKeys.nameOf(input.table());
       ManifestPage page =

@@ -76,7 +76,7 @@ record ListingSnapshot(
   }
 
   private ManifestPager pager() {
-    return ManifestPager.forOneReply(topology.clusterVersion());
+    return ManifestPager.forOneReply();
   }
 
   private boolean isOf(UserIdentity user) {

@@ -110,31 +110,29 @@ final class NodeRegistry {
   /**
    * {@code lastPublisher} is the newest job that has begun to write outside the cluster, or zero.
    */
-  int raiseClusterVersion(int to, long lastPublisher) {
+  void startRecordingPublications(long lastPublisher) {
+    lastUnrecordedPublisher = lastPublisher;
+  }
+
+  void raiseClusterVersion(int to) {
     if (to > clusterVersion) {
-      List<String> behind =
-          Stream.concat(
-                  coordinators.values().stream()
-                      .filter(node -> node.alive() && !node.release().supports(to))
-                      .map(node -> node.id().name()),
-                  specs(node -> node.state() != WorkerState.DEAD).stream()
-                      .filter(node -> !node.release().supports(to))
-                      .map(node -> node.id().name()))
-              .toList();
-      if (!behind.isEmpty()) {
-        throw new StowageException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "version %d is not supported by %s; upgrade them first"
-                .formatted(to, String.join(", ", behind)));
-      }
-      if (clusterVersion < SoftwareRelease.PUBLICATIONS_VERSION
-          && to >= SoftwareRelease.PUBLICATIONS_VERSION) {
-        lastUnrecordedPublisher = lastPublisher;
-      }
       clusterVersion = to;
       version = sequence.next();
     }
-    return clusterVersion;
+  }
+
+  void requireSupportByLiveNodes(int to) {
+    Stream<SoftwareRelease> live =
+        Stream.concat(
+            coordinators.values().stream()
+                .filter(RegisteredCoordinator::alive)
+                .map(RegisteredCoordinator::release),
+            specs(node -> node.state() != WorkerState.DEAD).stream().map(WorkerSpec::release));
+    if (to > clusterVersion && !live.allMatch(release -> release.supports(to))) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "version %d is not supported by every node".formatted(to));
+    }
   }
 
   private void requireCompatible(SoftwareRelease release, String node) {

@@ -45,14 +45,23 @@ final class ReplicaTracker {
   /** A replica that was revoked when the catalog's sequence stood at {@code at}. */
   record RevokedReplica(WorkerId worker, FileId file, long at) {}
 
+  /**
+   * The files of the catalog as it was before a migration. The pinned versions are repaired and
+   * moved. The files of all attempts up to {@code keptUpTo} stay too, since a member's saved log
+   * may end in a commit that was never confirmed.
+   */
+  record UpgradeBackup(List<Long> versions, long keptUpTo) {}
+
   /** This class's state in a snapshot. */
   record Image(
       boolean suspended,
       List<RevokedReplica> revoked,
       Map<WorkerId, Long> lastDiscard,
       List<BackupPins.PinnedBackup> backups,
-      long keptUpTo) {
-    static final Image EMPTY = new Image(false, List.of(), Map.of(), List.of(), 0);
+      long keptUpTo,
+      Optional<UpgradeBackup> upgrade) {
+    static final Image EMPTY =
+        new Image(false, List.of(), Map.of(), List.of(), 0, Optional.empty());
   }
 
   private final CatalogSequence sequence;
@@ -66,6 +75,8 @@ final class ReplicaTracker {
 
   /** The last attempt whose dead files are kept for a backup that could pin nothing, or 0. */
   private long keptUpTo;
+
+  private Optional<UpgradeBackup> upgrade;
 
   ReplicaTracker(
       Image image,
@@ -82,6 +93,8 @@ final class ReplicaTracker {
     backups = new BackupPins(image.backups(), tables);
     suspended = image.suspended();
     keptUpTo = image.keptUpTo();
+    upgrade = image.upgrade();
+    upgrade.ifPresent(kept -> tables.pinVersions(kept.versions()));
   }
 
   Image image() {
@@ -90,7 +103,25 @@ final class ReplicaTracker {
         revoked.values().stream().flatMap(copies -> copies.values().stream()).toList(),
         new TreeMap<>(lastDiscard),
         backups.image(),
-        keptUpTo);
+        keptUpTo,
+        upgrade);
+  }
+
+  /** The operator's own backups stay as they are. */
+  void keepFilesForUpgrade() {
+    var kept = new UpgradeBackup(tables.currentVersions(), sequence.last());
+    tables.pinVersions(kept.versions());
+    releaseFilesOfUpgrade();
+    upgrade = Optional.of(kept);
+  }
+
+  boolean keepsFilesForUpgrade() {
+    return upgrade.isPresent();
+  }
+
+  void releaseFilesOfUpgrade() {
+    upgrade.ifPresent(kept -> tables.unpinVersions(kept.versions()));
+    upgrade = Optional.empty();
   }
 
   /**
@@ -158,7 +189,7 @@ final class ReplicaTracker {
     for (FileId file : files) {
       Optional<List<WorkerId>> holders = tables.holders(file);
       if (holders.isEmpty()
-          && file.attempt() > keptUpTo
+          && file.attempt() > Math.max(keptUpTo, upgrade.map(UpgradeBackup::keptUpTo).orElse(0L))
           && sequence.hasIssued(file.attempt())
           && !liveAttempts.containsKey(file.attempt())) {
         dead.add(file);

@@ -7,7 +7,6 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TableManifest;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -31,10 +30,8 @@ public final class ManifestPager {
     this.room = room;
   }
 
-  /** Before cluster version 5 it cuts nothing, since a reader would take a page for the whole. */
-  public static ManifestPager forOneReply(int clusterVersion) {
-    return new ManifestPager(
-        clusterVersion >= SoftwareRelease.PAGED_FILES_VERSION ? MetadataSize.PAGE : Long.MAX_VALUE);
+  public static ManifestPager forOneReply() {
+    return new ManifestPager(MetadataSize.PAGE);
   }
 
   static TableManifest whole(

@@ -39,6 +39,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ public final class CatalogTestDriver {
   public static final JobFailure FAILURE = new JobFailure(SqlState.QUERY_CANCELED, "cancelled");
 
   public final Catalog catalog;
+  private final SoftwareRelease release;
   public final CoordinatorId coordinator;
 
   /** That of the jobs which are submitted from now on. */
@@ -63,7 +65,13 @@ public final class CatalogTestDriver {
 
   /** Registers a coordinator, and workers w0, w1, ... with a core and a machine each. */
   public CatalogTestDriver(Catalog catalog, int workers) {
+    this(catalog, workers, SoftwareRelease.CURRENT);
+  }
+
+  /** Likewise, as nodes of this release. */
+  public CatalogTestDriver(Catalog catalog, int workers, SoftwareRelease release) {
     this.catalog = catalog;
+    this.release = release;
     coordinator = coordinator("c0");
     IntStream.range(0, workers).forEach(i -> join(spec(i, "m" + i), List.of()));
   }
@@ -79,12 +87,21 @@ public final class CatalogTestDriver {
   public CoordinatorId coordinator(String name) {
     return catalog.call(
         new MembershipCatalogCommand.RegisterCoordinator(
-            name, NodeAddress.loopback(6000), "m0", token()));
+            name, NodeAddress.loopback(6000), "m0", token(), release));
   }
 
   public RegisteredWorker join(WorkerSpec spec, List<FileId> inventory) {
+    var running =
+        new WorkerSpec(
+            spec.id(),
+            spec.address(),
+            spec.machine(),
+            spec.rack(),
+            spec.cores(),
+            spec.memory(),
+            release);
     RegisteredWorker joining =
-        catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, token()));
+        catalog.call(new MembershipCatalogCommand.RegisterWorker(running, token()));
     return catalog.call(
         new MembershipCatalogCommand.ReportInventory(spec.id(), joining.incarnation(), inventory));
   }

@@ -22,6 +22,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.AccessCommand;
@@ -38,7 +39,6 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
-import io.stowage.protocol.version.VersionedMessageCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -65,14 +65,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredLogCompatibilityTest {
   private static final CatalogRaftGroup GROUP =
       new CatalogRaftGroup(new UUID(0, 1), List.of(NodeAddress.loopback(1)), 0);
+  private static final int LAST_RELEASED_VERSION = 5;
   private static final long NOW = 1_800_000_000_000L;
   private static final ScramVerifier PASSWORD = new ScramVerifier(4096, "salt", "stored", "server");
   private static final Layout HASHED =
       CatalogTestDriver.partitioned(Scheme.hash(List.of(DataType.BIGINT), 3));
 
   static IntStream versions() {
-    return IntStream.rangeClosed(
-        SoftwareRelease.CURRENT.oldestVersion(), SoftwareRelease.CURRENT.newestVersion());
+    return IntStream.rangeClosed(1, LAST_RELEASED_VERSION);
   }
 
   @ParameterizedTest
@@ -81,6 +81,8 @@ class StoredLogCompatibilityTest {
     copy(recorded(version).resolve("raft"), folder);
     try (SoleMember member = new SoleMember(folder)) {
       assertThat(member.topology().clusterVersion()).isEqualTo(version);
+      member.call(
+          new MembershipCatalogCommand.MigrateCluster(SoftwareRelease.CURRENT.newestVersion()));
       assertThat(member.topology().workers().values())
           .extracting(worker -> worker.spec().machine(), worker -> worker.state())
           .containsExactly(
@@ -89,7 +91,7 @@ class StoredLogCompatibilityTest {
               tuple("m2", WorkerState.UP));
       verifyWork(member, "in_snapshot");
       verifyWork(member, "in_log");
-      if (version >= SoftwareRelease.SECOND_LAYOUTS_VERSION) {
+      if (version >= 3) {
         verifyLaggingLayout(member, "in_snapshot_lagging");
         verifyLaggingLayout(member, "in_log_lagging");
       }
@@ -203,10 +205,7 @@ class StoredLogCompatibilityTest {
     try (OutputStream out = Files.newOutputStream(recorded(version).resolve("commands"))) {
       for (RatisStateMachine.CommandLogEntry entry :
           SampleRecordGenerator.of(RatisStateMachine.CommandLogEntry.class)) {
-        var message = RatisStateMachine.ENTRY.toMessage(entry);
-        if (VersionedMessageCodec.versionOf(message) <= version) {
-          message.writeDelimitedTo(out);
-        }
+        RatisStateMachine.ENTRY.toMessage(entry).writeDelimitedTo(out);
       }
     }
   }

@@ -13,7 +13,6 @@ import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.job.TableChange;
-import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
@@ -25,7 +24,6 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.remote.CatalogRpcMethods;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.protocol.rpc.RpcService;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
@@ -142,25 +140,6 @@ class CatalogServerTest {
             }
             return false;
           });
-    }
-  }
-
-  @Test
-  void aMemberOfAReleaseThatIsTooOldDoesNotAnswerForTheCatalog() {
-    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
-      RpcService old =
-          new RpcService(CatalogRpcMethods.SERVICE)
-              .answers(
-                  CatalogRpcMethods.CALL,
-                  _ -> {
-                    throw new StowageException(
-                        SqlState.PROTOCOL_VIOLATION,
-                        "a CatalogRequest has fields that this release does not know");
-                  });
-      NodeAddress first = group.transport.serve(NodeAddress.loopback(0), old);
-      var catalog = new RemoteCatalog(group.transport, List.of(first, group.seeds.getFirst()));
-
-      assertThat(catalog.topology().workers()).isEmpty();
     }
   }
 
@@ -487,37 +466,9 @@ class CatalogServerTest {
   }
 
   @Test
-  void theFilesOfABackupFromBeforeAnUpgradeStayUntilTheFirstBackupAfterIt() {
+  void aBackupToAPlaceThatCannotBeWrittenKeepsNothing() {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
-      CoordinatorId founder =
-          group.catalog.call(
-              new MembershipCatalogCommand.RegisterCoordinator(
-                  "old", NodeAddress.loopback(1), "m", "old", new SoftwareRelease("old", 3, 4)));
-      group.catalog.call(new MembershipCatalogCommand.DeclareCoordinatorDead(founder));
-      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
-      FileId saved = s.write("t", w(0), w(1));
-      group.catalog.backUp(root.resolve("backup"));
-      s.write("t", w(0), w(1));
-      assertThat(group.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(saved))).dead())
-          .isEmpty();
 
-      group.catalog.call(
-          new MembershipCatalogCommand.RaiseClusterVersion(SoftwareRelease.BACKUP_PINS_VERSION));
-      FileId later = s.write("t", w(0), w(1));
-      s.write("t", w(0), w(1));
-      var question = new CatalogQuery.FindGarbage(w(0), 0, List.of(saved, later));
-      assertThat(group.catalog.call(question).dead()).containsExactly(later);
-      group.catalog.backUp(root.resolve("backup"));
-      assertThat(group.catalog.call(question).dead()).containsExactly(saved, later);
-    }
-  }
-
-  @Test
-  void aBackupToAPlaceThatCannotBeWrittenSuspendsNothing() {
-    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
-      group.catalog.call(
-          new MembershipCatalogCommand.RegisterCoordinator(
-              "old", NodeAddress.loopback(1), "m", "old", new SoftwareRelease("old", 3, 4)));
       CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       FileId replaced = s.write("t", w(0), w(1));
       assertThatThrownBy(() -> group.catalog.backUp(root.resolve("missing/backup")))

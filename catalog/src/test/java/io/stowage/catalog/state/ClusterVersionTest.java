@@ -4,19 +4,29 @@ import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.catalog.client.ClusterUpgradeStatus;
+import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.model.table.FileId;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterVersionTest {
-  private static final SoftwareRelease OLD = new SoftwareRelease("old", 4, 5);
-  private static final SoftwareRelease NEW = new SoftwareRelease("new", 5, 6);
+  private static final SoftwareRelease OLD = new SoftwareRelease("old", 3, 4);
+  private static final SoftwareRelease NEW = new SoftwareRelease("new", 4, 5);
+
+  private static final MembershipCatalogCommand.MigrateCluster MIGRATE =
+      new MembershipCatalogCommand.MigrateCluster(SoftwareRelease.CURRENT.newestVersion());
 
   private final ReplayCheckingCatalog catalog = new ReplayCheckingCatalog();
 
@@ -33,39 +43,67 @@ class ClusterVersionTest {
     startWorker(0, NEW);
     startWorker(1, NEW);
     startWorker(0, OLD);
-    assertThat(catalog.topology().clusterVersion()).isEqualTo(5);
+    assertThat(catalog.topology().clusterVersion()).isEqualTo(4);
   }
 
   @Test
   void itIsRaisedOnlyWhenEveryLiveNodeSupportsTheNextAndThenNeverFalls() {
     startWorker(0, NEW);
-    assertThatThrownBy(() -> catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(6)))
-        .hasMessageContaining("not supported by c0, w1");
+    assertThatThrownBy(() -> catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(5)))
+        .hasMessageContaining("not supported by every node");
     startCoordinator(NEW);
     startWorker(1, NEW);
 
-    assertThat(ClusterUpgradeStatus.read(catalog).finalizeAt(catalog, false)).isEqualTo(6);
-    assertThat(catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(5))).isEqualTo(6);
-    assertThatThrownBy(() -> startWorker(1, OLD)).hasMessageContaining("a newer release");
-    assertThatThrownBy(() -> startCoordinator(OLD)).hasMessageContaining("a newer release");
+    assertThat(catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(5))).isEqualTo(5);
+    assertThat(catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(4))).isEqualTo(5);
+    assertThatThrownBy(() -> startWorker(1, OLD)).hasMessageContaining("the cluster's release");
+    assertThatThrownBy(() -> startCoordinator(OLD)).hasMessageContaining("the cluster's release");
   }
 
   @Test
-  void aNodeThatIsDownHoldsTheUpgradeUpUnlessTheOperatorGivesItUp() {
-    startCoordinator(NEW);
-    startWorker(0, NEW);
-    catalog.call(
-        new MembershipCatalogCommand.DeclareWorkerDead(w(1), startWorker(1, OLD).incarnation()));
-    ClusterUpgradeStatus upgrade = ClusterUpgradeStatus.read(catalog);
-
-    assertThatThrownBy(() -> upgrade.finalizeAt(catalog, false)).hasMessageContaining("by w1");
-    assertThat(upgrade.finalizeAt(catalog, true)).isEqualTo(6);
+  void aMigrationNeedsNoNodeAndThenRefusesThoseOfOtherReleases() {
+    assertThat(catalog.call(MIGRATE)).isEqualTo(MIGRATE.version());
+    startWorker(0, SoftwareRelease.CURRENT);
+    assertThatThrownBy(() -> startWorker(1, NEW)).hasMessageContaining("the cluster's release");
   }
 
   @Test
-  void aReleaseCannotBeSkipped() {
-    assertThatThrownBy(() -> startWorker(0, new SoftwareRelease("later", 6, 7)))
-        .hasMessageContaining("the releases in between");
+  void theFilesFromBeforeAMigrationStayUntilItIsFinalizedWhateverBackupsAreReleased() {
+    var s = new CatalogTestDriver(new ReplayCheckingCatalog(), 2, NEW);
+    FileId saved = s.write("t", w(0), w(1));
+    s.catalog.call(MIGRATE);
+    FileId later = s.write("t", w(0), w(1));
+    s.write("t", w(0), w(1));
+    s.catalog.call(MIGRATE);
+    s.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
+    s.catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
+    assertThat(dead(s, saved, later)).containsExactly(later);
+
+    s.catalog.call(new MembershipCatalogCommand.FinalizeUpgrade());
+    assertThat(dead(s, saved, later)).containsExactly(saved, later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void finalizingKeepsTheFilesOfTheOperatorsOwnBackup(int version) {
+    var s =
+        new CatalogTestDriver(new ReplayCheckingCatalog(), 2, new SoftwareRelease("", 1, version));
+    FileId saved = s.write("t", w(0), w(1));
+    s.catalog.call(
+        version == 4
+            ? new ReplicaCatalogCommand.SuspendGarbageCollection(true)
+            : new ReplicaCatalogCommand.PinBackup(1));
+    s.write("t", w(0), w(1));
+    s.catalog.call(MIGRATE);
+    s.catalog.call(new MembershipCatalogCommand.FinalizeUpgrade());
+    assertThat(dead(s, saved)).isEmpty();
+
+    s.catalog.call(new ReplicaCatalogCommand.ReleaseBackups(OptionalLong.empty()));
+    assertThat(dead(s, saved)).containsExactly(saved);
+  }
+
+  private static List<FileId> dead(CatalogTestDriver s, FileId... files) {
+    return s.catalog.call(new CatalogQuery.FindGarbage(w(0), 0, List.of(files))).dead();
   }
 
   private void startCoordinator(SoftwareRelease release) {

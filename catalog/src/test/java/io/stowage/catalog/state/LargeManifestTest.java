@@ -31,7 +31,6 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.RpcTransport;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.HashSet;
@@ -107,8 +106,7 @@ class LargeManifestTest {
 
   @Test
   void thePagesAreTogetherTheTableWithItsSecondLayouts() {
-    TableManifest read =
-        ManifestReader.current(catalog, "t", SoftwareRelease.PAGED_FILES_VERSION).orElseThrow();
+    TableManifest read = ManifestReader.current(catalog, "t").orElseThrow();
     assertThat(read.equals(whole())).isTrue();
     assertThat(read.part(new TablePart.Remainder("second")).files()).hasSize(3);
   }
@@ -194,8 +192,7 @@ class LargeManifestTest {
     longestRequest = 0;
     var commit =
         new JobCatalogCommand.Commit(job.job(), job.attempt(), change, Map.of(), JobMetrics.NONE);
-    assertThat(new CommitSender(catalog).send(commit, SoftwareRelease.PAGED_FILES_VERSION))
-        .isInstanceOf(CommitReply.Published.class);
+    assertThat(new CommitSender(catalog).send(commit)).isInstanceOf(CommitReply.Published.class);
     assertThat(longestRequest).isLessThan(RpcTransport.MAX_MESSAGE_BYTES / 8);
     assertThat(whole().table().statistics().rows()).isEqualTo(9L * deletions.size());
   }

@@ -33,7 +33,7 @@ class TransactionAcrossUpgradeTest {
     catalog.call(
         new MembershipCatalogCommand.RegisterCoordinator(
             "c0", NodeAddress.loopback(1), "m", "founder", new SoftwareRelease("old", 3, 4)));
-    driver = new CatalogTestDriver(catalog, 2);
+    driver = new CatalogTestDriver(catalog, 2, new SoftwareRelease("next", 4, 5));
     driver.write("t", w(0), w(1));
     long transaction =
         catalog.call(new WorkspaceCommand.OpenWorkspace("transaction", driver.coordinator));

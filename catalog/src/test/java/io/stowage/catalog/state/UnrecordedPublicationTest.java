@@ -32,7 +32,7 @@ class UnrecordedPublicationTest {
     catalog.call(
         new MembershipCatalogCommand.RegisterCoordinator(
             "c0", NodeAddress.loopback(1), "m", "founder", new SoftwareRelease("old", 3, 4)));
-    driver = new CatalogTestDriver(catalog, 2);
+    driver = new CatalogTestDriver(catalog, 2, new SoftwareRelease("next", 4, 5));
     earlier = beginCopy();
     catalog.call(
         new MembershipCatalogCommand.RaiseClusterVersion(SoftwareRelease.PUBLICATIONS_VERSION));

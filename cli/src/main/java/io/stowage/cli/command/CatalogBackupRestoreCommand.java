@@ -72,14 +72,9 @@ public final class CatalogBackupRestoreCommand {
     catalogOptions.withCatalog(
         catalog -> {
           String files =
-              switch (catalog.backUp(file.toAbsolutePath())) {
-                case PINNED ->
-                    "Workers keep its tables' files until the next backup, or `stowage catalog release`.";
-                case NOTHING_DELETED ->
-                    "To keep its tables' files before cluster version 5, workers now delete NO files, so their disks fill. That ends with `stowage upgrade --finalize`, or with `stowage catalog resume`, which gives the files up.";
-                case NONE ->
-                    "Its tables' files are not kept for it. That takes a catalog that answers.";
-              };
+              catalog.backUp(file.toAbsolutePath())
+                  ? "Workers keep its tables' files until the next backup, or `stowage catalog release`."
+                  : "Its tables' files are not kept for it. That takes a catalog that answers.";
           spec.commandLine().getOut().printf("Wrote %s.%n%s%n", file, files);
         });
   }
@@ -126,9 +121,7 @@ public final class CatalogBackupRestoreCommand {
             catalogOptions.secrets());
   }
 
-  @Command(
-      description =
-          "Lets workers delete files again, which a restore suspends, and a backup before cluster version 5.")
+  @Command(description = "Lets workers delete files again, which a restore suspends.")
   void resume(@Mixin CatalogAddressOptions catalogOptions) throws IOException {
     catalogOptions.withCatalog(
         catalog -> catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false)));

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * from one counter in the temporary folder. Otherwise one could pick a port that looks free only
  * because another cluster's node has not started yet, or is being restarted.
  */
-final class FreePortAllocator implements IntSupplier {
+public final class FreePortAllocator implements IntSupplier {
   private static final int LOWEST = 15_000;
   private static final int HIGHEST = 32_000;
   private static final int MAX_DRAWS = 1000;
@@ -37,7 +37,7 @@ final class FreePortAllocator implements IntSupplier {
 
   private final Set<Integer> taken;
 
-  FreePortAllocator(IntStream taken) {
+  public FreePortAllocator(IntStream taken) {
     this.taken = taken.boxed().collect(Collectors.toCollection(HashSet::new));
   }
 

@@ -9,7 +9,6 @@ import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -31,8 +30,8 @@ public record WorkerDrain(Catalog catalog, WorkerId worker) {
     ClusterTopology topology = catalog.topology();
     topology.requireEnoughMachinesWithout(worker);
     // The catalog checks again, since another drain may come in between.
-    boolean checked = topology.clusterVersion() >= SoftwareRelease.CHECKED_DRAINS_VERSION;
-    catalog.call(new MembershipCatalogCommand.Drain(worker, true, checked));
+
+    catalog.call(new MembershipCatalogCommand.Drain(worker, true, true));
   }
 
   public void undo() {

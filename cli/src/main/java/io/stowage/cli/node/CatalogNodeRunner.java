@@ -55,11 +55,6 @@ final class CatalogNodeRunner implements RunningNode {
   }
 
   @Override
-  public int clusterVersion() {
-    return server.clusterVersion();
-  }
-
-  @Override
   public void close() {
     server.close();
   }

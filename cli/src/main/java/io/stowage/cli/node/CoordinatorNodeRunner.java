@@ -56,11 +56,6 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
             ConnectionLimits.DEFAULT));
   }
 
-  @Override
-  public int clusterVersion() {
-    return coordinator.statistics().map(now -> now.topology().clusterVersion()).orElse(0);
-  }
-
   private static ClientTlsPolicy clientTls(NodeLaunchSpec node, ClusterSecrets secrets) {
     NodeAddress sql = node.sql().orElseThrow();
     List<String> hosts =

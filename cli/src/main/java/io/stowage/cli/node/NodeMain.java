@@ -34,7 +34,7 @@ public final class NodeMain {
     var _ = OwnerOnlyFiles.folder(node.data());
     try {
       RunningNode service = start(node, ClusterSecrets.watch(node.secrets()));
-      PortGuard guard = PortGuard.start(node, service::clusterVersion);
+      PortGuard guard = PortGuard.start(node);
       BooleanSupplier health =
           () -> {
             boolean up = service.isUp();

@@ -1,7 +1,6 @@
 package io.stowage.cli.node;
 
 import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -12,7 +11,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
 
 /**
  * Keeps other accounts from the ports of a local cluster's coordinators, while those are down.
@@ -28,17 +26,16 @@ public final class PortGuard {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
 
   private final NodeLaunchSpec node;
-  private final IntSupplier clusterVersion;
+
   private final Map<NodeAddress, SocketChannel> held = new HashMap<>();
 
-  private PortGuard(NodeLaunchSpec node, IntSupplier clusterVersion) {
+  private PortGuard(NodeLaunchSpec node) {
     this.node = node;
-    this.clusterVersion = clusterVersion;
   }
 
   /** Takes the ports in the background, as soon as it can. */
-  static PortGuard start(NodeLaunchSpec node, IntSupplier clusterVersion) {
-    var guard = new PortGuard(node, clusterVersion);
+  static PortGuard start(NodeLaunchSpec node) {
+    var guard = new PortGuard(node);
     Thread.startVirtualThread(
         () -> {
           while (!guard.hold()) {
@@ -66,10 +63,7 @@ public final class PortGuard {
     if (node.guardedPorts().isEmpty()) {
       return true;
     }
-    // A coordinator of an older release cannot start on a guarded port.
-    if (clusterVersion.getAsInt() < SoftwareRelease.STRICT_RIGHTS_VERSION) {
-      return false;
-    }
+
     try {
       return Files.readAllLines(node.guardedPorts().get()).stream()
           .map(NodeAddress::parse)

@@ -10,9 +10,6 @@ import java.util.function.Supplier;
 interface RunningNode extends AutoCloseable {
   boolean isUp();
 
-  /** 0 while the node does not know it. */
-  int clusterVersion();
-
   /** Listens for HTTP until the process ends. */
   default void serveHttp(NodeAddress address, BooleanSupplier health, Supplier<String> metrics) {
     HealthCheckEndpoint.serve(address, health, metrics);

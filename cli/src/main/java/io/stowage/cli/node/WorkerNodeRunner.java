@@ -52,11 +52,6 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
   }
 
   @Override
-  public int clusterVersion() {
-    return worker.clusterVersion();
-  }
-
-  @Override
   public void close() {
     worker.close();
   }

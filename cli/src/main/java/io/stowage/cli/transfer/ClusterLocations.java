@@ -72,12 +72,6 @@ public final class ClusterLocations {
         }
       }
       return false;
-    } catch (SQLException e) {
-      // A coordinator of the release before locations has no such table.
-      if (SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
-        return false;
-      }
-      throw e;
     }
   }
 }

@@ -323,8 +323,7 @@ public final class LayoutAdvisor {
                   lookup(tables),
                   cluster,
                   Instant.ofEpochMilli(run.submittedAt()),
-                  run.submission().user(),
-                  true)
+                  run.submission().user())
               .bind(statement);
       JobPlan plan = optimize(query, lookup(tables));
       double estimated = estimatedBytes(plan);

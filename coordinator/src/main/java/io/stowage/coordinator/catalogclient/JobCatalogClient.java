@@ -1,6 +1,5 @@
 package io.stowage.coordinator.catalogclient;
 
-import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.client.ManifestReader;
@@ -24,7 +23,6 @@ import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SchemaCommand;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +51,6 @@ public final class JobCatalogClient {
   private int turn;
   private boolean suspect;
   private boolean isolated;
-  private boolean permitted;
 
   /** The publication that may have been started, until it is known what became of it. */
   private volatile Optional<JobCatalogCommand.StartPublishing> unsettled = Optional.empty();
@@ -178,9 +175,7 @@ public final class JobCatalogClient {
    */
   public PublishingPermission askToPublish() {
     JobCatalogCommand.StartPublishing command = unsettled.orElseThrow();
-    if (clusterView.topology().clusterVersion() < SoftwareRelease.PUBLICATIONS_VERSION) {
-      return askWithoutRecord(command);
-    }
+
     JobRecord job = catalog.call(command);
     if (job.ended() || !job.owner().equals(owner)) {
       return new PublishingPermission.Fenced(job);
@@ -188,22 +183,6 @@ public final class JobCatalogClient {
     return job.publication().isPresent()
         ? new PublishingPermission.Granted()
         : new PublishingPermission.Busy();
-  }
-
-  /** An older catalog can only say whether the job has ended, and what its user may do. */
-  private PublishingPermission askWithoutRecord(JobCatalogCommand.StartPublishing command) {
-    if (!permitted) {
-      UsableLocation.requireWritable(
-          catalog.call(new CatalogQuery.ListLocations(submission.principal())),
-          command.publication().location(),
-          command.publication().url());
-      permitted = true;
-    }
-    return catalog
-        .call(new CatalogQuery.FindEndedJobs(List.of(command.job())))
-        .getOrDefault(command.job(), Optional.empty())
-        .<PublishingPermission>map(PublishingPermission.Fenced::new)
-        .orElse(new PublishingPermission.Granted());
   }
 
   /**
@@ -295,8 +274,7 @@ public final class JobCatalogClient {
 
   public CommitReply commit(long attempt, TableChange change, JobMetrics jobMetrics) {
     return commits.send(
-        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics),
-        clusterView.topology().clusterVersion());
+        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics));
   }
 
   public JobRecord finish(JobMetrics jobMetrics) {
@@ -320,9 +298,7 @@ public final class JobCatalogClient {
               send(own -> new JobCatalogCommand.Refuse(own, failure), batchedRequests::record))
           .orElseThrow();
     }
-    if (!sent
-        && jobMetrics.equals(JobMetrics.NONE)
-        && clusterView.topology().clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION) {
+    if (!sent && jobMetrics.equals(JobMetrics.NONE)) {
       return jobWithOutcome(
               send(own -> new JobCatalogCommand.RecordFailure(own, failure), catalog::call))
           .orElseThrow();
@@ -375,21 +351,15 @@ public final class JobCatalogClient {
       Function<JobSubmission, JobCatalogCommand.NewJob> command,
       Function<JobCatalogCommand.NewJob, SubmitReply> route) {
     sent = true;
-    SubmitReply reply = route.apply(command.apply(submissionToStore()));
+    SubmitReply reply = route.apply(command.apply(submission));
     for (int tries = 1;
         reply instanceof SubmitReply.CoordinatorFenced && tries < MOST_INCARNATIONS;
         tries++) {
       owner = clusterView.successor();
       submission = submission.through(owner);
-      reply = route.apply(command.apply(submissionToStore()));
+      reply = route.apply(command.apply(submission));
     }
     return reply;
-  }
-
-  private JobSubmission submissionToStore() {
-    return clusterView.topology().clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION
-        ? submission
-        : VersionFourFingerprint.applyTo(submission);
   }
 
   private Optional<JobRecord> jobWithOutcome(SubmitReply reply) {
@@ -399,7 +369,6 @@ public final class JobCatalogClient {
         yield Optional.of(job).filter(JobRecord::ended);
       }
       case SubmitReply.Repeated(JobRecord first) -> {
-        VersionFourFingerprint.requireRepeat(first, submission);
         firstUnderKey = OptionalLong.of(first.id());
         yield Optional.of(first);
       }

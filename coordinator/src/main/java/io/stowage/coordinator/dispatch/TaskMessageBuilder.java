@@ -63,8 +63,7 @@ final class TaskMessageBuilder {
                     .filter(output -> output.measure().rows() > 0)
                     .map(TaskOutput::asSender)
                     .toList()));
-    return new Stage(attempt, run.id(), plan, cuts, tables, senders, run.sampling())
-        .atClusterVersion(data.topology().clusterVersion());
+    return new Stage(attempt, run.id(), plan, cuts, tables, senders, run.sampling());
   }
 
   /**

@@ -3,7 +3,6 @@ package io.stowage.coordinator.external;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.iceberg.IcebergAppendTarget;
 import io.stowage.iceberg.IcebergTableName;
@@ -22,7 +21,6 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Comparator;
@@ -50,16 +48,8 @@ public final class ExternalTableResolver {
   private boolean limitsTime = true;
 
   /** The locations are asked for only if a statement needs one. */
-  public ExternalTableResolver(Catalog catalog, UserIdentity user, ClusterTopology topology) {
-    this.locations = Suppliers.memoize(() -> locationsOf(user, catalog, topology.clusterVersion()));
-  }
-
-  /** A cluster that is not yet at the version of locations has none. */
-  public static List<UsableLocation> locationsOf(
-      UserIdentity user, Catalog catalog, int clusterVersion) {
-    return clusterVersion < SoftwareRelease.EXTERNAL_DATA_VERSION
-        ? List.of()
-        : catalog.call(new CatalogQuery.ListLocations(user));
+  public ExternalTableResolver(Catalog catalog, UserIdentity user) {
+    this.locations = Suppliers.memoize(() -> catalog.call(new CatalogQuery.ListLocations(user)));
   }
 
   /** Makes all tables that are opened from now on claim nothing about their files. */

@@ -16,10 +16,8 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.View;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -65,14 +63,11 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
       List<String> searchPath,
       List<String> names,
       Optional<String> filled) {
-    boolean strict =
-        context.clusterView().topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION;
-    List<String> understood =
-        strict ? searchPath : ObjectNames.withOwnSchema(searchPath, user.name());
+
     return context
         .catalog()
         .within(scope)
-        .call(new CatalogQuery.ResolveNames(user, understood, names, filled.filter(_ -> strict)));
+        .call(new CatalogQuery.ResolveNames(user, searchPath, names, filled));
   }
 
   @Override
@@ -119,11 +114,6 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
   public void releaseFailure(long transaction) {
     var _ =
         context.catalog().call(new JobCatalogCommand.HoldFailure(transaction, Optional.empty()));
-  }
-
-  @Override
-  public int clusterVersion() {
-    return context.clusterView().topology().clusterVersion();
   }
 
   private long open(String token) {

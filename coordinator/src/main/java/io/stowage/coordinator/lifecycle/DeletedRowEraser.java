@@ -79,9 +79,9 @@ record DeletedRowEraser(Catalog catalog, Consumer<StatementRequest> jobs) {
 
   /** Empty only if the table has been dropped. */
   private Optional<TableManifest> manifestOf(String table) {
-    int version = catalog.topology().clusterVersion();
+
     for (int i = 0; i < MOST_READINGS; i++) {
-      Optional<TableManifest> manifest = ManifestReader.current(catalog, table, version);
+      Optional<TableManifest> manifest = ManifestReader.current(catalog, table);
       if (manifest.isPresent() || catalog.tables(List.of(table)).find(table).isEmpty()) {
         return manifest;
       }

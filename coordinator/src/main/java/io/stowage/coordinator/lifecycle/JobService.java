@@ -45,8 +45,6 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.ExecutionEngine;
-import io.stowage.protocol.version.SoftwareRelease;
-import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -207,7 +205,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
 
   @Override
   public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
-    requireReadableByAllCoordinators(request);
+
     if (request.statement() instanceof SqlStatement.Administer administer) {
       return runAccessCommand(request, administer.decree(), cancellation);
     }
@@ -255,17 +253,14 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         SystemTableReadLimiter.Reader reader =
             context.largeReads().newReader(jobSettings.user().name())) {
       cancellation.during(ticket::await);
-      int version = context.clusterView().topology().clusterVersion();
+
       UserIdentity user = jobSettings.user();
       return cancellation.polled(
           () ->
               SnapshotCatalog.read(
                   context.catalogFor(jobSettings),
-                  version,
                   user,
-                  catalog ->
-                      work.apply(
-                          new CatalogDatabaseListing(catalog, version, user, reader::hold))));
+                  catalog -> work.apply(new CatalogDatabaseListing(catalog, user, reader::hold))));
     }
   }
 
@@ -290,20 +285,6 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     return queue;
   }
 
-  /**
-   * Another coordinator may have to finish a write, and one of an older release knows no arrays.
-   */
-  private void requireReadableByAllCoordinators(StatementRequest request) {
-    if (request.statement().writes().isPresent()
-        && request.parameters().stream().anyMatch(ParameterValue.TypedArray.class::isInstance)
-        && context.clusterView().topology().clusterVersion() < SoftwareRelease.SCHEMAS_VERSION) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "an array as a parameter of a write needs cluster version %d; upgrade every node, and then run `stowage upgrade --finalize`"
-              .formatted(SoftwareRelease.SCHEMAS_VERSION));
-    }
-  }
-
   /** What past jobs of all coordinators wanted from layouts. */
   public WorkloadProfileUpdater workload() {
     return context.workload();
@@ -311,9 +292,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
 
   @Override
   public Optional<SessionWorkspaces> workspaces() {
-    return context.clusterView().topology().clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION
-        ? Optional.of(new CatalogSessionWorkspaces(context, recovery))
-        : Optional.empty();
+    return Optional.of(new CatalogSessionWorkspaces(context, recovery));
   }
 
   @Override
@@ -339,20 +318,18 @@ public final class JobService implements StatementExecutor, AutoCloseable {
    */
   private StatementReply runAccessCommand(
       StatementRequest request, AccessCommand command, StatementCancellation cancellation) {
-    AccessCommand known = PrivilegesByVersion.restrict(command, context.clusterView());
+
     boolean hashesPassword =
         request.jobSettings().key().isPresent()
             && request.statement() instanceof SqlStatement.Administer statement
             && statement.password().isPresent();
     String salt =
         hashesPassword
-                && context.clusterView().topology().clusterVersion()
-                    >= SoftwareRelease.STRICT_RIGHTS_VERSION
             ? context.catalog().call(new CatalogQuery.ReadOrigin()).orElseThrow().token()
             : "";
     return ReplyBuilder.of(
         request.statement(),
-        new AttemptOutcome.Recorded(sendAccessCommand(request, known, salt, cancellation)));
+        new AttemptOutcome.Recorded(sendAccessCommand(request, command, salt, cancellation)));
   }
 
   private JobRecord sendAccessCommand(

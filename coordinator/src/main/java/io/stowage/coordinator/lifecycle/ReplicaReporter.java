@@ -9,8 +9,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.FutureCombinators;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,36 +102,13 @@ final class ReplicaReporter implements AutoCloseable {
         unread.values().stream().flatMap(List::stream).toList(), Optional.empty(), attemptContext);
   }
 
-  /**
-   * Before cluster version 5 the catalog relies on whichever holder is left, so all the others must
-   * have read the file. More damage than that is left to the scrubber.
-   */
   private CompletableFuture<Void> offerIfExpendable(
       DataFile file, List<AttemptDataTracker.FileReplica> damaged, AttemptContext attemptContext) {
-    if (attemptContext.topologyAtStart().clusterVersion() >= SoftwareRelease.SAFE_REPAIR_VERSION) {
-      return findIntactHolder(file, damaged, attemptContext)
-          .thenAccept(
-              intactOn ->
-                  offerDamaged(
-                      intactOn.isPresent() ? damaged : List.of(), intactOn, attemptContext));
-    }
-    AttemptDataTracker.FileReplica first = damaged.getFirst();
-    List<CompletableFuture<Boolean>> reads =
-        file.holders().stream()
-            .filter(holder -> !holder.equals(first.worker()))
-            .map(
-                holder ->
-                    attemptContext.topologyAtStart().serves(holder)
-                        ? attemptContext.execution().verify(file, holder)
-                        : CompletableFuture.completedFuture(false))
-            .toList();
-    return FutureCombinators.allOf(reads)
-        .thenRun(
-            () -> {
-              if (!reads.isEmpty() && reads.stream().allMatch(CompletableFuture::join)) {
-                offerDamaged(List.of(first), Optional.empty(), attemptContext);
-              }
-            });
+
+    return findIntactHolder(file, damaged, attemptContext)
+        .thenAccept(
+            intactOn ->
+                offerDamaged(intactOn.isPresent() ? damaged : List.of(), intactOn, attemptContext));
   }
 
   private static CompletableFuture<Optional<WorkerId>> findIntactHolder(

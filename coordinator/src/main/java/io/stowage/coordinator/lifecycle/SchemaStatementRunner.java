@@ -7,7 +7,6 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
-import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
@@ -22,7 +21,6 @@ import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.View;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ViewDefinitionBinder;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
@@ -69,8 +67,7 @@ record SchemaStatementRunner(
   private SchemaCommand command() {
     PlanningSnapshot snapshot =
         context.snapshot(request.statement(), request.jobSettings(), Instant.now());
-    snapshot.requireClusterVersion(
-        SoftwareRelease.SCHEMAS_VERSION, CommandTag.of(request.statement(), 0).command());
+
     if (request.statement()
         instanceof SqlStatement.ChangeSchema(_, SchemaCommand.DropObjects drop)) {
       drop.names().stream().filter(PgCatalogDatabase::hasRelation).forEach(this::requireStored);
@@ -130,10 +127,7 @@ record SchemaStatementRunner(
   }
 
   private void requireLiveHolders() {
-    if (context.clusterView().topology().clusterVersion()
-        < SoftwareRelease.WRITTEN_HOLDERS_VERSION) {
-      return;
-    }
+
     List<List<WorkerId>> holders =
         context.catalog().call(new CatalogQuery.ListWrittenHolders(request.jobSettings().scope()));
     if (holders.isEmpty()) {

@@ -16,7 +16,6 @@ import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.View;
 import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -53,15 +52,13 @@ record SystemTableQuery(
 
   private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
     JobSettings session = request.jobSettings();
-    int version = context.clusterView().topology().clusterVersion();
-    if (session.scope().transaction() != 0
-        && version >= SoftwareRelease.LISTING_SNAPSHOTS_VERSION) {
+
+    if (session.scope().transaction() != 0) {
       var _ = context.catalog().call(new WorkspaceCommand.CatchUp(session.scope()));
     }
     PlannedStatement planned =
         SnapshotCatalog.read(
             monitor.metrics().excludedFromPlanningTime(context.catalogFor(session)),
-            version,
             session.user(),
             frozen -> plan(settings, reader, frozen));
     if (!planned.readWriteSet().assumptions().isEmpty()) {

@@ -14,7 +14,6 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.util.List;
@@ -77,14 +76,14 @@ public final class MaintenanceRunner {
 
   /** Runs the jobs that a planner finds now, and returns how long to pause before the next step. */
   public Duration step(MaintenanceJobGenerator planner) {
-    if (!isOnDuty()) {
+    if (!view.isLongestServing()) {
       return WHEN_IDLE;
     }
     List<MaintenanceJob> planned = planner.plan();
     Duration start = clock.get();
     boolean ranAny = false;
     for (MaintenanceJob job : planned) {
-      ranAny |= isOnDuty() && runIfFree(job);
+      ranAny |= view.isLongestServing() && runIfFree(job);
     }
     if (!ranAny) {
       return WHEN_IDLE;
@@ -92,12 +91,6 @@ public final class MaintenanceRunner {
     return jobs.hasUserJobs()
         ? Comparators.min(clock.get().minus(start), LONGEST_PAUSE)
         : Duration.ZERO;
-  }
-
-  /** A catalog of an earlier version does not know the user {@code system}. */
-  private boolean isOnDuty() {
-    return view.isLongestServing()
-        && view.topology().clusterVersion() >= SoftwareRelease.SECOND_LAYOUTS_VERSION;
   }
 
   private boolean runIfFree(MaintenanceJob job) {

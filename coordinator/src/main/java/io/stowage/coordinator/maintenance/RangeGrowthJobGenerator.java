@@ -4,8 +4,6 @@ import com.google.common.collect.Comparators;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.coordinator.membership.ClusterView;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +17,7 @@ public final class RangeGrowthJobGenerator implements MaintenanceJobGenerator {
   private static final Duration LONGEST_DELAY = Duration.ofDays(1);
 
   private final Catalog catalog;
-  private final ClusterView view;
+
   private final Supplier<Duration> clock;
   private final Map<String, NextTry> nextTries = new HashMap<>();
 
@@ -30,17 +28,15 @@ public final class RangeGrowthJobGenerator implements MaintenanceJobGenerator {
   private record NextTry(Duration at, Duration delay) {}
 
   /** The clock must be monotonic, and may have any origin. */
-  public RangeGrowthJobGenerator(Catalog catalog, ClusterView view, Supplier<Duration> clock) {
+  public RangeGrowthJobGenerator(Catalog catalog, Supplier<Duration> clock) {
     this.catalog = catalog;
-    this.view = view;
+
     this.clock = clock;
   }
 
   @Override
   public List<MaintenanceJob> plan() {
-    if (view.topology().clusterVersion() < SoftwareRelease.EXTERNAL_DATA_VERSION) {
-      return List.of();
-    }
+
     List<String> due =
         catalog.call(new CatalogQuery.FindOvergrownTables(Optional.empty())).stream()
             .map(OvergrownTable::table)

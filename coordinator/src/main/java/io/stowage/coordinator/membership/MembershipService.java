@@ -215,7 +215,6 @@ public final class MembershipService implements CoordinatorApi {
         view.topology().workers().values().stream()
             .filter(worker -> worker.state() == WorkerState.DEAD)
             .map(RegisteredWorker::id)
-            .toList(),
-        view.topology().clusterVersion());
+            .toList());
   }
 }

@@ -256,8 +256,7 @@ public final class CoordinatorNode implements AutoCloseable {
         "compaction",
         new CompactionJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
         "splitting range partitions",
-        new RangeGrowthJobGenerator(
-            catalog, membership.view(), () -> Duration.ofNanos(System.nanoTime())),
+        new RangeGrowthJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
         "choosing second layouts",
         new SecondLayoutJobGenerator(
             catalog, membership.view(), jobs.workload(), config.layoutBudgetPercent()));

@@ -6,10 +6,8 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerApiProvider;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,20 +34,17 @@ public final class ChecksumScrubber {
 
   private final Catalog catalog;
   private final ReplicaVerifier verifier;
-  private final DamageReporter damageReporter;
+
   private final RepairSettings settings;
   private final Map<WorkerId, Deque<DataFile>> unread = new TreeMap<>();
   private Optional<FileId> lastFile = Optional.empty();
-  private String lastTable = "";
+
   private long asOf;
 
-  ChecksumScrubber(
-      Catalog catalog,
-      WorkerApiProvider workers,
-      DamageReporter damageReporter,
-      RepairSettings settings) {
+  ChecksumScrubber(Catalog catalog, WorkerApiProvider workers, RepairSettings settings) {
+
     this.catalog = catalog;
-    this.damageReporter = damageReporter;
+
     this.verifier = new ReplicaVerifier(catalog, workers);
     this.settings = settings;
   }
@@ -87,7 +82,7 @@ public final class ChecksumScrubber {
         .orTimeout(STEP_TIMEOUT_MINUTES, TimeUnit.MINUTES)
         .exceptionally(_ -> null)
         .join();
-    damageReporter.report(List.copyOf(damaged));
+    catalog.dropDamaged(List.copyOf(damaged));
     return Collections.max(
         List.of(SHORTEST_STEP, RepairSettings.timeFor(heaviest, settings.scrubBytesPerSecond())));
   }
@@ -95,10 +90,7 @@ public final class ChecksumScrubber {
   /** False at the end of a pass. */
   private boolean startNextPage(ClusterTopology topology) {
     asOf = catalog.call(new CatalogQuery.ListLiveAttempts()).asOf();
-    Optional<List<DataFile>> page =
-        topology.clusterVersion() >= SoftwareRelease.PAGED_FILES_VERSION
-            ? nextFiles()
-            : nextTables();
+    Optional<List<DataFile>> page = nextFiles();
     for (DataFile file : page.orElse(List.of())) {
       DataFile bare =
           file.forCopying().heldBy(file.holders().stream().filter(topology::serves).toList());
@@ -112,13 +104,5 @@ public final class ChecksumScrubber {
     List<DataFile> files = catalog.call(new CatalogQuery.ListLiveFiles(lastFile));
     lastFile = files.isEmpty() ? Optional.empty() : Optional.of(files.getLast().id());
     return lastFile.map(_ -> files);
-  }
-
-  private Optional<List<DataFile>> nextTables() {
-    List<TableManifest> tables = catalog.call(new CatalogQuery.ListManifests(lastTable));
-    lastTable = tables.isEmpty() ? "" : tables.getLast().table().name();
-    return tables.isEmpty()
-        ? Optional.empty()
-        : Optional.of(tables.stream().flatMap(TableManifest::allFiles).toList());
   }
 }

@@ -19,7 +19,6 @@ import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApiProvider;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -61,7 +60,7 @@ public final class ReplicaRepairer {
   private final Catalog catalog;
   private final WorkerApiProvider workers;
   private final ReplicaVerifier verifier;
-  private final DamageReporter damageReporter;
+
   private final WorkerLoadMonitor load;
   private final RepairSettings settings;
   private final Supplier<Duration> clock;
@@ -90,16 +89,14 @@ public final class ReplicaRepairer {
     this.load = load;
     this.settings = settings;
     this.clock = clock;
-    this.damageReporter = new DamageReporter(catalog);
-    this.surplus =
-        new SurplusReplicaRemover(
-            catalog, workers, damageReporter, settings.repairBytesPerSecond());
+
+    this.surplus = new SurplusReplicaRemover(catalog, workers, settings.repairBytesPerSecond());
     this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
   }
 
   /** A scrubber whose reports of damage are checked against this one's. */
   ChecksumScrubber newScrubber() {
-    return new ChecksumScrubber(catalog, workers, damageReporter, settings);
+    return new ChecksumScrubber(catalog, workers, settings);
   }
 
   /**
@@ -116,10 +113,8 @@ public final class ReplicaRepairer {
     Set<CopyRoute> avoided = failedRoutes.avoidedAt(clock.get());
     ReplicaRepairList listed =
         catalog.call(
-            topology.clusterVersion() >= SoftwareRelease.SAFE_REPAIR_VERSION
-                ? new CatalogQuery.FindRepairs(
-                    CatalogQuery.MAX_PAGE, List.copyOf(avoided), List.copyOf(unreadable))
-                : new CatalogQuery.FindRepairs(CatalogQuery.MAX_PAGE));
+            new CatalogQuery.FindRepairs(
+                CatalogQuery.MAX_PAGE, List.copyOf(avoided), List.copyOf(unreadable)));
     if (listed.repairs().isEmpty()) {
       unreadable.clear();
     }
@@ -298,7 +293,7 @@ public final class ReplicaRepairer {
     if (!made.isEmpty()) {
       catalog.call(new ReplicaCatalogCommand.AddReplicas(made));
     }
-    damageReporter.report(ended.stream().flatMap(RepairTransfer::damaged).toList());
+    catalog.dropDamaged(ended.stream().flatMap(RepairTransfer::damaged).toList());
   }
 
   private void noteUnreadable(Collection<FileId> files) {

@@ -9,7 +9,6 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerApiProvider;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,7 +78,6 @@ record ReplicaVerifier(Catalog catalog, WorkerApiProvider workers) {
     List<FileId> last =
         files.stream().filter(file -> file.holders().size() <= 1).map(DataFile::id).toList();
     return last.isEmpty()
-            || catalog.topology().clusterVersion() < SoftwareRelease.SAFE_REPAIR_VERSION
         ? Set.of()
         : Set.copyOf(catalog.call(new CatalogQuery.FindSecondLayoutFiles(last)));
   }

@@ -48,18 +48,15 @@ final class SurplusReplicaRemover {
 
   private final Catalog catalog;
   private final ReplicaVerifier verifier;
-  private final DamageReporter damageReporter;
+
   private final long bytesPerWorker;
   private final List<Verification> underWay = new ArrayList<>();
 
   /** A worker is given no more to read while it has {@code bytesPerWorker} under way. */
-  SurplusReplicaRemover(
-      Catalog catalog,
-      WorkerApiProvider workers,
-      DamageReporter damageReporter,
-      long bytesPerWorker) {
+  SurplusReplicaRemover(Catalog catalog, WorkerApiProvider workers, long bytesPerWorker) {
+
     this.catalog = catalog;
-    this.damageReporter = damageReporter;
+
     this.verifier = new ReplicaVerifier(catalog, workers);
     this.bytesPerWorker = bytesPerWorker;
   }
@@ -152,7 +149,7 @@ final class SurplusReplicaRemover {
         }
       }
     }
-    damageReporter.report(damaged);
+    catalog.dropDamaged(damaged);
     surplus.report(catalog, ReplicaCatalogCommand.DropSurplusReplicas::new);
   }
 }

@@ -49,6 +49,4 @@ public interface SessionWorkspaces {
   boolean holdFailure(long transaction, JobSettings settings, String text, StowageException error);
 
   void releaseFailure(long transaction);
-
-  int clusterVersion();
 }

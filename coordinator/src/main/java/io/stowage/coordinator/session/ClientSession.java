@@ -320,7 +320,7 @@ public final class ClientSession implements AutoCloseable {
     return transaction
         .upcomingKey()
         .filter(_ -> statement instanceof SqlStatement.Planned)
-        .filter(_ -> ImplicitTransactionRule.mayWrite(statement) && transaction.keysCoverContext())
+        .filter(_ -> ImplicitTransactionRule.mayWrite(statement))
         .flatMap(key -> executor.holderOfKey(user, key))
         .flatMap(holder -> KeyContexts.describedTypes(holder, statement));
   }

@@ -12,7 +12,6 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SessionScope;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -60,12 +59,9 @@ final class KeyOutcomes {
         .filter(job -> job.state() == JobState.DONE);
   }
 
-  /** See {@link SessionWorkspaces#watchKey}. Returns false if the cluster is too old for that. */
+  /** See {@link SessionWorkspaces#watchKey}. */
   boolean watch(String key, long transaction) {
-    Optional<SessionWorkspaces> catalog =
-        executor
-            .workspaces()
-            .filter(own -> own.clusterVersion() >= SoftwareRelease.WATCHED_KEYS_VERSION);
+    Optional<SessionWorkspaces> catalog = executor.workspaces();
     catalog.ifPresent(own -> own.watchKey(transaction, user, key));
     return catalog.isPresent();
   }

@@ -10,7 +10,6 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -45,9 +44,6 @@ final class TransactionBlock {
   private State state = State.NONE;
   private TransactionWrites writes;
   private PostponedUserChanges userChanges = new PostponedUserChanges();
-
-  /** See {@link #prepareFor}. */
-  private boolean isPartlyPublished;
 
   private boolean hasRun;
 
@@ -92,9 +88,7 @@ final class TransactionBlock {
     return state == State.FAILED;
   }
 
-  /**
-   * Whether a key would name the transaction. Until an upgrade is finalized, none can be private.
-   */
+  /** Whether a key would name the transaction. */
   boolean isOneJob() {
     return isOpen() && executor.workspaces().isPresent();
   }
@@ -131,10 +125,7 @@ final class TransactionBlock {
   }
 
   void begin(String modes) {
-    if (state != State.OPEN && settings.hasKey() && !keysCoverContext()) {
-      // A repeat may reach a coordinator of the release before, for which this key names a COMMIT.
-      writes.neverCountAsOneWrite();
-    }
+
     settings.beginTransaction();
     set(new SqlStatement.SetSetting("", SqlStatement.SetSetting.TRANSACTION, modes, true));
     state = State.OPEN;
@@ -183,9 +174,7 @@ final class TransactionBlock {
     if (isOneJob()) {
       takeKeyIfNone();
     }
-    StowageException told =
-        settle(
-            isPartlyPublished ? partlyPublished(error) : error, writes.changes().hasSavepoints());
+    StowageException told = settle(error, writes.changes().hasSavepoints());
     if (state == State.OPEN) {
       if (writes.forgives(error, told)) {
         return told;
@@ -256,20 +245,11 @@ final class TransactionBlock {
 
   /**
    * Tells the catalog of the users whom a statement names, and who have been dropped and created
-   * again. In an older cluster such a user exists only once the statements before are committed.
+   * again.
    */
   void prepareFor(SqlStatement statement) {
-    List<String> needed = userChanges.neededBy(statement);
-    if (hasVersion(SoftwareRelease.REPLACED_USERS_VERSION)) {
-      for (String name : needed) {
-        userChanges.replace(name, this::runInScope);
-      }
-    } else if (!needed.isEmpty()) {
-      State before = state;
-      commit();
-      beginImplicitly();
-      state = before;
-      isPartlyPublished = true;
+    for (String name : userChanges.neededBy(statement)) {
+      userChanges.replace(name, this::runInScope);
     }
   }
 
@@ -343,8 +323,7 @@ final class TransactionBlock {
         writes.requireNoError();
       }
       committed = true;
-    } catch (StowageException e) {
-      throw isPartlyPublished ? partlyPublished(e) : e;
+
     } finally {
       end(committed);
     }
@@ -408,14 +387,6 @@ final class TransactionBlock {
     workspace.shutDown();
   }
 
-  boolean keysCoverContext() {
-    return hasVersion(SoftwareRelease.KEY_OUTCOMES_VERSION);
-  }
-
-  private boolean hasVersion(int version) {
-    return executor.workspaces().filter(catalog -> catalog.clusterVersion() >= version).isPresent();
-  }
-
   void takeKeyIfNone() {
     if (writes.key().isEmpty()) {
       settings.takeKey().ifPresent(writes::adopt);
@@ -438,7 +409,7 @@ final class TransactionBlock {
 
   private StowageException holdIfRecoverable(StowageException error) {
     Optional<String> key =
-        writes.keyToSettle().filter(_ -> isRecoverable(error) && keysCoverContext());
+        writes.keyToSettle().filter(_ -> isRecoverable(error) && executor.workspaces().isPresent());
     isFailureHeld = key.isPresent();
     return key.map(own -> outcomes.hold(own, writes.textOfFailure(), workspace, error))
         .orElse(error);
@@ -466,7 +437,7 @@ final class TransactionBlock {
     failure = Optional.empty();
     isFailureHeld = false;
     userChanges = new PostponedUserChanges();
-    isPartlyPublished = false;
+
     hasRun = false;
     writes = new TransactionWrites(outcomes, workspace, job);
     if (!committed) {

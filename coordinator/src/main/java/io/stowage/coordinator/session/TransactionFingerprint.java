@@ -35,18 +35,9 @@ final class TransactionFingerprint {
   private DeclaredTypes declared = DeclaredTypes.NONE;
   private int searchPaths;
   private boolean isEmpty = true;
-  private boolean mayCountAsOneWrite = true;
 
   boolean isEmpty() {
     return isEmpty;
-  }
-
-  boolean mayCountAsOneWrite() {
-    return mayCountAsOneWrite;
-  }
-
-  void neverCountAsOneWrite() {
-    mayCountAsOneWrite = false;
   }
 
   /** A write counts even if it fails, since a repeat does not find out whether it would. */
@@ -61,7 +52,7 @@ final class TransactionFingerprint {
     declared = declared.followedBy(write.parameters());
     // A write to a temporary table is tied to its session only if it is sent by itself.
     boolean isTemporary = write.statement().changes().stream().allMatch(ObjectNames::isTemporary);
-    onlyWrite = Optional.of(own).filter(_ -> isEmpty && mayCountAsOneWrite && !isTemporary);
+    onlyWrite = Optional.of(own).filter(_ -> isEmpty && !isTemporary);
     isEmpty = false;
   }
 

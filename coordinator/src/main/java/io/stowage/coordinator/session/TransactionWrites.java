@@ -118,7 +118,6 @@ final class TransactionWrites {
   /** What an error is recorded under. A transaction with one write counts as that write. */
   String textOfFailure() {
     return onlyWrite
-        .filter(_ -> fingerprint.mayCountAsOneWrite())
         .filter(text -> earlyStatements.contains(JobSubmissionCodec.digestOf(text)))
         .orElse(SessionWorkspaces.COMMIT.text());
   }
@@ -130,10 +129,6 @@ final class TransactionWrites {
   /** Whether COMMIT has anything to publish or to compare. */
   boolean hasWrites() {
     return !fingerprint.isEmpty();
-  }
-
-  void neverCountAsOneWrite() {
-    fingerprint.neverCountAsOneWrite();
   }
 
   /** Until its first write, a transaction can be given another key. */

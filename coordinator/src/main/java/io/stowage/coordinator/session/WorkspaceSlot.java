@@ -5,7 +5,6 @@ import io.stowage.coordinator.request.SessionWorkspaces.WorkspaceHandle;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -82,13 +81,6 @@ final class WorkspaceSlot {
   }
 
   private SessionWorkspaces workspaces() {
-    return executor
-        .workspaces()
-        .orElseThrow(
-            () ->
-                new StowageException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "temporary tables need cluster version %d; upgrade every node, and then run `stowage upgrade --finalize`"
-                        .formatted(SoftwareRelease.SCHEMAS_VERSION)));
+    return executor.workspaces().orElseThrow();
   }
 }

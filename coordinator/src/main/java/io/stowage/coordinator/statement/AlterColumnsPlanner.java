@@ -2,7 +2,6 @@ package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.Table;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ColumnActionBinder;
 import io.stowage.sql.statement.ColumnAction;
 import io.stowage.sql.statement.SqlStatement;
@@ -14,8 +13,7 @@ import java.util.Optional;
  */
 record AlterColumnsPlanner(PlanningSnapshot snapshot, SqlStatement.AlterColumns statement) {
   PlannedStatement planStatement() {
-    snapshot.requireClusterVersion(
-        SoftwareRelease.EXTERNAL_DATA_VERSION, "changing a table's columns");
+
     return change()
         .map(
             change ->
@@ -33,7 +31,6 @@ record AlterColumnsPlanner(PlanningSnapshot snapshot, SqlStatement.AlterColumns 
             .allMatch(
                 action -> !(action instanceof ColumnAction.DropColumn drop) || drop.cascade());
     return ColumnActionBinder.bind(table, statement.actions())
-        .map(snapshot.binder()::storable)
         .map(fields -> new TableChange.AlterFields(table.layoutVersion(), fields, cascade));
   }
 }

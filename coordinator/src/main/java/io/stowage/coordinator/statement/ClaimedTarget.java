@@ -6,7 +6,6 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.external.ExternalTable;
-import io.stowage.coordinator.external.ExternalTableResolver;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -64,7 +63,7 @@ public record ClaimedTarget(String table, String claimant) {
             .toList();
     if (named.stream().anyMatch(name -> SystemTableScanInliner.find(name).isPresent())
         || !snapshot.external().opened().values().stream()
-            .allMatch(files -> mayRead(user, files, snapshot, catalog))) {
+            .allMatch(files -> mayRead(user, files, catalog))) {
       throw refusal();
     }
     try {
@@ -80,10 +79,8 @@ public record ClaimedTarget(String table, String claimant) {
     }
   }
 
-  private static boolean mayRead(
-      UserIdentity user, ExternalTable files, PlanningSnapshot snapshot, Catalog catalog) {
-    return ExternalTableResolver.locationsOf(user, catalog, snapshot.topology().clusterVersion())
-        .stream()
+  private static boolean mayRead(UserIdentity user, ExternalTable files, Catalog catalog) {
+    return catalog.call(new CatalogQuery.ListLocations(user)).stream()
         .anyMatch(
             usable ->
                 usable.readable()

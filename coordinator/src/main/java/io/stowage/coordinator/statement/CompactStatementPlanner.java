@@ -37,7 +37,6 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.type.DataSize;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +62,7 @@ record CompactStatementPlanner(
   private static final int SCAN_NODE = 1;
 
   PlannedStatement planStatement() {
-    snapshot.requireClusterVersion(SoftwareRelease.SECOND_LAYOUTS_VERSION, "compaction");
+
     Table table = snapshot.tableWithAllLayouts(statement.table(), catalog);
     Optional<SecondLayout> staleJoin =
         statement.secondLayout().map(table::secondLayout).filter(it -> isStaleJoin(table, it));

@@ -86,13 +86,7 @@ record CopyFromPlanner(
         instanceof
         SqlStatement.CreateTableFrom(String text, SqlStatement.CreateTable table, CopyOptions _)) {
       return new SqlStatement.CreateTableAs(
-          text,
-          table.table(),
-          table.ifExists(),
-          List.of(),
-          table.layout(),
-          LOADED,
-          snapshot.binder().storable(table.fields()));
+          text, table.table(), table.ifExists(), List.of(), table.layout(), LOADED, table.fields());
     }
     SqlStatement.CopyIn copy = (SqlStatement.CopyIn) statement;
     return new SqlStatement.Insert(copy.text(), copy.table(), copy.columns(), LOADED);

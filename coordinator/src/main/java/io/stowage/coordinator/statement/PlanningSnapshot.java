@@ -30,7 +30,6 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.PlanSizeLimit;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.lexer.TokenCursor;
@@ -86,7 +85,7 @@ public record PlanningSnapshot(
     TableLookup stored = TableLookup.of(read.tables());
     Optional<ClaimedTarget> claimed = ClaimedTarget.of(statement, read);
     ClusterTopology topology = topologies.apply(read.topologyVersion());
-    ExternalTableResolver external = new ExternalTableResolver(catalog, user, topology);
+    ExternalTableResolver external = new ExternalTableResolver(catalog, user);
     TableLookup tables =
         name ->
             stored
@@ -126,12 +125,7 @@ public record PlanningSnapshot(
   }
 
   public StatementBinder binder() {
-    return new StatementBinder(
-        tables,
-        cluster(),
-        now,
-        user.name(),
-        topology.clusterVersion() >= SoftwareRelease.TYPE_DETAILS_VERSION);
+    return new StatementBinder(tables, cluster(), now, user.name());
   }
 
   /**
@@ -147,7 +141,7 @@ public record PlanningSnapshot(
                         && views.stream().noneMatch(view -> view.name().equals(table)))
             .filter(table -> !ObjectNames.isReserved(ObjectNames.schemaOf(table)))
             .flatMap(ObjectNames::requiredSchema);
-    if (schema.isPresent() && topology.clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION) {
+    if (schema.isPresent()) {
       List<String> path = List.of(ObjectNames.schemaOf(schema.get()));
       if (catalog
           .call(
@@ -190,7 +184,7 @@ public record PlanningSnapshot(
     List<Field> fields =
         statement instanceof SqlStatement.CopyIn copy
             ? binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList()
-            : binder().storable(((SqlStatement.CreateTableFrom) statement).definition().fields());
+            : ((SqlStatement.CreateTableFrom) statement).definition().fields();
     // These are loaded as TEXT. On the way into the table, a CHAR(n) loses its trailing spaces, and
     // a jsonb is normalized.
     return fields.stream()
@@ -257,9 +251,7 @@ public record PlanningSnapshot(
 
   /** The purpose of a job that may give its table the range bounds of others, or will not. */
   JobPurpose purpose(boolean borrowsBounds) {
-    return borrowsBounds && topology.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
-        ? JobPurpose.BORROWING_BOUNDS
-        : JobPurpose.ORDINARY;
+    return borrowsBounds ? JobPurpose.BORROWING_BOUNDS : JobPurpose.ORDINARY;
   }
 
   void requireWorker() {
@@ -288,14 +280,5 @@ public record PlanningSnapshot(
             catalog.call(new CatalogQuery.ListSecondLayouts(Optional.of(name))).stream()
                 .map(SecondLayoutSummary::layout)
                 .toList());
-  }
-
-  public void requireClusterVersion(int needed, String feature) {
-    if (topology.clusterVersion() < needed) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "%s needs cluster version %d, and the cluster is at %d; upgrade every node, and then run `stowage upgrade --finalize`"
-              .formatted(feature, needed, topology.clusterVersion()));
-    }
   }
 }

@@ -13,7 +13,6 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.RowChangeQuery;
 import io.stowage.sql.statement.SqlStatement;
@@ -46,8 +45,7 @@ final class RowChangePlanner {
       SqlStatement.ChangeRows statement,
       List<ParameterValue> parameters,
       LogicalQuery bound) {
-    snapshot.requireClusterVersion(
-        SoftwareRelease.ROW_CHANGES_VERSION, statement.syntax().verb().name());
+
     this.snapshot = snapshot;
     this.statement = statement;
     this.parameters = parameters;
@@ -56,7 +54,7 @@ final class RowChangePlanner {
   }
 
   static PlannedStatement truncate(PlanningSnapshot snapshot, SqlStatement.Truncate truncate) {
-    snapshot.requireClusterVersion(SoftwareRelease.ROW_CHANGES_VERSION, "TRUNCATE");
+
     var _ = snapshot.tables().get(truncate.table());
     return PlannedStatement.withKnownResult(
         truncate.writes(), AttemptResult.of(new TableChange.Truncate()));

@@ -29,7 +29,6 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.LayoutJoinBinder;
 import io.stowage.sql.bind.SecondLayoutDefinition;
 import io.stowage.sql.statement.SqlStatement;
@@ -53,7 +52,7 @@ record SecondLayoutStatementPlanner(
     TableChangeBuilder targets) {
 
   PlannedStatement plan(SqlStatement.ChangeSecondLayout statement) {
-    snapshot.requireClusterVersion(SoftwareRelease.SECOND_LAYOUTS_VERSION, "a second layout");
+
     Table withAll = snapshot.tableWithAllLayouts(statement.table(), catalog);
     return switch (statement) {
       case SqlStatement.AddLayout add -> add(add, withAll);

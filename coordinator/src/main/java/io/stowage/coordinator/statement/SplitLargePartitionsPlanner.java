@@ -16,7 +16,6 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,7 @@ record SplitLargePartitionsPlanner(
   private static final int MOST_NEW_PARTITIONS = 10_000;
 
   PlannedStatement planStatement() {
-    snapshot.requireClusterVersion(SoftwareRelease.EXTERNAL_DATA_VERSION, "SPLIT LARGE PARTITIONS");
+
     Table table = snapshot.tables().get(statement.table());
     TablePartitioning.Partitioned ranges =
         RangeGrowthPolicy.rangesOf(table)

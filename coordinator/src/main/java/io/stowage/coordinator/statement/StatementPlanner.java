@@ -31,7 +31,6 @@ import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -158,10 +157,7 @@ public final class StatementPlanner {
             PlanningClock.untimed(
                 () ->
                     SnapshotCatalog.read(
-                        catalog,
-                        snapshot.topology().clusterVersion(),
-                        snapshot.user(),
-                        frozen -> withSystemRows(bound, frozen))));
+                        catalog, snapshot.user(), frozen -> withSystemRows(bound, frozen))));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
   }
 
@@ -301,7 +297,7 @@ public final class StatementPlanner {
                 .recordLayoutUsage(
                     LayoutUsageRecorder.of(
                         executed,
-                        forStoredJoins(query),
+                        Optional.of(query),
                         snapshot.tables(),
                         snapshot.cluster().slices()));
           }
@@ -312,17 +308,10 @@ public final class StatementPlanner {
         });
   }
 
-  /** The query from which stored joins are proposed, once the cluster can record those. */
-  private Optional<LogicalQuery> forStoredJoins(LogicalQuery query) {
-    return Optional.of(query)
-        .filter(_ -> snapshot.topology().clusterVersion() >= SoftwareRelease.STORED_JOINS_VERSION);
-  }
-
   /** The exchanges of any other job are no evidence for a second layout. */
   private boolean couldReadSecondLayouts(SqlStatement.Planned statement) {
     return settings.planner() == PlannerMode.AWARE
         && settings.secondLayouts()
-        && !(statement instanceof SqlStatement.SetLayout)
-        && snapshot.topology().clusterVersion() >= SoftwareRelease.SECOND_LAYOUTS_VERSION;
+        && !(statement instanceof SqlStatement.SetLayout);
   }
 }

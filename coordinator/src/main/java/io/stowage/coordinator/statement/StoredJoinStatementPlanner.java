@@ -32,7 +32,6 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -73,7 +72,7 @@ record StoredJoinStatementPlanner(
    * @param replaces the version of the layout that has this name, if there is one
    */
   PlannedStatement build(JoinedTables joined, SecondLayout layout, OptionalLong replaces) {
-    snapshot.requireClusterVersion(SoftwareRelease.STORED_JOINS_VERSION, "a stored join");
+
     snapshot.requireTwoMachines(joined.table().name());
     List<TableVersionAssumption> sameFields =
         Stream.of(joined.table(), joined.partner())

@@ -9,7 +9,6 @@ import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
@@ -21,7 +20,6 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +66,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
 
   TableChange createEmpty(SqlStatement.CreateTable create) {
     check(create);
-    List<Field> fields = snapshot.binder().storable(create.fields());
+    List<Field> fields = create.fields();
     Layout declared = snapshot.binder().layout(create.layout(), fields);
     return create(
         create.ifExists(),
@@ -78,8 +76,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
 
   TableChange drop(SqlStatement.DropTable drop) {
     snapshot.requireStored(drop.table());
-    return new TableChange.Drop(
-        drop.cascade() && snapshot.topology().clusterVersion() >= SoftwareRelease.SCHEMAS_VERSION);
+    return new TableChange.Drop(drop.cascade());
   }
 
   /**
@@ -144,11 +141,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
    * The same partitioning, with the slices of existing tables if its range bounds nest with theirs.
    */
   TablePartitioning placed(TablePartitioning partitioning) {
-    if (partitioning instanceof TablePartitioning.Partitioned own
-        && IcebergBucketHash.of(own.scheme().routing()).isPresent()) {
-      snapshot.requireClusterVersion(
-          SoftwareRelease.EXTERNAL_DATA_VERSION, "PARTITIONED BY BUCKET");
-    }
+
     if (partitioning instanceof TablePartitioning.Partitioned own
         && own.scheme().routing() instanceof Routing.Range
         && !own.scheme().bounds().isEmpty()) {
@@ -164,17 +157,11 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     return partitioning;
   }
 
-  /**
-   * Bounds are values of rows, so they come only from tables that the user may read. An older
-   * catalog cannot tell which those are, and is asked only for the admin.
-   */
+  /** Bounds are values of rows, so they come only from tables that the user may read. */
   private List<Layout> readableLayoutsLike(Layout layout) {
     Optional<UserIdentity> reader =
         Optional.of(snapshot.user()).filter(user -> !user.equals(UserIdentity.ADMIN));
-    return reader.isEmpty()
-            || snapshot.topology().clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION
-        ? catalog.call(new FindLayoutsWithSameRouting(layout, reader))
-        : List.of();
+    return catalog.call(new FindLayoutsWithSameRouting(layout, reader));
   }
 
   static Optional<SqlStatement.IfExists> ifExists(SqlStatement statement) {

@@ -45,12 +45,11 @@ public final class CatalogDatabaseListing implements DatabaseListing {
   private long tableBytes;
 
   /** {@code catalog} is that of the user's session, with its transaction and temporary tables. */
-  public CatalogDatabaseListing(
-      Catalog catalog, int clusterVersion, UserIdentity user, LongConsumer reservation) {
+  public CatalogDatabaseListing(Catalog catalog, UserIdentity user, LongConsumer reservation) {
     this.catalog = catalog;
     this.reservation = reservation;
     visibility = Suppliers.memoize(() -> SystemTableScanInliner.visibilityOf(user, catalog));
-    objects = Suppliers.memoize(() -> SchemaListing.read(catalog, clusterVersion));
+    objects = Suppliers.memoize(() -> SchemaListing.read(catalog));
   }
 
   @Override

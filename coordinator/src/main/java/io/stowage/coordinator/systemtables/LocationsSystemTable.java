@@ -5,7 +5,6 @@ import static io.stowage.coordinator.systemtables.SystemTable.truth;
 
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.coordinator.external.ExternalTableResolver;
 import java.util.List;
 
 /** {@code system.locations}, which lists those that the reader may use. No option is shown. */
@@ -21,14 +20,9 @@ final class LocationsSystemTable {
               text("readers", usable -> String.join(", ", usable.granted().readers())),
               text("writers", usable -> String.join(", ", usable.granted().writers()))),
           (sources, pushdown) ->
-              ExternalTableResolver.locationsOf(
-                  pushdown.visibility().user().principal(),
-                  sources.catalog(),
-                  sources
-                      .catalog()
-                      .call(new CatalogQuery.ReadTopology(0))
-                      .orElseThrow()
-                      .clusterVersion())
+              sources
+                  .catalog()
+                  .call(new CatalogQuery.ListLocations(pushdown.visibility().user().principal()))
                   .stream());
 
   private LocationsSystemTable() {}

@@ -37,8 +37,7 @@ final class PgCatalogSystemTables {
    * The rows that the statement keeps are counted as they are collected, so none are reserved here.
    */
   private static Stream<List<Value>> rows(String name, Catalog catalog, UserIdentity user) {
-    var listing =
-        new CatalogDatabaseListing(catalog, catalog.topology().clusterVersion(), user, _ -> {});
+    var listing = new CatalogDatabaseListing(catalog, user, _ -> {});
     return new PgCatalogDatabase(listing, Optional.empty())
         .table(Splitter.on('.').splitToList(name)).orElseThrow().rows().get().stream();
   }

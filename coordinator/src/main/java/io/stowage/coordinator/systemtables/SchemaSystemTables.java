@@ -85,6 +85,6 @@ final class SchemaSystemTables {
   }
 
   private static SchemaListing listing(SystemTableSources sources) {
-    return SchemaListing.read(sources.catalog(), sources.catalog().topology().clusterVersion());
+    return SchemaListing.read(sources.catalog());
   }
 }

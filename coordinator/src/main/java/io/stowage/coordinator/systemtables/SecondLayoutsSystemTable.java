@@ -13,7 +13,6 @@ import io.stowage.coordinator.workload.WorkloadLayoutProfile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TableLookup;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.LayoutClauseFormatter;
 import java.util.List;
 import java.util.Optional;
@@ -81,9 +80,7 @@ final class SecondLayoutsSystemTable {
 
   private static Stream<LayoutRow> rows(SystemTableSources sources, SystemTablePushdown pushdown) {
     Catalog catalog = sources.catalog();
-    if (catalog.topology().clusterVersion() < SoftwareRelease.SECOND_LAYOUTS_VERSION) {
-      return Stream.empty();
-    }
+
     SystemTableVisibility visibility = pushdown.visibility();
     WorkloadLayoutProfile workload = sources.workload().catchUp();
     return catalog

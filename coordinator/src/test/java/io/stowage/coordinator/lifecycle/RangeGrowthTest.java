@@ -28,7 +28,7 @@ class RangeGrowthTest extends InMemoryClusterTestBase {
 
   @BeforeEach
   void startGenerator() {
-    generator = new RangeGrowthJobGenerator(cluster.catalog(), cluster.first().view, () -> now);
+    generator = new RangeGrowthJobGenerator(cluster.catalog(), () -> now);
   }
 
   private static String keys(int from, int to, int step) {

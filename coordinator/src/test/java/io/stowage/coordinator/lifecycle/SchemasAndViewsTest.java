@@ -7,7 +7,6 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -189,9 +188,7 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
         ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t DROP c, ADD b INTEGER""");
 
     assertThat(client.run("SELECT a, b FROM v")).isEqualTo("1|2");
-    assertThat(
-            SchemaListing.read(cluster.catalog(), SoftwareRelease.SCHEMAS_VERSION)
-                .comment("t", Optional.of("x")))
+    assertThat(SchemaListing.read(cluster.catalog()).comment("t", Optional.of("x")))
         .contains("first");
     assertThat(client.error("ALTER TABLE t DROP d")).contains("2BP01", "of_d");
     client.run("ALTER TABLE t DROP d CASCADE");
@@ -302,7 +299,7 @@ class SchemasAndViewsTest extends InMemoryClusterTestBase {
         COMMENT ON SCHEMA s IS 'ours'; COMMENT ON TABLE t IS 'gone'; COMMENT ON COLUMN t.k IS $$key$$;
         ALTER TABLE t SET SCHEMA s; COMMENT ON TABLE s.t IS NULL""");
 
-    SchemaListing listing = SchemaListing.read(cluster.catalog(), SoftwareRelease.SCHEMAS_VERSION);
+    SchemaListing listing = SchemaListing.read(cluster.catalog());
     assertThat(listing.comment("s.", Optional.empty())).contains("ours");
     assertThat(listing.comment("s.t", Optional.of("k"))).contains("key");
     assertThat(listing.comment("s.t", Optional.empty())).isEmpty();

@@ -2,20 +2,20 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.taskplanning.SubpartitionPruning;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
-import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,17 +23,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Subpartitions are declared at cluster version 4, whose functions differ from those of 5. */
+/** Cluster version 4 computed some functions otherwise, so its files may record other values. */
 class SubpartitionsAcrossUpgradeTest {
   private InMemoryTestCluster cluster;
   private SessionTestClient client;
 
   @BeforeEach
-  void startAtVersion4(@TempDir Path folder) {
-    var founder =
-        new MembershipCatalogCommand.RegisterCoordinator(
-            "c0", NodeAddress.loopback(1), "m", "founder", new SoftwareRelease("old", 3, 4));
-    cluster = new InMemoryTestCluster(folder, 3, catalog -> catalog.call(founder));
+  void start(@TempDir Path folder) {
+
+    cluster = new InMemoryTestCluster(folder, 3);
     client = cluster.connect();
     client.run(
         """
@@ -46,25 +44,6 @@ class SubpartitionsAcrossUpgradeTest {
   @AfterEach
   void stop() {
     cluster.close();
-  }
-
-  private void finalizeUpgrade() {
-    cluster.catalog().call(new MembershipCatalogCommand.RaiseClusterVersion(5));
-    cluster.first().tick();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "ALTER TABLE t SET SUBPARTITIONED BY (kg::numeric)",
-        "ALTER TABLE t ADD LAYOUT l SUBPARTITIONED BY (ln(k::numeric))",
-        "CREATE TABLE u (doc text) SUBPARTITIONED BY (doc::jsonb ->> 0)",
-        "CREATE TABLE u SUBPARTITIONED BY (sqrt(k * 1.5)) AS TABLE t"
-      })
-  void aFunctionThatTheReleaseBeforeLacksWaitsForVersion5(String statement) {
-    assertThat(client.error(statement)).startsWith("0A000").contains("upgrade --finalize");
-    finalizeUpgrade();
-    client.run(statement);
   }
 
   @ParameterizedTest
@@ -80,16 +59,9 @@ class SubpartitionsAcrossUpgradeTest {
           """)
   void valuesOfACorrectedFunctionAreNotTrustedUntilTheyAreDeclaredAgain(
       String expression, String filter) {
-    String declare = "ALTER TABLE t SET SUBPARTITIONED BY (%s)".formatted(expression);
-    client.run(declare);
-    finalizeUpgrade();
-    assertThat(filesRead(filter)).isEqualTo(2);
-    assertThat(client.error("ALTER TABLE t DROP SUBPARTITION (NULL)")).startsWith("55000");
-
-    client.run(declare);
-
-    assertThat(filesRead(filter)).isEqualTo(1);
-    client.run("ALTER TABLE t DROP SUBPARTITION (NULL)");
+    client.run("ALTER TABLE t SET SUBPARTITIONED BY (%s)".formatted(expression));
+    assertThat(filesRead(asAtVersion4(), filter)).isEqualTo(2);
+    assertThat(filesRead(cluster.manifest("t"), filter)).isEqualTo(1);
   }
 
   /** Version 4 recorded 2401-01-05 for the text 240115. */
@@ -99,28 +71,36 @@ class SubpartitionsAcrossUpgradeTest {
     String declare = "ALTER TABLE t SET SUBPARTITIONED BY (%s)".formatted(expression);
     client.run("UPDATE t SET doc = day::text");
     client.run(declare);
-    finalizeUpgrade();
-    assertThat(filesRead("doc = '2024-04-01'")).isEqualTo(1);
-    client.run("ALTER TABLE t DROP SUBPARTITION (NULL)");
+    String filter = "doc = '2024-04-01'";
+    assertThat(filesRead(asAtVersion4(), filter)).isEqualTo(1);
 
     client.run("INSERT INTO t (k, doc) VALUES (3, '2401-01-05')");
-
-    assertThat(filesRead("doc = '2024-04-01'")).isEqualTo(3);
-    assertThat(client.error("ALTER TABLE t DROP SUBPARTITION (NULL)")).startsWith("55000");
-    client.run(declare);
-    assertThat(filesRead("doc = '2024-04-01'")).isEqualTo(1);
+    assertThat(filesRead(asAtVersion4(), filter)).isEqualTo(3);
+    assertThat(filesRead(cluster.manifest("t"), filter)).isEqualTo(1);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"to_char(day, 'YYYY-MM')", "date_trunc('month', day)", "day"})
   void theUsualExpressionsStayTrusted(String expression) {
     client.run("ALTER TABLE t SET SUBPARTITIONED BY (%s)".formatted(expression));
-    assertThat(filesRead("day = '2024-04-01'")).isEqualTo(1);
+    assertThat(filesRead(asAtVersion4(), "day = '2024-04-01'")).isEqualTo(1);
     client.run("ALTER TABLE t DROP SUBPARTITION (NULL)");
   }
 
-  private long filesRead(String filter) {
-    TableManifest table = cluster.manifest("t");
+  private TableManifest asAtVersion4() {
+    TableManifest now = cluster.manifest("t");
+    Layout layout = now.table().layout();
+    Optional<Subpartitioning> unmarked =
+        layout
+            .subpartitioning()
+            .map(by -> new Subpartitioning(by.fields(), by.expression(), by.text(), false));
+    return new TableManifest(
+        now.table().with(new Layout(layout.partitioning(), layout.order(), unmarked)),
+        now.files(),
+        now.layouts());
+  }
+
+  private static long filesRead(TableManifest table, String filter) {
     var binder =
         new StatementBinder(
             TableLookup.of(List.of(table.table())), ClusterShape.even(1, 1, 1), Instant.EPOCH);

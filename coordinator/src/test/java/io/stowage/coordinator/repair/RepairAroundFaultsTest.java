@@ -36,7 +36,6 @@ import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -78,10 +77,7 @@ class RepairAroundFaultsTest {
 
   @BeforeEach
   void start() {
-    startFiveWorkers(SoftwareRelease.CURRENT);
-  }
 
-  private void startFiveWorkers(SoftwareRelease founder) {
     catalog = new InMemoryCatalog(InstantSource.system());
     repairer =
         new ReplicaRepairer(
@@ -93,7 +89,7 @@ class RepairAroundFaultsTest {
     coordinator =
         catalog.call(
             new MembershipCatalogCommand.RegisterCoordinator(
-                "c", NodeAddress.loopback(1), "m", "c", founder));
+                "c", NodeAddress.loopback(1), "m", "c"));
     for (int i = 0; i < 5; i++) {
       catalog.call(new MembershipCatalogCommand.ReportInventory(w(i), register(i), List.of()));
     }
@@ -191,8 +187,8 @@ class RepairAroundFaultsTest {
 
   /** Each of two disks fails its own reads, and works when it is asked to vouch for the other. */
   @Test
-  void beforeVersion5NoTwoReplicasAreGivenUpForEachOtherInOneStep() {
-    startFiveWorkers(new SoftwareRelease("old", 3, 4));
+  void noTwoReplicasAreGivenUpForEachOtherInOneStep() {
+
     write(w(0), w(1), w(2));
     AtomicInteger reads = new AtomicInteger();
     whileVerifying =
@@ -207,8 +203,8 @@ class RepairAroundFaultsTest {
   }
 
   @Test
-  void beforeVersion5NoReplicaIsGivenUpForOneThatRepairHasGivenUp() {
-    startFiveWorkers(new SoftwareRelease("old", 3, 4));
+  void noReplicaIsGivenUpForOneThatRepairHasGivenUp() {
+
     write(w(0), w(1), w(2), w(3));
     whileVerifying =
         () -> {

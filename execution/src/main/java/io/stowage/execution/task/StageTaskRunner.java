@@ -166,12 +166,7 @@ public final class StageTaskRunner implements CloseableResource {
     try (MemoryReservation memory = context.reserve();
         TableWriter writer =
             new TableWriter(
-                resources.store(),
-                shape,
-                task.destinations(),
-                stage.attempt(),
-                task.id(),
-                stage.clusterVersion())) {
+                resources.store(), shape, task.destinations(), stage.attempt(), task.id(), true)) {
       AsyncTaskOutputWriter.drain(
           rows,
           resources.idleCores(),

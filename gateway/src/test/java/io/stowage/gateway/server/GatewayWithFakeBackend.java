@@ -37,7 +37,6 @@ import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.security.TlsKeyring;
-import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
@@ -195,10 +194,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
       Function<DatabaseListing, T> work) {
     return work.apply(
         new CatalogDatabaseListing(
-            new InMemoryCatalog(InstantSource.system()),
-            SoftwareRelease.SCHEMAS_VERSION,
-            jobSettings.user(),
-            _ -> {}));
+            new InMemoryCatalog(InstantSource.system()), jobSettings.user(), _ -> {}));
   }
 
   @Override

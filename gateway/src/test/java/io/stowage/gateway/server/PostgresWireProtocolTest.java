@@ -364,11 +364,6 @@ final class PostgresWireProtocolTest {
 
     @Override
     public void releaseFailure(long transaction) {}
-
-    @Override
-    public int clusterVersion() {
-      return 1;
-    }
   }
 
   @Test

@@ -19,18 +19,6 @@ import java.util.stream.Stream;
  * FROM '(DE|DEU).*')} was {@code DE}, and is {@code DEU}.
  */
 public final class FunctionHistory {
-  public static final Set<ScalarFunction> ADDED =
-      Set.of(
-          ScalarFunction.EXACT_CAST,
-          ScalarFunction.ROUNDED_MULTIPLY,
-          ScalarFunction.ROUNDED_DIVIDE,
-          ScalarFunction.LOG,
-          ScalarFunction.VARIANCE_TEXT,
-          ScalarFunction.STDDEV_TEXT,
-          ScalarFunction.JSON_KEY,
-          ScalarFunction.JSON_SORT_KEY,
-          ScalarFunction.JSONB_ELEMENT,
-          ScalarFunction.REFUSE);
 
   private static final Set<ScalarFunction> JSON_WITHOUT_SPACES_AROUND =
       Set.of(
@@ -46,17 +34,6 @@ public final class FunctionHistory {
       Pattern.compile("MSK|EST5EDT|CST6CDT|MST7MDT|PST8PDT", Pattern.CASE_INSENSITIVE);
 
   private FunctionHistory() {}
-
-  /** Whether a node of version 4 cannot compute it. */
-  public static boolean isNew(Expr expr) {
-    return anyCall(
-        expr,
-        call ->
-            switch (call.function()) {
-              case SQRT, LN, POWER -> call.argument(0).type().kind() == DataType.Kind.DECIMAL;
-              default -> ADDED.contains(call.function());
-            });
-  }
 
   /** Whether a node of version 4 may give it another value. */
   public static boolean hasChanged(Expr expr) {

@@ -26,8 +26,6 @@ import java.util.Optional;
  *     intervals are omitted, since receivers do not need them.
  * @param sampling which keys of the output to sample, if any
  * @param tempQuota the quota that its spilled and materialized rows on disk count against
- * @param clusterVersion decides which formats the files that it writes may use; 0 stands for any
- *     version before 3
  */
 public record Stage(
     long attempt,
@@ -37,8 +35,7 @@ public record Stage(
     Map<String, FieldsAndLayout> tables,
     Map<Integer, List<TaskOutput>> senders,
     Optional<Sampling> sampling,
-    TempQuota tempQuota,
-    int clusterVersion) {
+    TempQuota tempQuota) {
   public Stage {
     tables = Map.copyOf(tables);
     senders = Map.copyOf(senders);
@@ -53,17 +50,11 @@ public record Stage(
       Map<String, FieldsAndLayout> tables,
       Map<Integer, List<TaskOutput>> senders,
       Optional<Sampling> sampling) {
-    this(attempt, id, plan, cuts, tables, senders, sampling, TempQuota.UNLIMITED, 0);
+    this(attempt, id, plan, cuts, tables, senders, sampling, TempQuota.UNLIMITED);
   }
 
   public Stage under(TempQuota quota) {
-    return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota, clusterVersion);
-  }
-
-  /** Earlier versions are not sent, since workers that may run at them reject the field. */
-  public Stage atClusterVersion(int version) {
-    return new Stage(
-        attempt, id, plan, cuts, tables, senders, sampling, tempQuota, version < 3 ? 0 : version);
+    return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota);
   }
 
   /** The fields and layout that a scan expects a table's files to have. */

@@ -104,9 +104,4 @@ public record FieldConstraints(
   public static boolean isUsuallyRounded(OptionalInt fewestPlaces) {
     return fewestPlaces.equals(OptionalInt.of(16));
   }
-
-  /** As a cluster before version 5 can store them. */
-  public FieldConstraints withoutTypeDetails() {
-    return new FieldConstraints(required, limits(length) ? length : OptionalInt.empty(), fallback);
-  }
 }

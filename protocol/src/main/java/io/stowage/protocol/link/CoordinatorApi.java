@@ -55,8 +55,7 @@ public interface CoordinatorApi {
       boolean current,
       long coordinator,
       List<NodeAddress> coordinators,
-      List<WorkerId> deadWorkers,
-      int clusterVersion) {}
+      List<WorkerId> deadWorkers) {}
 
   /**
    * The catalog's decision on which files a worker may delete.
@@ -75,7 +74,7 @@ public interface CoordinatorApi {
 
   /**
    * Reports the files that are synced on the worker's disk. They must have been listed after it
-   * registered. From cluster version 5 on, they may be reported range by range, in order.
+   * registered. They may be reported range by range, in order.
    */
   MembershipStatus reportInventory(WorkerIncarnation member, FileIdRange range, List<FileId> files);
 

@@ -15,9 +15,6 @@ import java.util.zip.CRC32C;
 /**
  * Sends a protobuf message between two copies of its checksum. Blocks and files have their own, but
  * damage to the rest could ask for another partition, or announce an empty one.
- *
- * <p>Each copy is a field that no message has, so older builds skip it. Their messages have neither
- * copy, and are taken as they are. Damage at one end cannot make a message look like one of those.
  */
 final class ChecksummedMessageCodec {
   /**
@@ -52,14 +49,16 @@ final class ChecksummedMessageCodec {
 
   private static <M> M decode(Parser<M> parser, byte[] bytes) {
     int size = bytes.length - 2 * FIELD_BYTES;
-    if (size < 0 || !(has(bytes, 0, MARK) || has(bytes, FIELD_BYTES + size, MARK))) {
-      return RpcMessageCodec.parse(parser, ByteBuffer.wrap(bytes));
-    }
-    ByteBuffer field = checksumField(bytes, size);
-    if (!has(bytes, 0, field) && !has(bytes, FIELD_BYTES + size, field)) {
+
+    if (size < 0 || !isIntact(bytes, size)) {
       throw new StowageException(SqlState.CONNECTION_FAILURE, "a message was damaged on its way");
     }
     return RpcMessageCodec.parse(parser, ByteBuffer.wrap(bytes, FIELD_BYTES, size));
+  }
+
+  private static boolean isIntact(byte[] bytes, int size) {
+    ByteBuffer field = checksumField(bytes, size);
+    return has(bytes, 0, field) || has(bytes, FIELD_BYTES + size, field);
   }
 
   private static ByteBuffer checksumField(byte[] bytes, int size) {

@@ -61,7 +61,7 @@ record WorkerRpcClient(
     var work =
         WorkerProto.RunTasksRequest.newBuilder()
             .setStage(stages.of(stage))
-            .setTasks(StageMessageCodec.encode(tasks, directory, stage.clusterVersion()));
+            .setTasks(StageMessageCodec.encode(tasks, directory));
     return connection.call(
         LONG_CALL,
         WorkerRpcMethods.RUN,

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Checks that two nodes can work together. Each end of a connection first sends its {@link
- * SoftwareRelease}, and ignores all other frames until it has seen that the two share a cluster
- * version. Requests may follow the greeting at once, so the check costs no round trip.
+ * SoftwareRelease}, and ignores all other frames until it has seen that the two run the same
+ * release. Requests may follow the greeting at once, so the check costs no round trip.
  */
 final class VersionHandshake {
   private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
@@ -45,11 +45,11 @@ final class VersionHandshake {
         }
         SoftwareRelease peer =
             VersionedMessageCodec.decode(VersionProto.SoftwareRelease.parseFrom(frame.body()));
-        if (own.sharesAVersionWith(peer)) {
+        if (own.worksWith(peer)) {
           context.pipeline().remove(this);
         } else {
           String reason =
-              "it runs %s, which cannot work with this node's %s; upgrade one release at a time"
+              "it runs %s, and this node runs %s; all nodes must run one release, so stop them all and start the newer one"
                   .formatted(peer, own);
           warn("refusing the node at %s: %s".formatted(context.channel().remoteAddress(), reason));
           onRefusal.accept(reason);

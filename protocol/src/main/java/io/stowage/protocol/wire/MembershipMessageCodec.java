@@ -109,7 +109,6 @@ public final class MembershipMessageCodec {
   public static MembershipProto.MembershipStatus encode(MembershipStatus status) {
     return MembershipProto.MembershipStatus.newBuilder()
         .setCurrent(status.current())
-        .setClusterVersion(status.clusterVersion())
         .setCoordinator(status.coordinator())
         .addAllCoordinators(each(status.coordinators(), NodeAddress::toString))
         .addAllDeadWorkers(each(status.deadWorkers(), WorkerId::name))
@@ -121,8 +120,7 @@ public final class MembershipMessageCodec {
         message.getCurrent(),
         message.getCoordinator(),
         each(message.getCoordinatorsList(), NodeAddress::parse),
-        each(message.getDeadWorkersList(), WorkerId::new),
-        message.getClusterVersion());
+        each(message.getDeadWorkersList(), WorkerId::new));
   }
 
   public static MembershipProto.DeletionVerdict encode(DeletionVerdict verdict) {

@@ -15,7 +15,6 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerDirectory;
 import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -57,7 +56,6 @@ public final class StageMessageCodec {
           .setBytes(stage.tempQuota().bytes());
     }
     return message
-        .setClusterVersion(stage.clusterVersion())
         .setGlossary(terms.glossary())
         .addAllPeers(each(workers.values(), worker -> encode(worker, directory)))
         .build();
@@ -77,16 +75,14 @@ public final class StageMessageCodec {
             .map(it -> new Stage.Sampling(terms.columns(it.getKeysList()), it.getRows())),
         given(message.hasTempQuota(), message.getTempQuota())
             .map(it -> new TempQuota(it.getUser(), it.getBytes()))
-            .orElse(TempQuota.UNLIMITED),
-        message.getClusterVersion());
+            .orElse(TempQuota.UNLIMITED));
   }
 
   /**
    * Encodes tasks. Their files are sent without holders, because a replicated table's file has one
    * for every worker.
    */
-  public static StageProto.Tasks encode(
-      List<Task> tasks, WorkerDirectory directory, int clusterVersion) {
+  public static StageProto.Tasks encode(List<Task> tasks, WorkerDirectory directory) {
     MessageInternTable<WorkerId> workers = new MessageInternTable<>();
     var message = StageProto.Tasks.newBuilder();
     for (Task task : tasks) {
@@ -96,8 +92,7 @@ public final class StageMessageCodec {
               .setId(task.id())
               .setWorker(workers.of(task.worker()))
               .setPartition(task.partition())
-              .putAllSources(
-                  eachValue(task.sources(), source -> encode(source, workers, clusterVersion)))
+              .putAllSources(eachValue(task.sources(), source -> encode(source, workers)))
               .addAllDestinations(each(task.destinations(), to -> encode(to, workers)));
       task.externalOutput().map(ExternalMessageCodec::encode).ifPresent(sent::setExternalOutput);
     }
@@ -171,7 +166,7 @@ public final class StageMessageCodec {
   }
 
   private static StageProto.TaskInput encode(
-      TaskInput source, MessageInternTable<WorkerId> workers, int clusterVersion) {
+      TaskInput source, MessageInternTable<WorkerId> workers) {
     var message = StageProto.TaskInput.newBuilder();
     switch (source) {
       case TaskInput.Files(
@@ -179,7 +174,7 @@ public final class StageMessageCodec {
               TaskInput.Portion portion,
               List<Long> firstRowIds) -> {
         var read = message.getFilesBuilder().addAllFirstRowIds(firstRowIds);
-        addFiles(files, read, clusterVersion);
+        addFiles(files, read);
         if (!portion.equals(TaskInput.Portion.WHOLE)) {
           read.setPortion(encode(portion));
         }
@@ -197,8 +192,7 @@ public final class StageMessageCodec {
     return message.build();
   }
 
-  private static void addFiles(
-      List<DataFile> files, StageProto.TaskInput.Files.Builder message, int clusterVersion) {
+  private static void addFiles(List<DataFile> files, StageProto.TaskInput.Files.Builder message) {
     MessageInternTable<RoutingInterval> intervals = new MessageInternTable<>();
     UnaryOperator<RoutingInterval> byNumber =
         interval -> {
@@ -206,10 +200,7 @@ public final class StageMessageCodec {
           return RoutingInterval.ALL;
         };
     for (DataFile file : files) {
-      DataFile sent =
-          clusterVersion >= SoftwareRelease.PAGED_FILES_VERSION
-              ? file.withIntervals(byNumber)
-              : file;
+      DataFile sent = file.withIntervals(byNumber);
       message.addFiles(TableMessageCodec.encode(sent.withoutHolders()));
     }
     message.addAllIntervals(each(intervals.values(), LayoutMessageCodec::encode));
@@ -219,9 +210,7 @@ public final class StageMessageCodec {
     List<DataFile> files = each(message.getFilesList(), TableMessageCodec::decode);
     List<RoutingInterval> intervals = each(message.getIntervalsList(), LayoutMessageCodec::decode);
     Iterator<Integer> numbers = message.getIntervalNumbersList().iterator();
-    return intervals.isEmpty()
-        ? files
-        : each(files, file -> file.withIntervals(_ -> intervals.get(numbers.next())));
+    return each(files, file -> file.withIntervals(_ -> intervals.get(numbers.next())));
   }
 
   private static StageProto.TaskInput.Portion encode(TaskInput.Portion portion) {

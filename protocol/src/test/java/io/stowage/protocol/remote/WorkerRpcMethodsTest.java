@@ -2,7 +2,6 @@ package io.stowage.protocol.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataSize;
@@ -38,17 +37,6 @@ class WorkerRpcMethodsTest {
     assertDamageIsNoticed(
         WorkerRpcMethods.FETCH.request(),
         WorkerProto.ShuffleBlockRange.newBuilder().setPartition(partition).setTo(2).build());
-  }
-
-  @Test
-  void buildsWithAndWithoutChecksumsUnderstandEachOther() throws InvalidProtocolBufferException {
-    var codec = WorkerRpcMethods.OPEN.response();
-    for (List<ShufflePartitionData> sent : List.of(PARTITIONS, List.<ShufflePartitionData>of())) {
-      var message = ShuffleMessageCodec.encodePartitions(sent);
-      assertThat(codec.decoder().apply(message.toByteArray())).isEqualTo(message);
-      var skipping = WorkerProto.ShufflePartitions.parseFrom(codec.encoder().apply(message));
-      assertThat(ShuffleMessageCodec.decode(skipping)).isEqualTo(sent);
-    }
   }
 
   /** Tries every value of every byte. A failed connection is what makes a job try again. */

@@ -69,17 +69,14 @@ class RpcTransportTest {
   }
 
   @Test
-  void talksToTheNextReleaseButNotToOneThatSharesNoVersion() {
+  void refusesAnotherRelease() {
     int newest = SoftwareRelease.CURRENT.newestVersion();
-    try (RpcTransport next =
-            new RpcTransport(secrets, new SoftwareRelease("next", newest, newest + 1));
-        RpcTransport later =
-            new RpcTransport(secrets, new SoftwareRelease("later", newest + 1, newest + 2))) {
-      assertThat(echo(new RpcStub(next, address, "the echo"), "hello"))
-          .isEqualTo(echo(stub, "hello"));
+    try (RpcTransport later =
+        new RpcTransport(secrets, new SoftwareRelease("later", newest + 1, newest + 1))) {
+
       assertThatThrownBy(() -> new RpcStub(later, address, "the echo").call(HANG, "", LONG))
           .hasMessageContaining("it runs " + SoftwareRelease.CURRENT)
-          .hasMessageContaining("cannot work with this node's build later");
+          .hasMessageContaining("this node runs build later");
       assertThat(echo(stub, "hello")).isNotEmpty();
       assertThat(started).isNotDone();
     }

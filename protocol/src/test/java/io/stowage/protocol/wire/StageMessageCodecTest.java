@@ -31,7 +31,6 @@ import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ShuffleBlockRange;
 import io.stowage.protocol.link.WorkerDirectory;
 import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,13 +68,9 @@ class StageMessageCodecTest {
   @Test
   void tasksSurviveButForTheHoldersOfTheirFiles() {
     List<Task> tasks = Stream.generate(() -> generator.of(Task.class)).limit(200).toList();
-    for (int version :
-        List.of(SoftwareRelease.PAGED_FILES_VERSION - 1, SoftwareRelease.PAGED_FILES_VERSION)) {
-      assertThat(
-              StageMessageCodec.decode(
-                  StageMessageCodec.encode(tasks, WorkerDirectory.EMPTY, version)))
-          .isEqualTo(tasks.stream().map(StageMessageCodecTest::withoutHolders).toList());
-    }
+
+    assertThat(StageMessageCodec.decode(StageMessageCodec.encode(tasks, WorkerDirectory.EMPTY)))
+        .isEqualTo(tasks.stream().map(StageMessageCodecTest::withoutHolders).toList());
   }
 
   private static Task withoutHolders(Task task) {

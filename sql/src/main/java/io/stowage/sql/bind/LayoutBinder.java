@@ -32,12 +32,9 @@ import java.util.stream.IntStream;
  * @param positionOf gives the position of the field that a name refers to, or -1
  */
 record LayoutBinder(
-    List<Field> fields,
-    ClusterShape cluster,
-    boolean isAtVersion5,
-    Function<String, Integer> positionOf) {
-  LayoutBinder(List<Field> fields, ClusterShape cluster, boolean isAtVersion5) {
-    this(fields, cluster, isAtVersion5, fields.stream().map(Field::name).toList()::indexOf);
+    List<Field> fields, ClusterShape cluster, Function<String, Integer> positionOf) {
+  LayoutBinder(List<Field> fields, ClusterShape cluster) {
+    this(fields, cluster, fields.stream().map(Field::name).toList()::indexOf);
   }
 
   TablePartitioning spread(LayoutClauses.Partitioning clause) {
@@ -62,9 +59,7 @@ record LayoutBinder(
   Optional<Subpartitioning> subpartitioning(LayoutClauses clauses) {
     return clauses.subpartitionedBy().isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            new SubpartitioningBinder(fields, cluster)
-                .bind(clauses.subpartitionedBy(), isAtVersion5));
+        : Optional.of(new SubpartitioningBinder(fields, cluster).bind(clauses.subpartitionedBy()));
   }
 
   List<SortField> order(List<OrderedColumn> sortedBy) {

@@ -25,10 +25,7 @@ public record SecondLayoutDefinition(List<Integer> fields, Layout layout) {
    */
   public static SecondLayoutDefinition bind(
       SqlStatement.AddLayout add, Table table, StatementBinder statement) {
-    return bind(
-        add,
-        table,
-        new LayoutBinder(table.fields(), statement.cluster(), statement.storesTypeDetails()));
+    return bind(add, table, new LayoutBinder(table.fields(), statement.cluster()));
   }
 
   /**
@@ -43,7 +40,6 @@ public record SecondLayoutDefinition(List<Integer> fields, Layout layout) {
         new LayoutBinder(
             joined.fields(),
             statement.cluster(),
-            statement.storesTypeDetails(),
             name -> LayoutJoinBinder.positionOf(name, joined)));
   }
 

@@ -48,7 +48,7 @@ import java.util.stream.Stream;
  * Adds the root operator to a query's plan: a Result that sends the rows to the client, or a Write
  * that stores them in a table with its layout.
  */
-record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
+record SinkOperatorBuilder(ClusterShape cluster) {
   /**
    * Sends the rows to the client. There is no INTERVAL column type, so an interval is sent as text.
    */
@@ -61,7 +61,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
                     ? TypeCoercion.to(field, DataType.TEXT)
                     : PaddedText.shown(field).value());
     List<Field> fields = new ArrayList<>(fields(query.names(), columns));
-    for (int i = 0; storesTypeDetails && i < fields.size(); i++) {
+    for (int i = 0; i < fields.size(); i++) {
       if (query.fields().get(i).detail() instanceof TypeDetail.OpenScale) {
         fields.set(i, fields.get(i).withRules(ofOpenScale(query.fields().get(i))));
       }
@@ -95,7 +95,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
                 key ->
                     new SortKey(stored.getOrDefault(key.column(), key.column()), key.direction()))
             .toList();
-    LayoutBinder binder = new LayoutBinder(fields, cluster, storesTypeDetails);
+    LayoutBinder binder = new LayoutBinder(fields, cluster);
     Optional<TablePartitioning> spread = create.layout().partitioning().map(binder::spread);
     List<SortField> sortedBy = binder.order(create.layout().sortedBy());
     Field.requireFewEnough(fields);
@@ -112,23 +112,22 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
   private Field tableField(
       String name, BoundExpression value, Supplier<MagnitudeEstimator> magnitudes) {
     DataType type = value.value().type();
-    if (storesTypeDetails && value.detail() instanceof TypeDetail.Padded padded) {
+    if (value.detail() instanceof TypeDetail.Padded padded) {
       OptionalInt length = padded.isDeclared() ? padded.length() : OptionalInt.empty();
       return new Field(
           name, type, new FieldConstraints(false, length, Value.NULL, true, OptionalInt.empty()));
     }
-    if (storesTypeDetails && value.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC) {
+    if (value.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC) {
       return new Field(name, type, FieldConstraints.NONE.withRounded(true));
     }
-    if (storesTypeDetails && value.detail() == TypeDetail.Simple.JSONB) {
+    if (value.detail() == TypeDetail.Simple.JSONB) {
       return new Field(name, type, FieldConstraints.JSONB);
     }
-    if (storesTypeDetails && value.detail() == TypeDetail.Simple.VARCHAR) {
+    if (value.detail() == TypeDetail.Simple.VARCHAR) {
       return new Field(
           name, type, new FieldConstraints(false, FieldConstraints.ANY_LENGTH, Value.NULL));
     }
-    return storesTypeDetails
-            && type.kind() == DataType.Kind.DECIMAL
+    return type.kind() == DataType.Kind.DECIMAL
             && value.detail() != TypeDetail.Simple.DECLARED_SCALE
         ? new Field(
             name,
@@ -237,8 +236,7 @@ record SinkOperatorBuilder(ClusterShape cluster, boolean storesTypeDetails) {
    */
   LogicalQuery rewrite(Table table, LayoutClauses clauses, AnalyzedQuery scan) {
     Layout layout =
-        new LayoutBinder(table.fields(), cluster, storesTypeDetails)
-            .layout(clauses, table.layout().partitioning());
+        new LayoutBinder(table.fields(), cluster).layout(clauses, table.layout().partitioning());
     if (clauses.partitioning().isEmpty() && layout.subpartitioning().isEmpty()) {
       layout = new Layout(layout.partitioning(), layout.order(), table.layout().subpartitioning());
     }

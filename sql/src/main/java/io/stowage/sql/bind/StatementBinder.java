@@ -52,11 +52,8 @@ import java.util.stream.IntStream;
  *
  * @param now what CURRENT_DATE and now() give
  * @param user what CURRENT_USER gives
- * @param storesTypeDetails whether the cluster's version lets a field say that it is a CHAR(n), or
- *     a DECIMAL without a scale
  */
-public record StatementBinder(
-    TableLookup tables, ClusterShape cluster, Instant now, String user, boolean storesTypeDetails) {
+public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant now, String user) {
   private static final String WARM_UP =
       """
       WITH t AS (SELECT i % 7 AS k, avg(i * 1.5) AS v FROM generate_series(1, 9) g(i) GROUP BY 1)
@@ -67,16 +64,7 @@ public record StatementBinder(
       """;
 
   public StatementBinder(TableLookup tables, ClusterShape cluster, Instant now) {
-    this(tables, cluster, now, BuiltInUsers.ADMIN, true);
-  }
-
-  /** Declared fields, as the cluster can store them. */
-  public List<Field> storable(List<Field> fields) {
-    return storesTypeDetails
-        ? fields
-        : fields.stream()
-            .map(field -> field.withRules(field.rules().withoutTypeDetails()))
-            .toList();
+    this(tables, cluster, now, BuiltInUsers.ADMIN);
   }
 
   /** Loads and initializes the parser and the binder, which would otherwise delay the first job. */
@@ -227,7 +215,7 @@ public record StatementBinder(
 
   /** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
   public Layout layout(LayoutClauses clauses, List<Field> fields) {
-    return new LayoutBinder(fields, cluster, storesTypeDetails)
+    return new LayoutBinder(fields, cluster)
         .layout(clauses, new TablePartitioning.Unpartitioned(cluster.slices()));
   }
 
@@ -252,7 +240,7 @@ public record StatementBinder(
     if (query.fields().size() != view.fields().size()) {
       return view.fields();
     }
-    LogicalQuery plan = new SinkOperatorBuilder(cluster, storesTypeDetails).result(query);
+    LogicalQuery plan = new SinkOperatorBuilder(cluster).result(query);
     return ((ResultSink) plan.root().operator()).fields();
   }
 
@@ -264,7 +252,7 @@ public record StatementBinder(
   private LogicalQuery plan(
       SqlStatement.Planned statement, List<BoundExpression> parameters, UntypedReadings readings) {
     var environment = new BindingEnvironment(tables, parameters, now, user, readings);
-    SinkOperatorBuilder roots = new SinkOperatorBuilder(cluster, storesTypeDetails);
+    SinkOperatorBuilder roots = new SinkOperatorBuilder(cluster);
     return switch (statement) {
       case SqlStatement.Select select ->
           analyze(select.query(), environment, List.of(), roots::result);
@@ -328,7 +316,7 @@ public record StatementBinder(
   private List<Integer> positions(Table table, List<SqlToken> columns) {
     return columns.isEmpty()
         ? IntStream.range(0, table.fields().size()).boxed().toList()
-        : new LayoutBinder(table.fields(), cluster, storesTypeDetails).positions(columns);
+        : new LayoutBinder(table.fields(), cluster).positions(columns);
   }
 
   private static BoundExpression term(ParameterValue parameter) {

@@ -46,7 +46,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
   private static final Set<String> BEFORE_TYPE_NAME = SqlToken.words(":: as");
 
   /** The last token only marks the end of the expression. */
-  Subpartitioning bind(List<SqlToken> written, boolean isAtVersion5) {
+  Subpartitioning bind(List<SqlToken> written) {
     SqlToken first = written.getFirst();
     List<SqlToken> tokens = written.subList(0, written.size() - 1);
     if (tokens.size() > MOST_TOKENS) {
@@ -80,12 +80,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
     }
     // A month of DATEs is the same in every zone, and so must its subpartition's value be.
     expression = TimeZoneFunctionSignatures.truncatedDate(expression).orElse(expression);
-    boolean isNew = FunctionHistory.isNew(expression);
-    if (isNew && !isAtVersion5) {
-      throw first.error(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "this expression of SUBPARTITIONED BY needs cluster version 5; upgrade every node, and then run `stowage upgrade --finalize`");
-    }
+
     List<Column> read = expression.columns().distinct().toList();
     List<Integer> positions =
         read.stream().map(column -> scan.fields().get(scan.columns().indexOf(column))).toList();
@@ -95,7 +90,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
             column -> Subpartitioning.placeholder(read.indexOf(column) + 1, column.type())),
         withPlaceholders(
             tokens, positions.stream().map(field -> fields.get(field).name()).toList()),
-        isAtVersion5 && (isNew || FunctionHistory.hasChanged(expression)));
+        FunctionHistory.hasChanged(expression));
   }
 
   /** What SQL's type of a stored expression says beyond the type of its values. */

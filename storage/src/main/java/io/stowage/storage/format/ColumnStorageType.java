@@ -20,8 +20,6 @@ import io.stowage.model.type.Value;
  * that a scan returns, are in the SQL type.
  */
 public record ColumnStorageType(DataType sqlType, boolean narrow) {
-  /** Older releases cannot read files that have narrow columns. */
-  public static final int NARROW_SINCE_CLUSTER_VERSION = 3;
 
   private static final long MICROS_PER_MILLI = 1000;
   private static final int NARROW_DIGITS = 18;

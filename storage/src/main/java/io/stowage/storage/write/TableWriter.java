@@ -76,24 +76,24 @@ public final class TableWriter implements AutoCloseable {
     FINISHED
   }
 
-  /** Creates a writer whose files every release can read. */
+  /** Creates a writer whose columns keep their full width. */
   public TableWriter(
       LocalDataFileStore store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,
       int task) {
-    this(store, shape, destinations, attempt, task, 1);
+    this(store, shape, destinations, attempt, task, false);
   }
 
-  /** Creates a writer that uses the most compact format that the cluster's version allows. */
+  /** Creates a writer that may store columns in narrower types than they have. */
   public TableWriter(
       LocalDataFileStore store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,
       int task,
-      int clusterVersion) {
+      boolean mayNarrow) {
     this.store = store;
     this.shape = shape;
     TablePartitioning partitioning = shape.layout().partitioning();
@@ -108,7 +108,7 @@ public final class TableWriter implements AutoCloseable {
     this.subpartitions =
         shape.layout().subpartitioning().map(by -> new SubpartitionRouter(by, stamp.types()));
     this.collectors = ColumnStatisticsCollector.of(stamp.types());
-    boolean mayNarrow = clusterVersion >= ColumnStorageType.NARROW_SINCE_CLUSTER_VERSION;
+
     this.columns =
         stamp.types().stream()
             .map(mayNarrow ? ColumnStorageType::narrowest : ColumnStorageType::full)

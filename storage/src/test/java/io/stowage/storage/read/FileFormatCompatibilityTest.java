@@ -75,7 +75,7 @@ class FileFormatCompatibilityTest {
 
   private static void recordFile(Path folder, int version, List<List<Value>> rows)
       throws IOException {
-    try (FileStoreFixture store = new FileStoreFixture(version)) {
+    try (FileStoreFixture store = new FileStoreFixture(version >= 3)) {
       var whole = List.of(FileStoreFixture.destination(RoutingInterval.ALL, 0));
       DataFile file =
           store

@@ -38,7 +38,7 @@ class NarrowColumnsTest {
   private static final Stage.FieldsAndLayout SHAPE = FileStoreFixture.shape(TYPES);
   private static final BigInteger LIMIT = BigInteger.TEN.pow(18);
 
-  private final FileStoreFixture store = new FileStoreFixture(3);
+  private final FileStoreFixture store = new FileStoreFixture(true);
 
   @AfterEach
   void deleteFiles() throws IOException {
@@ -60,7 +60,7 @@ class NarrowColumnsTest {
   @Test
   void theyAreSmallerAndNotUsedBeforeTheClusterIsUpgraded() throws IOException {
     List<Batch> rows = List.of(Batch.ofRows(TYPES, narrowRows(20_000)));
-    try (FileStoreFixture old = new FileStoreFixture(2)) {
+    try (FileStoreFixture old = new FileStoreFixture(false)) {
       assertThat(store.write(TYPES, rows).size()).isLessThan(old.write(TYPES, rows).size() * 4 / 5);
     }
   }

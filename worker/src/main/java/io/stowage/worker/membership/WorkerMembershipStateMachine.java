@@ -4,9 +4,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
-import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -103,10 +101,7 @@ public final class WorkerMembershipStateMachine {
   }
 
   private void report(WorkerIncarnation member, List<FileId> files, int start) {
-    int end =
-        files.size() - start > FILES_PER_PAGE && (start > 0 || takesPages(member))
-            ? start + FILES_PER_PAGE
-            : files.size();
+    int end = Math.min(start + FILES_PER_PAGE, files.size());
     var range =
         new FileIdRange(
             start == 0 ? Optional.empty() : Optional.of(files.get(start)),
@@ -121,12 +116,5 @@ public final class WorkerMembershipStateMachine {
       phase = new Serving(member, new FileGarbageCollector(inventory, coordinators, member));
       admitted.complete(null);
     }
-  }
-
-  private boolean takesPages(WorkerIncarnation member) {
-    return coordinators
-            .ask(link -> link.heartbeat(member, List.of(), WorkerLoad.IDLE))
-            .clusterVersion()
-        >= SoftwareRelease.PAGED_FILES_VERSION;
   }
 }

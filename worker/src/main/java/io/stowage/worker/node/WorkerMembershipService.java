@@ -44,7 +44,6 @@ public final class WorkerMembershipService implements AutoCloseable {
   private final PeriodicTask membershipRoutine =
       new PeriodicTask("membership", () -> membership.join().step());
   private final PeriodicTask heartbeatRoutine = new PeriodicTask("heartbeat", this::sendHeartbeats);
-  private volatile int clusterVersion;
 
   /**
    * A production worker needs platform {@code threads}. Virtual threads would queue behind its
@@ -87,11 +86,6 @@ public final class WorkerMembershipService implements AutoCloseable {
     return membership.thenCompose(WorkerMembershipStateMachine::admitted);
   }
 
-  /** As the last heartbeat was told, or 0. */
-  int clusterVersion() {
-    return clusterVersion;
-  }
-
   private WorkerRegistration registration(NodeAddress address) {
     return new WorkerRegistration(
         new WorkerId(config.name()),
@@ -120,7 +114,7 @@ public final class WorkerMembershipService implements AutoCloseable {
   }
 
   private void onHeartbeatReply(WorkerIncarnation member, CoordinatorApi.MembershipStatus status) {
-    clusterVersion = status.clusterVersion();
+
     peers.noteDead(status.deadWorkers());
     if (!status.current()) {
       membership.join().declaredDead(member);

@@ -97,11 +97,6 @@ public final class WorkerNode implements AutoCloseable {
     return membershipService.admitted().isDone();
   }
 
-  /** 0 until a coordinator has told it. */
-  public int clusterVersion() {
-    return membershipService.clusterVersion();
-  }
-
   public WorkerLoad load() {
     return worker.currentLoad();
   }

@@ -38,7 +38,7 @@ class WorkerMembershipStateMachineTest {
   private static final WorkerIncarnation FIRST =
       new WorkerIncarnation(new WorkerId("w"), 1, new CatalogOrigin(1, "o"));
   private static final MembershipStatus CURRENT =
-      new MembershipStatus(true, 0, List.of(), List.of(), SoftwareRelease.PAGED_FILES_VERSION);
+      new MembershipStatus(true, 0, List.of(), List.of());
   private static final SqlState SILENCE = SqlState.CONNECTION_FAILURE;
 
   private final Deque<Object> answers = new ArrayDeque<>();
@@ -185,7 +185,7 @@ class WorkerMembershipStateMachineTest {
     List<FileId> files =
         IntStream.rangeClosed(0, page).mapToObj(task -> new FileId(1, task, 0)).toList();
     WorkerMembershipStateMachine membership = steward(inventoryOf(files.reversed()));
-    follow(membership, FIRST, CURRENT, CURRENT, SILENCE);
+    follow(membership, FIRST, CURRENT, SILENCE);
     assertThat(membership.admitted()).isNotDone();
     follow(membership, CURRENT);
     assertThat(membership.admitted()).isDone();

@@ -114,31 +114,6 @@ public final class ClusterStateProbe implements AutoCloseable {
     }
   }
 
-  public long clusterVersion() throws IOException, InterruptedException {
-    return clusterVersion(client);
-  }
-
-  static long clusterVersion(RecordingClient client) throws IOException, InterruptedException {
-    return number(
-        client
-            .lookUp("SELECT max(cluster_version) FROM system.nodes")
-            .values()
-            .getFirst()
-            .getFirst());
-  }
-
-  /** How many nodes lack the newest version that another supports. */
-  public long nodesBehind() throws IOException, InterruptedException {
-    return single(
-        "SELECT count(*) FROM system.nodes WHERE newest_version < (SELECT max(newest_version) FROM system.nodes)");
-  }
-
-  /** The build and the newest version of a node. */
-  public String releaseOf(String node) throws IOException, InterruptedException {
-    String sql = "SELECT build, newest_version FROM system.nodes WHERE name = '%s'".formatted(node);
-    return String.valueOf(client.lookUp(sql).values().getFirst());
-  }
-
   /** Sends a statement once, through one coordinator, without recording it. Thread-safe. */
   public RecordedReply attempt(int coordinator, String sql) throws IOException {
     return attempt(coordinator, (_, statement) -> statement.execute(sql));

@@ -2,7 +2,6 @@ package io.stowage.bench.faults.client;
 
 import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.WriteEffect;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.util.List;
 
@@ -36,7 +35,6 @@ final class ConcurrentMergeWorkload {
           "ALTER TABLE accounts SET UNPARTITIONED PARTITIONS 3");
 
   private final ContendedTablesWorkload batches;
-  private volatile boolean supported;
 
   ConcurrentMergeWorkload(ContendedTablesWorkload batches) {
     this.batches = batches;
@@ -50,41 +48,28 @@ final class ConcurrentMergeWorkload {
   }
 
   void merge(ReadBackClient analyst) throws IOException, InterruptedException {
-    if (isSupported(analyst)) {
-      TaggedWriteSummary batch = batches.nextBatch(analyst.random());
-      analyst.write(
-          TABLE,
-          new WriteEffect.Append(batch),
-          """
+    TaggedWriteSummary batch = batches.nextBatch(analyst.random());
+    analyst.write(
+        TABLE,
+        new WriteEffect.Append(batch),
+        """
       WITH entries AS (%s)
       MERGE INTO accounts t
       USING (SELECT * FROM entries UNION ALL SELECT 0, k, v FROM entries) s ON t.k = s.k AND t.tag = s.tag
       WHEN MATCHED THEN UPDATE SET v = t.v + s.v
       WHEN NOT MATCHED THEN INSERT VALUES (s.tag, s.k, s.v)"""
-              .formatted(ContendedTablesWorkload.rows(batch)));
-    }
+            .formatted(ContendedTablesWorkload.rows(batch)));
   }
 
   void disturb(ReadBackClient analyst) throws IOException, InterruptedException {
-    if (isSupported(analyst)) {
-      analyst.write(
-          TABLE,
-          new WriteEffect.Maintain(false),
-          DISTURBANCES.get(analyst.random().nextInt(DISTURBANCES.size())));
-      tally(analyst);
-    }
+    analyst.write(
+        TABLE,
+        new WriteEffect.Maintain(false),
+        DISTURBANCES.get(analyst.random().nextInt(DISTURBANCES.size())));
+    tally(analyst);
   }
 
   void tally(ReadBackClient analyst) throws IOException, InterruptedException {
     analyst.client().tally(TABLE, TALLY);
-  }
-
-  private boolean isSupported(ReadBackClient analyst) throws IOException, InterruptedException {
-    if (!supported
-        && ClusterStateProbe.clusterVersion(analyst.client())
-            >= SoftwareRelease.ROW_CHANGES_VERSION) {
-      supported = true;
-    }
-    return supported;
   }
 }

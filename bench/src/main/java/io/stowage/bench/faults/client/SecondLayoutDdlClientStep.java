@@ -2,7 +2,6 @@ package io.stowage.bench.faults.client;
 
 import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.WriteEffect;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -28,8 +27,6 @@ final class SecondLayoutDdlClientStep implements FaultTestClientStep {
   /** The second layouts that exist, each as its table and name. */
   private final Set<List<String>> layouts = new HashSet<>();
 
-  private boolean supported;
-
   /** The supplier names a table with a column {@code quay} that another client is about to drop. */
   SecondLayoutDdlClientStep(Supplier<String> shortLivedTable) {
     this.shortLivedTable = shortLivedTable;
@@ -37,13 +34,7 @@ final class SecondLayoutDdlClientStep implements FaultTestClientStep {
 
   @Override
   public void step(ReadBackClient analyst) throws IOException, InterruptedException {
-    supported =
-        supported
-            || ClusterStateProbe.clusterVersion(analyst.client())
-                >= SoftwareRelease.SECOND_LAYOUTS_VERSION;
-    if (!supported) {
-      return;
-    }
+
     switch (analyst.random().nextInt(8)) {
       case 0, 1, 2 -> maintain(analyst, "ledger", "by_tag", BY_TAG);
       case 3 -> maintain(analyst, "ledger", "by_key", BY_KEY);

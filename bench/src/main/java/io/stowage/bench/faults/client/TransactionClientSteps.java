@@ -2,7 +2,6 @@ package io.stowage.bench.faults.client;
 
 import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.WriteEffect;
-import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 
 /**
@@ -31,8 +30,7 @@ final class TransactionClientSteps {
       ALTER TABLE IF EXISTS gazette RENAME TO gazette_old; ALTER TABLE gazette_new RENAME TO gazette;
       DROP TABLE IF EXISTS gazette_old; COMMIT"""
               .formatted(ContendedTablesWorkload.replacing("gazette_new", batch)));
-    } else if (ClusterStateProbe.clusterVersion(analyst.client())
-        >= SoftwareRelease.SCHEMAS_VERSION) {
+    } else {
       String sql =
           """
       BEGIN; %s; CREATE TABLE credits (tag BIGINT, k BIGINT, v BIGINT) PARTITIONED BY HASH (v);

@@ -1,0 +1,134 @@
+package io.stowage.acceptance.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.cluster.RecordedCluster.Answer;
+import io.stowage.acceptance.cluster.RecordedCluster.Answers;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.cli.local.LocalClusterFolder;
+import io.stowage.cli.node.NodeLaunchSpec;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts this build on clusters that the released versions have stored. The schema {@code early} is
+ * in the members' snapshots, and {@code late} only in their logs. If this fails, the code is wrong:
+ * see docs/upgrades.md.
+ */
+final class RecordedClustersTest {
+  private static final String[] AS_RECORDED = {"--worker-cores", "1"};
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aStoppedClusterOpensWholeAndTakesWrites(int version) throws IOException {
+    try (var cluster =
+        new MultiProcessTestCluster(new RecordedCluster(version)::unpack, AS_RECORDED)) {
+      Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
+      requireAsRecorded(cluster, recorded);
+      try (var check = new RecordedAnswerCheck(cluster)) {
+        recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, version, key, sql));
+        check.each(
+            recorded.tables().entrySet(), table -> write(check, table.getKey(), table.getValue()));
+        if (version == 4) {
+          // Its files record values that the pattern no longer gives.
+          check.expectError("ALTER TABLE late.by_pattern DROP SUBPARTITION ('n')", "55000");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aBackupRestoresWholeAndTakesWrites(int version) throws IOException {
+    try (var cluster =
+        new MultiProcessTestCluster(new RecordedCluster(version)::unpackAndRestore, AS_RECORDED)) {
+      Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
+      requireAsRecorded(cluster, recorded);
+      try (var check = new RecordedAnswerCheck(cluster)) {
+        for (String table : List.of("early.edited", "late.hash_numeric", "late.laid_out")) {
+          write(check, table, requireNonNull(recorded.tables().get(table)));
+        }
+      }
+    }
+  }
+
+  static void requireAsRecorded(MultiProcessTestCluster cluster, Answers recorded)
+      throws IOException {
+    try (var check = new RecordedAnswerCheck(cluster)) {
+      check.each(
+          Stream.of(recorded.tables().values(), recorded.views().values(), recorded.queries())
+              .flatMap(Collection::stream)
+              .toList(),
+          check::expect);
+      for (String schema : List.of("early", "late")) {
+        check.expectInOrder(requireNonNull(recorded.tables().get(schema + ".ordered")));
+      }
+    }
+    NodeLaunchSpec node = LocalClusterFolder.existing(cluster.folder()).nodes().getFirst();
+    try (var transport = new RpcTransport(ClusterSecrets.read(node.secrets()))) {
+      var catalog = new RemoteCatalog(transport, node.seeds());
+      assertThat(catalog.topology().clusterVersion())
+          .isEqualTo(SoftwareRelease.CURRENT.newestVersion());
+      assertThat(catalog.call(new CatalogQuery.ListLocations(UserIdentity.ADMIN)))
+          .flatExtracting(usable -> List.copyOf(usable.location().options().values()))
+          .contains("early-key-id", "early-secret-key", "late-key-id", "late-secret-key");
+    }
+  }
+
+  /** Version 4 recorded less of a job, so its outcome may be in doubt. Nothing may run twice. */
+  private static void repeatUnderKey(
+      RecordedAnswerCheck check, int version, String key, String sql) {
+    assertThat(check.errorOf("SET job_key = '%s'".formatted(key), sql).orElse("done"))
+        .isIn(version == 4 ? List.of("done", "40003") : List.of("done"));
+  }
+
+  /**
+   * Doubles a table's rows, and deletes some. Grouping, joining and looking up by its key rely on
+   * the layout, so they fail unless each new row goes to the partition of its old twin.
+   */
+  private static void write(RecordedAnswerCheck check, String table, Answer recorded) {
+    List<List<@Nullable String>> rows = requireNonNull(recorded.rows());
+    List<String> keys = rows.stream().map(row -> row.get(1)).filter(Objects::nonNull).toList();
+    long distinct = keys.stream().distinct().count();
+    String copy = table + "_keys";
+    check.execute("INSERT INTO %s SELECT * FROM %1$s".formatted(table));
+    check.expectNumber(
+        "SELECT count(*) FROM (SELECT k FROM %s WHERE k IS NOT NULL GROUP BY k) g".formatted(table),
+        distinct);
+    check.execute(
+        "CREATE TABLE %s PARTITIONED BY HASH (k) AS SELECT DISTINCT k FROM %s"
+            .formatted(copy, table));
+    check.expectNumber(
+        "SELECT count(*) FROM %s JOIN %s USING (k)".formatted(table, copy), 2L * keys.size());
+    if (!keys.isEmpty()) {
+      String key = keys.stream().sorted().toList().get(keys.size() / 2);
+      check.expectNumber(
+          "SELECT count(*) FROM %s WHERE k = '%s'".formatted(table, key),
+          2 * keys.stream().filter(key::equals).count());
+    }
+    check.execute("DELETE FROM %s WHERE id %% 4 = 0".formatted(table));
+    check.execute("ALTER TABLE %s COMPACT".formatted(table));
+    check.expect(
+        new Answer(
+            recorded.user(),
+            recorded.sql(),
+            recorded.columns(),
+            rows.stream()
+                .filter(row -> Integer.parseInt(requireNonNull(row.getFirst())) % 4 != 0)
+                .<List<@Nullable String>>flatMap(row -> Stream.of(row, row))
+                .toList(),
+            null));
+  }
+}

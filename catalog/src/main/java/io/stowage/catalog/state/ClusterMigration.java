@@ -1,0 +1,37 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.schema.WorkspaceRegistry;
+
+/**
+ * Takes the catalog's state from one cluster version to a later one, within one command. The steps
+ * of a released version are replayed from stored logs, so they must never change.
+ */
+record ClusterMigration(
+    NodeRegistry nodes,
+    JobCommandProcessor jobs,
+    WorkspaceRegistry workspaces,
+    ReplicaTracker replicas) {
+
+  /** Returns the version that is then in force, which never falls. */
+  int to(int target) {
+    int stored = nodes.clusterVersion();
+    nodes.raiseClusterVersion(target);
+    if (stored < 5 && target >= 5) {
+      toVersion5();
+    }
+    if (stored < 6 && target >= 6) {
+      toVersion6();
+    }
+    return nodes.clusterVersion();
+  }
+
+  private void toVersion5() {
+    nodes.startRecordingPublications(jobs.lastOutsideWriter());
+    workspaces.startTrackingAncestors();
+    replicas.startPinningBackups();
+  }
+
+  private void toVersion6() {
+    replicas.keepFilesForUpgrade();
+  }
+}

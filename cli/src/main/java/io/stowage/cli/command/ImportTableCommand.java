@@ -1,23 +1,17 @@
 package io.stowage.cli.command;
 
 import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.cli.progress.JobProgressBar;
-import io.stowage.cli.transfer.ClusterLocations;
 import io.stowage.cli.transfer.ExternalFilesImport;
-import io.stowage.cli.transfer.TableImporter;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.storage.external.TextFileDialect;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,85 +63,33 @@ public final class ImportTableCommand extends CliSubcommand {
       description = "As in SQL: 'PARTITIONED BY HASH (id) SORTED BY (id)'.")
   String layout = "";
 
-  @Option(
-      names = "--no-header",
-      description = "The first line of a CSV file is a row, and not the columns' names.")
-  boolean noHeader;
-
-  @Option(
-      names = "--delimiter",
-      paramLabel = "CHAR",
-      description = "Between CSV fields. Default: a comma.")
-  char delimiter = ',';
-
-  @Option(
-      names = "--null",
-      paramLabel = "TEXT",
-      description = "Stands for NULL in CSV, unless quoted. Default: nothing.")
-  String nullText = "";
+  @Mixin CsvFileOptions csv;
 
   @Mixin ProgressOption progressOption;
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException {
     require(
         !append || (layout.isEmpty() && types.isEmpty()),
         "With --append, the table has its layout and its types already.");
     CoordinatorConnector coordinators = target.coordinators();
     String quoted = SqlQuoting.table(table);
     try (Connection connection = coordinators.connect()) {
+      Map<String, String> columnOptions = new HashMap<>(Map.of("exclude", exclude, "types", types));
+      columnOptions.values().removeIf(String::isEmpty);
+      Consumer<String> say = line -> out().println(CsvFileOptions.asFlags(line));
+      var load = new ExternalFilesImport(connection, files, columnOptions, csv.given(), say);
       long rows =
           new JobProgressBar(coordinators, progressOption.line(spec))
-              .follow(text -> text.contains(quoted), () -> load(connection, quoted));
+              .follow(
+                  text -> text.contains(quoted),
+                  () -> append ? load.append(quoted) : load.create(quoted, layout));
       out().printf("Imported %d rows into %s.%n", rows, table);
-    }
-    return OK;
-  }
-
-  private long load(Connection connection, String quoted) throws IOException, SQLException {
-    Map<String, String> columnOptions = new HashMap<>(Map.of("exclude", exclude, "types", types));
-    columnOptions.values().removeIf(String::isEmpty);
-    ExternalFilesImport general =
-        new ExternalFilesImport(
-            connection,
-            files,
-            columnOptions,
-            Map.of(
-                "header",
-                Boolean.toString(!noHeader),
-                "delimiter",
-                String.valueOf(delimiter),
-                "null",
-                nullText));
-    Consumer<Path> progress = file -> out().println("Reading " + file);
-    if (append) {
-      return general.append(quoted, progress);
-    }
-    Optional<TableImporter> uniform =
-        general.isOnWorkers() || !columnOptions.isEmpty() ? Optional.empty() : uniformImporter();
-    return uniform.isPresent()
-        ? uniform.get().into(connection, quoted, layout, progress)
-        : general.create(quoted, layout, progress);
-  }
-
-  /**
-   * The importer for uncompressed files that all have the same columns, which infers the types of
-   * CSV from every row. Empty for any other files, and for a glob.
-   */
-  private Optional<TableImporter> uniformImporter() {
-    try {
-      return Optional.of(
-          TableImporter.of(
-              files.stream().map(ClusterLocations::pathOf).toList(),
-              new TextFileDialect.Csv(
-                  delimiter, '"', '"', nullText, !noHeader, Set.of(), Set.of())));
+      return OK;
     } catch (StowageException e) {
-      if (!Set.of(
-              SqlState.FEATURE_NOT_SUPPORTED, SqlState.DATATYPE_MISMATCH, SqlState.UNDEFINED_FILE)
-          .contains(e.state())) {
-        throw e;
-      }
-      return Optional.empty();
+      throw new StowageException(e.state(), CsvFileOptions.asFlags(e.getMessage()), e);
+    } catch (SQLException e) {
+      throw new IOException(CsvFileOptions.asFlags(SqlErrorClassifier.describe(e)), e);
     }
   }
 }

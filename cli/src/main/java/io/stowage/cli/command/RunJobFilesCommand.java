@@ -63,6 +63,8 @@ public final class RunJobFilesCommand extends CliSubcommand {
       description = "Fills each $${NAME} in the files with the value, as it is.")
   Map<String, String> parameters = new HashMap<>();
 
+  @Mixin ScriptText scriptText;
+
   @Mixin ProgressOption progressOption;
 
   @Override
@@ -73,7 +75,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
         "A file is named twice.");
     List<ScriptJob> jobs = new ArrayList<>();
     for (Path file : files) {
-      String text = ScriptParameters.fill(file.toString(), ScriptText.read(file), parameters);
+      String text = ScriptParameters.fill(file.toString(), scriptText.read(file), parameters);
       jobs.addAll(JobFileParser.parse(file.toString(), realPath(file).toString(), text));
     }
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {

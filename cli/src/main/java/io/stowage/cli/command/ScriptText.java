@@ -1,30 +1,43 @@
 package io.stowage.cli.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.stowage.model.type.TextEncodings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import picocli.CommandLine.Option;
 
-/** Reads statements as UTF-8, and refuses other bytes, which would be stored as other text. */
+/**
+ * Reads statements, without any byte order mark. It refuses bytes that their encoding cannot have,
+ * which would be stored as other text.
+ */
 final class ScriptText {
-  private ScriptText() {}
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Of the files of statements. Default: UTF-8.")
+  String encoding = "UTF-8";
 
-  static String read(Path file) throws IOException {
+  String read(Path file) throws IOException {
     return decode(file.toString(), Files.readAllBytes(file));
   }
 
-  static String readStandardInput() throws IOException {
+  String readStandardInput() throws IOException {
     return decode("the standard input", System.in.readAllBytes());
   }
 
-  private static String decode(String source, byte[] bytes) throws IOException {
+  private String decode(String source, byte[] bytes) throws IOException {
+    Charset charset = TextEncodings.named(encoding);
     try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      String text = charset.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return text.startsWith("\uFEFF") ? text.substring(1) : text;
     } catch (CharacterCodingException e) {
-      throw new IOException(source + " is not UTF-8", e);
+      throw new IOException(
+          "%s is not %s; name its encoding, as in --encoding windows-1252"
+              .formatted(source, charset),
+          e);
     }
   }
 }

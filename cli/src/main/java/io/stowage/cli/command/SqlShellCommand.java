@@ -40,6 +40,8 @@ public final class SqlShellCommand extends CliSubcommand {
       description = "How rows are printed: table, csv or json. Default: table.")
   OutputFormat format = OutputFormat.TABLE;
 
+  @Mixin ScriptText scriptText;
+
   @Mixin ProgressOption progressOption;
 
   @Option(names = "--csv", description = "The same as --format csv.")
@@ -56,7 +58,7 @@ public final class SqlShellCommand extends CliSubcommand {
   public Integer call() throws IOException, SQLException {
     List<String> scripts = new ArrayList<>(commands);
     for (Path file : files) {
-      scripts.add(ScriptText.read(file));
+      scripts.add(scriptText.read(file));
     }
     CoordinatorConnector coordinators = target.coordinators();
     JobProgressBar progress = new JobProgressBar(coordinators, progressOption.line(spec));
@@ -66,7 +68,7 @@ public final class SqlShellCommand extends CliSubcommand {
         return OK;
       }
       if (scripts.isEmpty()) {
-        scripts.add(ScriptText.readStandardInput());
+        scripts.add(scriptText.readStandardInput());
       }
       SqlScriptRunner runner = new SqlScriptRunner(connection, out(), format, progress);
       for (String script : scripts) {

@@ -57,6 +57,7 @@ public final class AotCacheTrainingRun {
     stowage("run", script("tables.sql"));
     stowage("export", "members", "--to=" + scratch);
     stowage("import", "imported", scratch.resolve("members.parquet").toString());
+    stowage("import", "sample", script("sample.csv"));
     String jobs = script("jobs.sql");
     for (int round = 0; round < ROUNDS; round++) {
       stowage("run", jobs);

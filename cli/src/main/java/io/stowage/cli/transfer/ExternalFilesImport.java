@@ -2,13 +2,15 @@ package io.stowage.cli.transfer;
 
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.coordinator.external.LocalFileSet;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.external.FileColumnNames;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.table.Field;
-import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -30,77 +32,137 @@ import java.util.stream.IntStream;
  */
 public final class ExternalFilesImport {
   private final Connection connection;
-  private final List<String> files;
   private final List<String> urls;
-  private final boolean onWorkers;
   private final Map<String, String> columnOptions;
   private final Map<String, String> csvOptions;
+  private final Consumer<String> progress;
+
+  /** Empty if the workers read the files. */
+  private final Optional<LocalFileSet> local;
 
   /**
    * Creates an import of files whose format is not yet known.
    *
    * @param files paths or URLs, as the user gave them
    * @param columnOptions the options that both functions take
+   * @param progress is told each file that is read here, and what was decided about the files
    */
   public ExternalFilesImport(
       Connection connection,
       List<String> files,
       Map<String, String> columnOptions,
-      Map<String, String> csvOptions)
+      Map<String, String> csvOptions,
+      Consumer<String> progress)
       throws SQLException {
     this.connection = connection;
-    this.files = files;
     this.urls = files.stream().map(ClusterLocations::urlOf).toList();
-    this.onWorkers = ClusterLocations.areForWorkers(connection, urls, Privilege.SELECT);
     this.columnOptions = columnOptions;
     this.csvOptions = csvOptions;
+    this.progress = progress;
+    this.local =
+        ClusterLocations.areForWorkers(connection, urls, Privilege.SELECT)
+            ? Optional.empty()
+            : Optional.of(listHere(files, urls));
   }
 
-  public boolean isOnWorkers() {
-    return onWorkers;
+  private static LocalFileSet listHere(List<String> files, List<String> urls) {
+    for (Path path : files.stream().map(ClusterLocations::pathOf).toList()) {
+      if (Files.exists(path) && !Files.isDirectory(path) && !Files.isRegularFile(path)) {
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            path
+                + " is a pipe or device, which cannot be read twice; save it to a file, or use COPY");
+      }
+    }
+    return LocalFileSet.list(
+        urls, files.stream().map(ClusterLocations::startOf).distinct().toList());
   }
 
   /** Makes a table, and returns its number of rows. */
-  public long create(String table, String layout, Consumer<Path> progress)
-      throws SQLException, IOException {
-    return howeverSlow(call -> create(call, table, layout, progress));
+  public long create(String table, String layout) throws SQLException {
+    return howeverSlow(
+        call ->
+            local.isEmpty()
+                ? loadOnWorkers(call, "CREATE TABLE %s %s AS".formatted(table, layout))
+                : loadHere(call, importer -> importer.create(connection, table, layout)));
   }
 
-  private long create(ExternalTableName call, String table, String layout, Consumer<Path> progress)
-      throws SQLException, IOException {
-    return onWorkers
-        ? update("CREATE TABLE %s %s AS SELECT * FROM %s".formatted(table, layout, call))
-        : new SplitReadingImporter(localFiles(call)).into(connection, table, layout, progress);
+  private long loadOnWorkers(ExternalTableName call, String write) throws SQLException {
+    try (java.sql.Statement statement = connection.createStatement()) {
+      List<String> notes = new ArrayList<>();
+      if (call.function().equals(ExternalTableName.READ_CSV)) {
+        try (ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + call)) {
+          while (plan.next()) {
+            ExternalTable.noteIn(plan.getString(1)).ifPresent(notes::add);
+          }
+        }
+      }
+      long rows = statement.executeLargeUpdate(write + " SELECT * FROM " + call);
+      notes.forEach(progress);
+      return rows;
+    }
+  }
+
+  private interface LocalLoad {
+    long with(TableImporter importer) throws SQLException;
+  }
+
+  /**
+   * Nearly all CSV is what its first rows suggest, and is then read only once. If a later row is
+   * not, the load starts again with the types that suit all rows.
+   */
+  private long loadHere(ExternalTableName call, LocalLoad load) throws SQLException {
+    try {
+      return loadHere(local.orElseThrow().openQuickly(call), load, progress);
+    } catch (StowageException e) {
+      boolean mayBeGuess =
+          e.state() == SqlState.FALSE_FILE_CLAIM
+              || e.state() == SqlState.INVALID_TEXT_REPRESENTATION;
+      if (!mayBeGuess || !call.function().equals(ExternalTableName.READ_CSV)) {
+        throw e;
+      }
+    }
+    return loadHere(local.orElseThrow().openThoroughly(call), load, _ -> {});
+  }
+
+  private long loadHere(ExternalTable table, LocalLoad load, Consumer<String> reading)
+      throws SQLException {
+    long rows = load.with(new TableImporter(table, reading));
+    table.notes().forEach(progress);
+    return rows;
   }
 
   /**
    * Adds the rows to a table, in its types. Columns are matched by name, or by position if the
    * files have no header. Those that the files lack get their defaults.
    */
-  public long append(String table, Consumer<Path> progress) throws SQLException, IOException {
-    return howeverSlow(call -> append(call, table, progress));
+  public long append(String table) throws SQLException {
+    return howeverSlow(call -> append(call, table));
   }
 
-  private long append(ExternalTableName call, String table, Consumer<Path> progress)
-      throws SQLException, IOException {
+  private long append(ExternalTableName call, String table) throws SQLException {
     List<String> found = fieldsOf(call).stream().map(Field::name).toList();
     List<Field> target = TableExporter.fieldsOf(connection, "SELECT * FROM " + table);
-    boolean hasNoHeader = call.option("header").equals(Optional.of("false"));
+    List<String> names = target.stream().map(Field::name).toList();
+    boolean hasNoHeader =
+        call.option("header")
+            .map("false"::equals)
+            .orElse(
+                call.function().equals(ExternalTableName.READ_CSV)
+                    && !names.contains(found.getFirst())
+                    && found.stream().limit(2).allMatch(name -> name.matches("column\\d+")));
     List<Field> filled = new ArrayList<>();
-    for (String name : found) {
+    for (String name : new FileColumnNames(names).respell(found)) {
       // A column that a folder adds has a real name even then.
-      boolean byPosition = hasNoHeader && name.matches("column\\d+");
-      filled.add(
-          target.stream()
-              .skip(byPosition ? filled.size() : 0)
-              .filter(field -> byPosition || field.name().equals(name))
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new StowageException(
-                          SqlState.UNDEFINED_COLUMN,
-                          "the files have a column \"%s\", which %s lacks; add it to the table, or use --exclude"
-                              .formatted(name, table))));
+      int position =
+          hasNoHeader && name.matches("column\\d+") ? filled.size() : names.indexOf(name);
+      if (position < 0 || position >= target.size()) {
+        throw new StowageException(
+            SqlState.UNDEFINED_COLUMN,
+            "the files have a column \"%s\", which %s lacks; add it to the table, or use --exclude"
+                .formatted(name, table));
+      }
+      filled.add(target.get(position));
     }
     Map<String, String> options = new TreeMap<>(call.options());
     options.put(
@@ -119,9 +181,9 @@ public final class ExternalFilesImport {
         filled.stream()
             .map(field -> SqlQuoting.name(field.name()))
             .collect(Collectors.joining(", ", table + " (", ")"));
-    return onWorkers
-        ? update("INSERT INTO %s SELECT * FROM %s".formatted(into, typed))
-        : new SplitReadingImporter(localFiles(typed)).append(connection, into, progress);
+    return local.isEmpty()
+        ? loadOnWorkers(typed, "INSERT INTO " + into)
+        : loadHere(typed, importer -> importer.append(connection, into));
   }
 
   /** Those that are a NUMERIC without a scale, whose values must not be rounded on their way. */
@@ -145,11 +207,11 @@ public final class ExternalFilesImport {
   }
 
   private interface Load {
-    long from(ExternalTableName call) throws SQLException, IOException;
+    long from(ExternalTableName call) throws SQLException;
   }
 
-  /** The option is sent only when it is asked for, because older coordinators do not know it. */
-  private long howeverSlow(Load load) throws SQLException, IOException {
+  /** Planning is first given its usual time, and then all that it needs. */
+  private long howeverSlow(Load load) throws SQLException {
     try {
       return load.from(callForFormat(columnOptions));
     } catch (SQLException e) {
@@ -166,34 +228,33 @@ public final class ExternalFilesImport {
   /** Files are CSV if they are neither Parquet nor called so. */
   private ExternalTableName callForFormat(Map<String, String> common) throws SQLException {
     var parquet = new ExternalTableName(ExternalTableName.READ_PARQUET, urls, common);
-    try {
-      var _ = fieldsOf(parquet);
+    if (isParquet(parquet)) {
       return parquet;
-    } catch (SQLException | StowageException e) {
-      if (!String.valueOf(e.getMessage())
-          .matches("(?s).*(?<!\\.parquet) cannot be read as Parquet.*")) {
-        throw e;
-      }
     }
     Map<String, String> options = new TreeMap<>(common);
     options.putAll(csvOptions);
     return new ExternalTableName(ExternalTableName.READ_CSV, urls, options);
   }
 
-  private ExternalTable localFiles(ExternalTableName call) {
-    return ExternalTable.ofLocalFiles(
-        call, files.stream().map(ClusterLocations::startOf).distinct().toList());
+  private boolean isParquet(ExternalTableName call) throws SQLException {
+    if (local.isPresent()) {
+      return local.get().isParquet();
+    }
+    try {
+      var _ = fieldsOf(call);
+      return true;
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getMessage())
+          .matches("(?s).*(?<!\\.parquet) cannot be read as Parquet.*")) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private List<Field> fieldsOf(ExternalTableName call) throws SQLException {
-    return onWorkers
+    return local.isEmpty()
         ? TableExporter.fieldsOf(connection, "SELECT * FROM " + call)
-        : localFiles(call).table().fields();
-  }
-
-  private long update(String sql) throws SQLException {
-    try (java.sql.Statement statement = connection.createStatement()) {
-      return statement.executeLargeUpdate(sql);
-    }
+        : local.get().openQuickly(call).table().fields();
   }
 }

@@ -74,7 +74,7 @@ record CopyFolder(ObjectStore store, String url) {
 
   /** Throws unless a COPY may replace all that is in the folder. */
   void requireReplaceable(boolean mayReplace) {
-    if (store.find(url).isPresent()) {
+    if (store.find(url).filter(store::occupiesName).isPresent()) {
       throw new StowageException(
           SqlState.DUPLICATE_OBJECT,
           url + " is a file; name a folder, or a file that has the ending of the format");

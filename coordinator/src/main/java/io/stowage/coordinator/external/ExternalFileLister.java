@@ -131,7 +131,7 @@ final class ExternalFileLister {
   private void list(int globFrom) {
     Matcher wildcard = GLOB_TOKEN.matcher(url);
     boolean isGlob = wildcard.find(globFrom);
-    store.find(url).ifPresent(file -> found.put(url, file));
+    store.findFile(url).ifPresent(file -> found.put(url, file));
     if (!found.isEmpty()) {
       return;
     }

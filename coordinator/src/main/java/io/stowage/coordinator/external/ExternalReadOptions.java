@@ -3,6 +3,7 @@ package io.stowage.coordinator.external;
 import com.google.common.collect.Maps;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.type.DataType;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -40,7 +42,7 @@ record ExternalReadOptions(
     Map<String, ParsedTypeName> types = new LinkedHashMap<>();
     List<String> columns = namesIn(call, "columns", types);
     if (!types.keySet().containsAll(namesIn(call, "types", types))) {
-      throw invalid("types", "a type after each name");
+      throw CsvReadOptions.invalid("types", "a type after each name");
     }
     Set<String> unrounded = new HashSet<>(Maps.filterValues(types, ParsedTypeName::bare).keySet());
     unrounded.addAll(namesIn(call, "unrounded", new HashMap<>()));
@@ -49,10 +51,10 @@ record ExternalReadOptions(
             name ->
                 types.containsKey(name)
                     && types.get(name).type().kind() == DataType.Kind.DECIMAL)) {
-      throw invalid("unrounded", "columns that are given a DECIMAL type");
+      throw CsvReadOptions.invalid("unrounded", "columns that are given a DECIMAL type");
     }
     return new ExternalReadOptions(
-        isCsv ? csv(call) : ExternalFileFormat.PARQUET,
+        isCsv ? csv(call, columns) : ExternalFileFormat.PARQUET,
         columns,
         types,
         unrounded,
@@ -78,25 +80,23 @@ record ExternalReadOptions(
     return !columns.isEmpty() && types.keySet().containsAll(columns);
   }
 
-  /** Whether {@code columns} names a file's columns by position, since the file does not. */
-  boolean namesByPosition() {
-    return format instanceof ExternalFileFormat.Csv csv
-        && !csv.header()
-        && !columns.stream().allMatch(name -> name.matches("column\\d+"));
+  Optional<CsvReadOptions> csv() {
+    return format instanceof CsvReadOptions csv ? Optional.of(csv) : Optional.empty();
   }
 
-  private static ExternalFileFormat csv(ExternalTableName call) {
-    char delimiter = character(call, "delimiter", ',');
-    char quote = character(call, "quote", '"');
-    if (delimiter == quote) {
-      throw invalid("delimiter", "another character than the quote");
+  /** Whether {@code columns} has names for the columns of files that name none. */
+  boolean givesNames() {
+    return !columns.stream().allMatch(name -> name.matches("column\\d+"));
+  }
+
+  /** One column without a header is read as COPY writes it, whatever its values hold. */
+  private static ExternalFileFormat csv(ExternalTableName call, List<String> columns) {
+    Map<String, String> given =
+        new HashMap<>(Maps.filterKeys(call.options(), CsvReadOptions.NAMES::contains));
+    if (columns.size() == 1 && new CsvReadOptions(given).deniesHeader()) {
+      given.putIfAbsent("delimiter", ",");
     }
-    return new ExternalFileFormat.Csv(
-        delimiter,
-        quote,
-        character(call, "escape", quote),
-        call.option("null").orElse(""),
-        truth(call, "header"));
+    return new CsvReadOptions(given).checked();
   }
 
   /** Parses a list such as {@code id BIGINT, "Name"}, and adds the types in it to {@code types}. */
@@ -128,18 +128,5 @@ record ExternalReadOptions(
   private static boolean truth(ExternalTableName call, String option) {
     return ValueTextFormat.parse(DataType.BOOLEAN, call.option(option).orElse("true"))
         .equals(Value.TRUE);
-  }
-
-  private static char character(ExternalTableName call, String option, char usual) {
-    String text = call.option(option).orElse(String.valueOf(usual)).replace("\\t", "\t");
-    if (!text.matches("[\\p{ASCII}&&[^\\r\\n]]")) {
-      throw invalid(option, "one ASCII character that is not a line break");
-    }
-    return text.charAt(0);
-  }
-
-  private static StowageException invalid(String option, String expected) {
-    return new StowageException(
-        SqlState.INVALID_PARAMETER_VALUE, "the option %s needs %s".formatted(option, expected));
   }
 }

@@ -1,15 +1,21 @@
 package io.stowage.coordinator.external;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.external.FileColumnNames;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.ValueConvention;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
+import io.stowage.storage.external.CsvColumnTally;
 import io.stowage.storage.external.ExternalFileSummary;
 import io.stowage.storage.external.ExternalFileSummary.FoundColumn;
 import io.stowage.storage.objectstore.ObjectStore;
@@ -19,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -26,13 +33,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
  * The union, by name, of the columns of some files. If Monday's file has {@code id INTEGER, note
  * TEXT} and Tuesday's has {@code id BIGINT, weight DOUBLE}, it is {@code id BIGINT, note TEXT,
- * weight DOUBLE}.
+ * weight DOUBLE}. Tuesday's may as well spell it {@code ID}.
  *
  * <p>Every file is looked at, since a column that only a few have would otherwise be lost without a
  * word. Where the user has declared all columns, a sample is enough if it has them all.
@@ -59,7 +67,11 @@ final class ExternalSchemaInference {
   /** The text of all CSV files together from which types are inferred, besides a batch of each. */
   private static final long SAMPLE_BYTES = 16 << 20;
 
+  private static final int MOST_NOTES = 20;
   private static final int MOST_CACHED_COLUMNS = 200_000;
+
+  /** A column of CSV takes as much memory as so many of Parquet. */
+  private static final int TALLY_WEIGHT = 3;
 
   private record CacheKey(
       Location location, StoredObject file, ExternalFileFormat format, long sampleBytes) {}
@@ -68,19 +80,29 @@ final class ExternalSchemaInference {
   private static final Cache<CacheKey, ExternalFileSummary> SUMMARIES =
       CacheBuilder.newBuilder()
           .maximumWeight(MOST_CACHED_COLUMNS)
-          .weigher((CacheKey _, ExternalFileSummary summary) -> 4 + summary.columns().size())
+          .weigher(
+              (CacheKey key, ExternalFileSummary summary) ->
+                  4
+                      + summary.columns().size()
+                          * (key.format() instanceof CsvReadOptions ? TALLY_WEIGHT : 1))
           .build();
 
   /** What the files seen so far say of one column. */
   static final class InferredColumn {
-    private List<DataType> types = List.of();
+    private String name;
+    private Optional<DataType> type = Optional.empty();
+    private final CsvColumnTally tally = new CsvColumnTally();
     private Optional<String> problem = Optional.empty();
     private Optional<String> conflict = Optional.empty();
     private double bytes;
 
-    /** Empty if it has only NULLs. */
-    Optional<DataType> type() {
-      return types.stream().findFirst();
+    private InferredColumn(String name) {
+      this.name = name;
+    }
+
+    /** For CSV. */
+    CsvColumnTally tally() {
+      return tally;
     }
 
     /** Why it cannot be read at all. */
@@ -103,6 +125,16 @@ final class ExternalSchemaInference {
   private final Set<StoredObject> unsplittable = new HashSet<>();
   private final AtomicLong quickestNanos = new AtomicLong(Long.MAX_VALUE);
   private final AtomicInteger cachedFiles = new AtomicInteger();
+  private final Map<String, String> notes = new LinkedHashMap<>();
+
+  /** Asked for only after all files have been read. */
+  private final Supplier<Set<ValueConvention>> evidence =
+      Suppliers.memoize(
+          () ->
+              CsvColumnTally.evidenceIn(
+                  columns.values().stream().map(InferredColumn::tally).toList()));
+
+  private boolean sawNames;
   private int files;
   private long rows;
   private long bytes;
@@ -114,15 +146,16 @@ final class ExternalSchemaInference {
     this.location = location;
     this.all = all;
     this.options = options;
-    this.isText = options.format() instanceof ExternalFileFormat.Csv;
+    this.isText = options.csv().isPresent();
   }
 
   /** Looks at all files, or at as few as it takes to find the columns that were declared. */
-  void readUntil(BooleanSupplier foundDeclaredColumns) {
+  void readUntil(BooleanSupplier foundDeclaredColumns, boolean readsAllText) {
     boolean declared = options.declaresAllColumns();
     int least = declared ? Math.min(SAMPLED_FILES, all.size()) : all.size();
     boolean sampled = all.stream().mapToLong(StoredObject::size).sum() > SAMPLE_BYTES;
-    long sampleBytes = !isText || declared ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
+    long someText = declared ? 0 : sampled ? SAMPLE_BYTES / least : SAMPLE_BYTES;
+    long sampleBytes = !isText ? 0 : readsAllText ? Long.MAX_VALUE : someText;
     SequencedSet<Integer> positions = new LinkedHashSet<>();
     IntStream.range(0, least).forEach(i -> positions.add((int) ((long) i * all.size() / least)));
     read(List.copyOf(positions), sampleBytes, () -> false);
@@ -204,31 +237,36 @@ final class ExternalSchemaInference {
     if (!summary.splittable()) {
       unsplittable.add(file);
     }
-    for (int c = 0; c < summary.columns().size(); c++) {
+    sawNames |= summary.named();
+    if (notes.size() < MOST_NOTES) {
+      summary.notes().forEach(note -> notes.putIfAbsent(note, file.url()));
+    }
+    List<String> names = summary.columns().stream().map(FoundColumn::name).toList();
+    if (!columns.keySet().containsAll(names)) {
+      names = new FileColumnNames(columns.keySet()).respellFile(file.url(), names);
+    }
+    for (int c = 0; c < names.size(); c++) {
       FoundColumn found = summary.columns().get(c);
-      InferredColumn column = columns.computeIfAbsent(found.name(), _ -> new InferredColumn());
+      InferredColumn column = columns.computeIfAbsent(names.get(c), InferredColumn::new);
+      if (!column.name.equals(found.name()) && found.name().matches("[\\p{Ll}\\d_]+")) {
+        column.name = found.name();
+      }
       column.bytes += (double) summary.bytesPerRow().get(c) * summary.rows();
       column.problem = column.problem.or(() -> found.problem().map(why -> file.url() + ": " + why));
-      merge(column, found, file);
+      found.tally().ifPresent(column.tally::addAll);
+      found.type().ifPresent(own -> widen(column, own, file));
     }
   }
 
-  private void merge(InferredColumn column, FoundColumn found, StoredObject file) {
-    if (column.types.isEmpty() || found.types().isEmpty()) {
-      column.types = column.types.isEmpty() ? found.types() : column.types;
-    } else if (isText) {
-      column.types = column.types.stream().filter(found.types()::contains).toList();
-    } else {
-      DataType before = column.types.getFirst();
-      DataType own = found.types().getFirst();
-      Optional<DataType> both = widened(before, own).or(() -> widened(own, before));
-      column.types = List.of(both.orElse(before));
-      if (both.isEmpty() && column.conflict.isEmpty()) {
-        column.conflict =
-            Optional.of(
-                "column \"%s\" is %s in %s, and %s in the files before it"
-                    .formatted(found.name(), own, file.url(), before));
-      }
+  private static void widen(InferredColumn column, DataType own, StoredObject file) {
+    DataType before = column.type.orElse(own);
+    Optional<DataType> both = widened(before, own).or(() -> widened(own, before));
+    column.type = both.or(() -> Optional.of(before));
+    if (both.isEmpty() && column.conflict.isEmpty()) {
+      column.conflict =
+          Optional.of(
+              "column \"%s\" is %s in %s, and %s in the files before it"
+                  .formatted(column.name, own, file.url(), before));
     }
   }
 
@@ -259,17 +297,48 @@ final class ExternalSchemaInference {
         : type.precision() - type.scale();
   }
 
-  /** By name, in the order in which they first appear. */
+  /** By the name with which each first appears, and in that order. */
   Map<String, InferredColumn> columns() {
     return columns;
   }
 
+  /** Of a column's spellings, one that needs no quotes is preferred. */
+  String spellingOf(String stored) {
+    String name = Objects.requireNonNull(columns.get(stored)).name;
+    return columns.containsKey(name) ? stored : name;
+  }
+
+  /** Empty if the column has only NULLs. */
+  Optional<DataType> typeOf(InferredColumn column) {
+    return options
+        .csv()
+        .flatMap(csv -> column.tally.type(csv, evidence.get()))
+        .or(() -> column.type);
+  }
+
+  ValueConvention conventionOf(InferredColumn column, DataType type) {
+    return options
+        .csv()
+        .map(csv -> column.tally.convention(type, csv, evidence.get()))
+        .orElse(ValueConvention.UNDECIDED);
+  }
+
+  /** Whether the files are CSV without a header. */
+  boolean lacksNames() {
+    return options.csv().filter(csv -> csv.deniesHeader() || !columns.isEmpty()).isPresent()
+        && !sawNames;
+  }
+
   /** Whether all files are known to be CSV without a header or a row, which suit any columns. */
   boolean hasOnlyEmptyFiles() {
-    return options.format() instanceof ExternalFileFormat.Csv csv
-        && !csv.header()
-        && files == all.size()
-        && columns.isEmpty();
+    return lacksNames() && files == all.size() && columns.isEmpty();
+  }
+
+  /** What was decided about the files, each with the first file that it holds for. */
+  List<String> notes() {
+    return notes.entrySet().stream()
+        .map(note -> "In %s, %s.".formatted(ExternalUrls.nameOf(note.getValue()), note.getKey()))
+        .toList();
   }
 
   int filesSeen() {

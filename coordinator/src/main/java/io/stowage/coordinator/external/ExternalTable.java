@@ -2,14 +2,12 @@ package io.stowage.coordinator.external;
 
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSource;
-import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Table;
-import io.stowage.storage.external.LocalFiles;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * External files that one attempt reads as a table. They are listed once, and pinned by size and
@@ -36,18 +34,16 @@ public interface ExternalTable {
    */
   List<ExternalFile> files(Scan scan);
 
-  /**
-   * Opens files of this machine for a client, which needs no location to read its own. Only folders
-   * below one of the {@code starts} add columns.
-   */
-  static ExternalTable ofLocalFiles(ExternalTableName call, List<String> starts) {
-    return ListedFilesTable.open(
-        call,
-        () -> ExternalFileLister.list(LocalFiles.LOCATION, call.urls(), ListingLimit.UNTIMED),
-        LocalFiles.LOCATION,
-        starts,
-        false,
-        ListingLimit.UNTIMED);
+  /** What was decided about the files without being told, in sentences for the user. */
+  default List<String> notes() {
+    return List.of();
+  }
+
+  /** What stands before each of the {@link #notes} in EXPLAIN. */
+  String NOTE = "Files: ";
+
+  static Optional<String> noteIn(String line) {
+    return line.startsWith(NOTE) ? Optional.of(line.substring(NOTE.length())) : Optional.empty();
   }
 
   /** The least input that is worth a task of its own. */

@@ -28,8 +28,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Opens the external tables that one attempt names, with the rights of its user, and keeps them so
@@ -137,6 +139,15 @@ public final class ExternalTableResolver {
                     .toList()));
   }
 
+  /** The lines of EXPLAIN that say what was decided about the files. */
+  public String notes() {
+    return new TreeMap<>(opened)
+        .values().stream()
+            .flatMap(table -> table.notes().stream())
+            .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
+            .collect(Collectors.joining());
+  }
+
   /** The tables that have been opened, by name. */
   public Map<String, ExternalTable> opened() {
     return Map.copyOf(opened);
@@ -192,7 +203,7 @@ public final class ExternalTableResolver {
                 () -> ExternalFileLister.list(location, urls, files, nanos),
                 location,
                 List.of(location.url()),
-                trustsClaims,
+                trustsClaims ? CsvTrust.SAMPLE_AND_CUTS : CsvTrust.SAMPLE,
                 nanos));
   }
 }

@@ -5,12 +5,13 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
-import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.external.FileColumnNames;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.ValueConvention;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
@@ -21,11 +22,14 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.ColumnDefinition;
+import io.stowage.storage.external.CsvColumnTally;
 import io.stowage.storage.external.HivePartitionColumns;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +60,8 @@ final class ListedFilesTable implements ExternalTable {
   private final List<String> starts;
   private final List<Field> fields = new ArrayList<>();
   private final List<ExternalColumn> columns = new ArrayList<>();
+  private final Map<String, ValueConvention> conventions = new HashMap<>();
+  private final List<String> notes = new ArrayList<>();
   private final List<ExternalFile> files;
   private final Table table;
 
@@ -64,7 +71,7 @@ final class ListedFilesTable implements ExternalTable {
       Location location,
       List<String> starts,
       List<StoredObject> objects,
-      boolean maySplitText,
+      CsvTrust trust,
       LongSupplier nanos) {
     this.options = options;
     this.location = location;
@@ -74,10 +81,10 @@ final class ListedFilesTable implements ExternalTable {
         options.hivePartitioning()
             ? Optional.of(HivePartitionColumns.ofPaths(objects.stream().map(this::pathOf).toList()))
             : Optional.empty();
-    schema.readUntil(() -> unknownName().isEmpty());
+    schema.readUntil(() -> unknownName().isEmpty(), trust == CsvTrust.NOTHING);
     boolean sawAllFiles = schema.filesSeen() == objects.size();
     chooseColumns(call);
-    boolean maySplit = maySplitText || options.format() instanceof ExternalFileFormat.Parquet;
+    boolean maySplit = trust == CsvTrust.SAMPLE_AND_CUTS || options.csv().isEmpty();
     this.files =
         objects.stream()
             .map(
@@ -101,41 +108,49 @@ final class ListedFilesTable implements ExternalTable {
    * Lists the files, and reads as many as it takes to know their columns.
    *
    * @param starts the folders below which the names of folders add columns
-   * @param maySplitText false once a CSV file has been cut within a row
    */
   static ExternalTable open(
       ExternalTableName call,
       Supplier<List<StoredObject>> listing,
       Location location,
       List<String> starts,
-      boolean maySplitText,
+      CsvTrust trust,
       LongSupplier nanos) {
     ExternalReadOptions options = ExternalReadOptions.of(call);
-    return new ListedFilesTable(
-        call, options, location, starts, listing.get(), maySplitText, nanos);
+    return new ListedFilesTable(call, options, location, starts, listing.get(), trust, nanos);
   }
 
   /** The name of each column that the table may have, and its name in the files or folders. */
   private Map<String, String> availableColumns() {
     Map<String, String> available = new LinkedHashMap<>();
+    boolean byPosition = schema.lacksNames() && options.givesNames();
     for (String stored : schema.columns().keySet()) {
-      boolean renamed = options.namesByPosition() && available.size() < options.columns().size();
-      available.put(renamed ? options.columns().get(available.size()) : stored, stored);
+      boolean renamed = byPosition && available.size() < options.columns().size();
+      available.put(
+          renamed ? options.columns().get(available.size()) : schema.spellingOf(stored), stored);
     }
     if (schema.hasOnlyEmptyFiles()) {
       options.columns().forEach(name -> available.put(name, name));
     }
     folderFields().forEach(field -> available.putIfAbsent(field.name(), field.name()));
-    return available;
+    Iterator<String> asInOptions =
+        new FileColumnNames(namesInOptions().distinct().toList())
+            .respell(List.copyOf(available.keySet()))
+            .iterator();
+    Map<String, String> respelled = new LinkedHashMap<>();
+    available.values().forEach(stored -> respelled.put(asInOptions.next(), stored));
+    return respelled;
+  }
+
+  private Stream<String> namesInOptions() {
+    return Stream.of(options.columns(), options.types().keySet(), options.excluded())
+        .flatMap(Collection::stream);
   }
 
   /** A name in the options that no file which has been looked at has. */
   private Optional<String> unknownName() {
     Map<String, String> available = availableColumns();
-    return Stream.of(options.columns(), options.types().keySet(), options.excluded())
-        .flatMap(Collection::stream)
-        .filter(name -> !available.containsKey(name))
-        .findFirst();
+    return namesInOptions().filter(name -> !available.containsKey(name)).findFirst();
   }
 
   private void chooseColumns(ExternalTableName call) {
@@ -155,14 +170,23 @@ final class ListedFilesTable implements ExternalTable {
     }
     if (fields.isEmpty()) {
       throw new StowageException(
-          SqlState.BAD_COPY_FILE_FORMAT, call.urls().getFirst() + " has no columns to read");
+          SqlState.BAD_COPY_FILE_FORMAT,
+          call.urls().getFirst()
+              + (available.isEmpty()
+                  ? " is empty, so its columns are unknown"
+                  : " has no columns to read"));
     }
     Field.requireFewEnough(fields);
   }
 
   private void addColumn(String name, String stored) {
-    Optional<ParsedTypeName> declared = Optional.ofNullable(options.types().get(name));
-    Optional<DataType> inFiles = inferred(stored).flatMap(InferredColumn::type);
+    Optional<DataType> inFiles = inferred(stored).flatMap(schema::typeOf);
+    boolean isInferred = options.csv().isPresent() && !options.types().containsKey(name);
+    boolean isExact = isInferred && inFiles.equals(Optional.of(CsvColumnTally.EXACT));
+    Optional<ParsedTypeName> declared =
+        isExact
+            ? Optional.of(ParsedTypeName.parse(TokenCursor.of("NUMERIC")))
+            : Optional.ofNullable(options.types().get(name));
     Optional<DataType> inFolders =
         folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
     DataType type =
@@ -171,7 +195,8 @@ final class ListedFilesTable implements ExternalTable {
             .or(() -> inFiles)
             .or(() -> inFolders)
             .orElse(DataType.TEXT);
-    boolean guessed = declared.isEmpty() && inFiles.isPresent() && !schema.sawAllRows();
+    boolean guessed = isInferred && inFolders.isEmpty() && needsChecks(stored, inFiles);
+    inferred(stored).ifPresent(column -> noteReading(name, stored, column, type));
     // A VARCHAR(n) is read as TEXT, which changes no value.
     Field field =
         declared
@@ -185,11 +210,51 @@ final class ListedFilesTable implements ExternalTable {
             type,
             OptionalInt.empty(),
             guessed,
-            options.unrounded().contains(name),
+            isExact || options.unrounded().contains(name),
             field.rules().padded()
                 ? OptionalInt.of(field.rules().length().orElse(Integer.MAX_VALUE))
                 : OptionalInt.empty(),
             ExternalColumn.IcebergDetails.NONE));
+  }
+
+  /** Any value suits a column that is known to be text, and all that were seen may be plain. */
+  private boolean needsChecks(String stored, Optional<DataType> inFiles) {
+    if (inFiles.isEmpty()) {
+      return !schema.sawAllRows();
+    }
+    return !inFiles.get().equals(DataType.TEXT)
+        && !(schema.sawAllRows() && inferred(stored).orElseThrow().tally().isPlain());
+  }
+
+  private void noteReading(String name, String stored, InferredColumn column, DataType type) {
+    ValueConvention convention = schema.conventionOf(column, type);
+    if (convention != ValueConvention.UNDECIDED) {
+      conventions.put(stored, convention);
+    }
+    Optional<String> note =
+        switch (convention) {
+          case DECIMAL_COMMA -> Optional.of("has decimal commas");
+          case DAY_FIRST -> Optional.of("has the day before the month");
+          case MONTH_FIRST -> Optional.of("has the month before the day");
+          case UNDECIDED, DECIMAL_POINT, YEAR_FIRST ->
+              column
+                  .tally()
+                  .remarkOnText()
+                  .filter(_ -> type.equals(DataType.TEXT) && !options.types().containsKey(name));
+        };
+    note.ifPresent(it -> notes.add("The column %s %s.".formatted(SqlIdentifiers.quote(name), it)));
+  }
+
+  @Override
+  public List<String> notes() {
+    if (options.csv().isEmpty()) {
+      return List.of();
+    }
+    String types =
+        fields.stream()
+            .map(field -> SqlIdentifiers.quote(field.name()) + " " + field.type())
+            .collect(Collectors.joining(", ", "The columns are ", "."));
+    return Stream.of(schema.notes(), List.of(types), notes).flatMap(List::stream).toList();
   }
 
   private Optional<InferredColumn> inferred(String stored) {
@@ -267,14 +332,15 @@ final class ListedFilesTable implements ExternalTable {
 
   @Override
   public boolean makesClaims() {
-    return options.format() instanceof ExternalFileFormat.Csv
+    return options.csv().isPresent()
         && files.stream()
             .anyMatch(file -> file.splittable() && file.object().size() > SMALLEST_PIECE);
   }
 
   @Override
   public ExternalSource source() {
-    return new ExternalSource(location, options.format(), columns);
+    return new ExternalSource(
+        location, options.format(), columns, List.copyOf(schema.columns().keySet()), conventions);
   }
 
   @Override

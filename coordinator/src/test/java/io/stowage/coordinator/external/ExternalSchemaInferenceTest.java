@@ -48,7 +48,7 @@ class ExternalSchemaInferenceTest {
     List<StoredObject> files = ExternalFileLister.list(location, urls, ListingLimit.UNTIMED);
     var options = ExternalReadOptions.of(new ExternalTableName("read_csv", urls, Map.of()));
     var inference = new ExternalSchemaInference(location, files, options, nanos);
-    inference.readUntil(() -> true);
+    inference.readUntil(() -> true, false);
     return inference.filesSeen();
   }
 }

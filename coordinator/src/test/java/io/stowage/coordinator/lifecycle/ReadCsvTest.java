@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -121,6 +122,38 @@ class ReadCsvTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void oddLinesLongAfterTheSampleAreReadAsThoseWithinIt() throws IOException {
+    String late = "400000,12\" pipe\r\n\r\n,\r\nid,note\r\n\"\",27\" screen\r\n";
+    write("large.csv", ("Notes\r\n" + largeText(ReadCsvTest::plainNote) + late).replace(',', ';'));
+    List<Task> tasks = recordTasks();
+    assertThat(run("SELECT count(*), max(id), min(note) FROM read_csv('@/large.csv')"))
+        .isEqualTo("400002|400000|12\" pipe");
+    assertThat(splitsOf(tasks)).hasSize(4);
+  }
+
+  @Test
+  void aLateValueThatTheSampleDoesNotExplainIsAnErrorWithItsLine() throws IOException {
+    String rows = "1,5;15/03/2026;;a note that is long enough to fill a file\n".repeat(300_000);
+    write("large.csv", "kg;sent;paid;note\n" + rows + "1.5;03/15/2026;9;x\n");
+    for (var advice :
+        Map.of("kg", "decimal =>", "sent", "date_order =>", "paid", "types =>").entrySet()) {
+      assertThat(error("SELECT max(%s) FROM read_csv('@/large.csv')".formatted(advice.getKey())))
+          .contains("large.csv, line 300002, column " + advice.getKey(), advice.getValue());
+    }
+  }
+
+  @Test
+  void anInstantIsTheSameInEveryZone() throws IOException {
+    write("a.csv", "At\n2026-03-04T23:30:00.000Z\n");
+    run("SET timezone = 'Europe/Berlin'");
+    assertThat(run("SELECT \"At\"::timestamptz FROM read_csv('@/a.csv')"))
+        .isEqualTo("2026-03-05 00:30:00+01");
+    assertThat(error("SELECT At FROM read_csv('@/a.csv')"))
+        .startsWith("42703")
+        .contains("\"At\", which needs");
+  }
+
+  @Test
   void badFilesAreNamed() throws IOException {
     write("short.csv", "a,b\n1,2\n3\n");
     assertThat(error("SELECT * FROM read_csv('@/short.csv')"))
@@ -152,7 +185,9 @@ class ReadCsvTest extends ExternalFilesTestBase {
             run(
                 "SELECT sum(weight) FROM read_csv('@/grown', header => false, columns => 'id INTEGER, note TEXT, weight INTEGER')"))
         .isEqualTo("14");
-    assertThat(error("SELECT sum(id) FROM read_csv('@/upper', columns => 'id INTEGER')"))
+    assertThat(run("SELECT sum(id) FROM read_csv('@/upper', columns => 'id INTEGER')"))
+        .isEqualTo("4950");
+    assertThat(error("SELECT sum(no) FROM read_csv('@/upper', columns => 'no INTEGER')"))
         .startsWith("42703");
   }
 

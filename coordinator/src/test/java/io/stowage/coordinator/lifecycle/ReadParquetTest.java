@@ -268,6 +268,33 @@ class ReadParquetTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void namesAreMatchedWhateverTheirCase() throws IOException {
+    writeWithDuckDb("w/mon.parquet", "SELECT 1 AS \"ID\", 10 AS \"Kg\"", "");
+    writeWithDuckDb("w/tue.parquet", "SELECT 2 AS id, 20 AS kg", "");
+    assertThat(run("SELECT sum(kg) FROM read_parquet('@/w')")).isEqualTo("30");
+    writeWithDuckDb("w/wed.parquet", "SELECT 3 AS other", "");
+    assertThat(error("SELECT sum(kg) FROM read_parquet('@/w')")).contains("wed.parquet");
+  }
+
+  /** Spark showed these as 0001-01-01, and as its midnight in Berlin. */
+  @Test
+  void sparksLegacyCalendarIsConverted() throws IOException {
+    String rows =
+        "SELECT DATE '1970-01-01' - 719164 AS d, make_timestamp(-719164 * 86400000000 - 3600000000) AT TIME ZONE 'UTC' AS t, DATE '1900-01-01' AS late";
+    String keys =
+        "(KV_METADATA {'org.apache.spark.timeZone': 'Europe/Berlin', 'org.apache.spark.version': %s})";
+    writeWithDuckDb(
+        "marked.parquet", rows, keys.formatted("'3.5.6', 'org.apache.spark.legacyDateTime': ''"));
+    writeWithDuckDb("old.parquet", rows, keys.formatted("'2.4.8'"));
+    writeWithDuckDb("new.parquet", rows, keys.formatted("'3.5.6'"));
+    String query =
+        "SELECT t AT TIME ZONE 'Europe/Berlin', late FROM read_parquet('@/%s.parquet') WHERE d = DATE '0001-01-01'";
+    assertThat(run(query.formatted("marked"))).isEqualTo("0001-01-01 00:00:00|1900-01-01");
+    assertThat(run(query.formatted("old"))).isEqualTo("0001-01-01 00:00:00|1900-01-01");
+    assertThat(run(query.formatted("new"))).isEmpty();
+  }
+
+  @Test
   void twoColumnsOfOneNameAreRefused() throws IOException {
     writeWithDuckDb("twice.parquet", "SELECT 1 AS first, 2 AS other", "");
     Path file = lake.resolve("twice.parquet");

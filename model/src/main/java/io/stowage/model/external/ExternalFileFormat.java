@@ -1,16 +1,16 @@
 package io.stowage.model.external;
 
-/** The format of external files. */
-public sealed interface ExternalFileFormat {
+/** The format of external files. CSV is read by {@link CsvReadOptions}. */
+public sealed interface ExternalFileFormat
+    permits ExternalFileFormat.Parquet, ExternalFileFormat.Csv, CsvReadOptions {
   ExternalFileFormat PARQUET = new Parquet();
 
   record Parquet() implements ExternalFileFormat {}
 
   /**
-   * CSV as PostgreSQL's COPY has it.
+   * CSV as PostgreSQL's COPY writes it.
    *
-   * @param header whether a file's first line names its columns. Without one, they are named {@code
-   *     column1}, {@code column2} and so on.
+   * @param header whether a file's first line names its columns
    */
   record Csv(char delimiter, char quote, char escape, String nullText, boolean header)
       implements ExternalFileFormat {}

@@ -33,9 +33,7 @@ public record ExternalTableName(String function, List<String> urls, Map<String, 
   private static final List<String> OF_PARQUET =
       List.of("columns", "types", "unrounded", "exclude", "hive_partitioning", SLOW_PLANNING);
   private static final List<String> OF_CSV =
-      Stream.concat(
-              OF_PARQUET.stream(), Stream.of("header", "delimiter", "quote", "escape", "null"))
-          .toList();
+      Stream.concat(OF_PARQUET.stream(), CsvReadOptions.NAMES.stream()).toList();
   private static final List<String> OF_ICEBERG =
       List.of("snapshot_id", "as_of", "ref", "exclude", SLOW_PLANNING);
 

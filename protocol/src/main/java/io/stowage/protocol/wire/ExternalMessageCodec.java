@@ -3,6 +3,7 @@ package io.stowage.protocol.wire;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalFileFormat;
@@ -13,6 +14,7 @@ import io.stowage.model.external.FileBucket;
 import io.stowage.model.external.IcebergDeleteFile;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.ValueConvention;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.Value;
@@ -82,7 +84,9 @@ final class ExternalMessageCodec {
   private static ExternalProto.ExternalSource encode(ExternalSource source) {
     var message =
         ExternalProto.ExternalSource.newBuilder()
-            .addAllColumns(each(source.columns(), ExternalMessageCodec::encode));
+            .addAllColumns(each(source.columns(), ExternalMessageCodec::encode))
+            .addAllStoredNames(source.storedNames());
+    source.conventions().forEach((name, it) -> message.putConventions(name, it.name()));
     message
         .getLocationBuilder()
         .setName(source.location().name())
@@ -90,6 +94,7 @@ final class ExternalMessageCodec {
         .putAllOptions(source.location().options());
     switch (source.format()) {
       case ExternalFileFormat.Parquet _ -> message.setParquet(true);
+      case CsvReadOptions csv -> message.getCsvReadOptionsBuilder().putAllGiven(csv.given());
       case ExternalFileFormat.Csv csv ->
           message
               .getCsvBuilder()
@@ -105,10 +110,15 @@ final class ExternalMessageCodec {
   private static ExternalSource decode(ExternalProto.ExternalSource message) {
     ExternalProto.Location location = message.getLocation();
     ExternalProto.ExternalSource.Csv csv = message.getCsv();
+    Map<String, ValueConvention> conventions = new HashMap<>();
+    message
+        .getConventionsMap()
+        .forEach((name, it) -> conventions.put(name, ValueConvention.valueOf(it)));
     return new ExternalSource(
         new Location(location.getName(), location.getUrl(), location.getOptionsMap()),
         switch (message.getFormatCase()) {
           case PARQUET -> ExternalFileFormat.PARQUET;
+          case CSV_READ_OPTIONS -> new CsvReadOptions(message.getCsvReadOptions().getGivenMap());
           case CSV ->
               new ExternalFileFormat.Csv(
                   (char) csv.getDelimiter(),
@@ -118,7 +128,9 @@ final class ExternalMessageCodec {
                   csv.getHeader());
           case FORMAT_NOT_SET -> throw missing("file format");
         },
-        each(message.getColumnsList(), ExternalMessageCodec::decode));
+        each(message.getColumnsList(), ExternalMessageCodec::decode),
+        message.getStoredNamesList(),
+        conventions);
   }
 
   private static ExternalProto.ExternalColumn encode(ExternalColumn column) {

@@ -1,6 +1,7 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.analyzer.FromClauseNamespace.Schema;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
@@ -8,6 +9,7 @@ import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -77,7 +79,25 @@ record NameScope(
     }
     return found.orElseThrow(
         () ->
-            first.error(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist".formatted(name)));
+            first.error(
+                SqlState.UNDEFINED_COLUMN,
+                "column \"%s\" does not exist%s".formatted(name, hintFor(name))));
+  }
+
+  /** The headers of files often have capitals. */
+  private String hintFor(String name) {
+    return outwards()
+        .flatMap(scope -> scope.names.columns().stream())
+        .map(FromClauseNamespace.VisibleColumn::name)
+        .filter(
+            other ->
+                !other.equals(other.toLowerCase(Locale.ROOT))
+                    && !other.equals(name)
+                    && other.replace(' ', '_').equalsIgnoreCase(name))
+        .findFirst()
+        .map(
+            other -> "; there is %s, which needs its quotes".formatted(SqlIdentifiers.quote(other)))
+        .orElse("");
   }
 
   /** What {@code *} or {@code t.*} stands for. */

@@ -3,41 +3,48 @@ package io.stowage.storage.external;
 import com.github.luben.zstd.ZstdInputStream;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.CsvReadOptions;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.storage.external.CsvHeadRows.Head;
 import io.stowage.storage.objectstore.ObjectReader;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.SequenceInputStream;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Set;
+import java.util.Arrays;
 
-/** The text of an external CSV file, which may be compressed with gzip or zstd. */
+/**
+ * The text of an external CSV file, as UTF-8 without a byte order mark. The file may have another
+ * encoding, and may be compressed with gzip or zstd.
+ */
 final class CsvObjectText {
-
   private static final String GZIP_MAGIC = "\u001F\u008B";
   private static final String ZSTD_MAGIC = "(\u00B5/\u00FD";
   private static final String BYTE_ORDER_MARK = "\u00EF\u00BB\u00BF";
 
-  private final ObjectReader object;
-  private final TextFileDialect.Csv dialect;
-  private final String head;
+  /** The layout is found in so much text, or in as much more as it takes to see a few lines. */
+  private static final int HEAD_BYTES = 64 << 10;
 
-  CsvObjectText(ObjectReader object, ExternalFileFormat.Csv format) {
+  private static final int HEAD_LINES = 4;
+
+  private final ObjectReader object;
+  private final CsvReadOptions options;
+
+  /** The file's first bytes, which are fetched only once. */
+  private final byte[] start;
+
+  private final String magic;
+
+  CsvObjectText(ObjectReader object, CsvReadOptions options) {
     this.object = object;
-    this.dialect =
-        new TextFileDialect.Csv(
-            format.delimiter(),
-            format.quote(),
-            format.escape(),
-            format.nullText(),
-            format.header(),
-            Set.of(),
-            Set.of());
-    this.head = latin(object.read(0, (int) Math.min(size(), ZSTD_MAGIC.length())));
+    this.options = options;
+    this.start = object.read(0, (int) Math.min(size(), HEAD_BYTES + BYTE_ORDER_MARK.length()));
+    this.magic = latin(Arrays.copyOf(start, Math.min(start.length, ZSTD_MAGIC.length())));
   }
 
   String url() {
@@ -49,52 +56,84 @@ final class CsvObjectText {
   }
 
   boolean isCompressed() {
-    return head.startsWith(GZIP_MAGIC) || head.startsWith(ZSTD_MAGIC);
+    return magic.startsWith(GZIP_MAGIC) || magic.startsWith(ZSTD_MAGIC);
   }
 
-  /** Passes the text on, unless it is plainly of another format. Nearly any bytes parse as CSV. */
-  private InputStream checked(InputStream text) {
+  /** Whether a line can be found, and read, without the bytes before it. */
+  boolean isSplittable() {
+    Charset encoding = options.encoding();
+    return !isCompressed()
+        && (encoding.equals(StandardCharsets.UTF_8)
+            || (encoding.canEncode()
+                && encoding.newEncoder().maxBytesPerChar() == 1
+                && "\n".getBytes(encoding)[0] == '\n'));
+  }
+
+  CsvLayout layout() {
     if (!isCompressed()
         && (url().endsWith(".gz") || url().endsWith(".zst"))
-        && (GZIP_MAGIC.startsWith(head) || ZSTD_MAGIC.startsWith(head))) {
+        && (GZIP_MAGIC.startsWith(magic) || ZSTD_MAGIC.startsWith(magic))) {
       throw damaged(new EOFException("it has been cut off"));
     }
-    try {
-      byte[] start = text.readNBytes(ImportFileFormat.HEAD_BYTES);
-      ImportFileFormat.requireCsv(url(), latin(start));
-      return new SequenceInputStream(new ByteArrayInputStream(start), text);
+    if (magic.startsWith(BYTE_ORDER_MARK) && !options.encoding().equals(StandardCharsets.UTF_8)) {
+      throw CsvErrors.format(url(), 1, "its byte order mark is that of UTF-8; name no encoding");
+    }
+    try (InputStream text = textOf(0, size())) {
+      int skipped = options.skip().orElse(0);
+      return CsvLayoutDetector.detect(
+          skipped == 0 ? headOf(text, 0, 1) : headAfter(skipped, new BufferedInputStream(text)),
+          options);
     } catch (IOException e) {
       throw damaged(e);
     }
   }
 
-  /** The names of its columns; none if it has no text. */
-  List<String> names() {
-    try (InputStream text = textOf(0, size());
-        DelimitedLineReader lines =
-            new DelimitedLineReader(url(), checked(text), dialect, List.of())) {
-      List<String> names = CsvSchemaInference.namesIn(lines, dialect);
-      if (Set.copyOf(names).size() < names.size()) {
-        throw new StowageException(
-            SqlState.DUPLICATE_COLUMN,
-            "the first line of %s names a column twice; if it is a row, use header => false"
-                .formatted(url()));
+  private Head headAfter(int lines, BufferedInputStream text) throws IOException {
+    long offset = 0;
+    for (int left = lines, last = 0; ; offset++) {
+      text.mark(1);
+      int next = text.read();
+      boolean endsPair = last == '\r' && next == '\n';
+      if (next < 0 || (left == 0 && !endsPair)) {
+        text.reset();
+        return headOf(text, offset, lines + 1L);
       }
-      return names;
-    } catch (IOException e) {
-      throw damaged(e);
+      left -= !endsPair && (next == '\r' || next == '\n') ? 1 : 0;
+      last = next;
     }
   }
 
-  /** The rows in a range of bytes that starts and ends with a line. A header is not a row. */
-  DelimitedLineReader rows(long from, long to, List<String> names) {
-    DelimitedLineReader lines = new DelimitedLineReader(url(), textOf(from, to), dialect, names);
-    if (from > 0) {
-      lines.startAfterLineFeed();
-    } else if (dialect.header()) {
-      lines.header();
+  /** Refuses text that is plainly of another format, since nearly any bytes parse as CSV. */
+  private Head headOf(InputStream text, long offset, long line) throws IOException {
+    int asked = HEAD_BYTES;
+    String head = latin(text.readNBytes(asked));
+    ImportFileFormat.requireCsv(url(), head);
+    while (head.length() == asked && head.lines().limit(HEAD_LINES).count() < HEAD_LINES) {
+      if (asked > RowSizeAndCancellationGuard.current().lineBytes()) {
+        break;
+      }
+      head += latin(text.readNBytes(asked));
+      asked *= 2;
     }
-    return lines;
+    byte[] bytes = head.getBytes(StandardCharsets.ISO_8859_1);
+    return new Head(url(), bytes, head, offset, line, head.length() < asked);
+  }
+
+  /** The rows in a range of bytes that starts and ends with a line. */
+  CsvRowReader rows(long from, long to, CsvLayout layout) {
+    InputStream text = textOf(from, to);
+    try {
+      text.skipNBytes(from == 0 ? layout.rowsOffset() : 0);
+    } catch (IOException e) {
+      throw new StowageException(
+          SqlState.FALSE_FILE_CLAIM, url() + " was split before its first row", e);
+    }
+    boolean endsFile = to == size() && from < to;
+    int footer = endsFile ? options.skipFooter().orElse(0) : 0;
+    if (footer > 0) {
+      text = new FooterSkippingInputStream(text, footer, layout.syntax().delimiter(), from == 0);
+    }
+    return new CsvRowReader(url(), text, layout, options, from == 0, endsFile);
   }
 
   /** The first position from {@code offset} on at which a line starts, or else the file's end. */
@@ -103,24 +142,27 @@ final class CsvObjectText {
       return offset;
     }
     try (InputStream bytes = object.stream(offset - 1, size())) {
-      long start = offset;
-      while (start < size() && bytes.read() != '\n') {
-        start++;
+      long at = offset;
+      while (at < size() && bytes.read() != '\n') {
+        at++;
       }
-      return start;
+      return at;
     } catch (IOException e) {
       throw damaged(e);
     }
   }
 
   private InputStream textOf(long from, long to) {
-    InputStream stored = object.stream(from, to);
     if (from > 0) {
-      return stored;
+      return decoded(object.stream(from, to));
     }
+    int fetched = (int) Math.min(start.length, to);
+    InputStream stored =
+        new SequenceInputStream(
+            new ByteArrayInputStream(start, 0, fetched), object.stream(fetched, to));
     try {
       PushbackInputStream text =
-          new PushbackInputStream(decompressed(stored), BYTE_ORDER_MARK.length()) {
+          new PushbackInputStream(decoded(decompressed(stored)), BYTE_ORDER_MARK.length()) {
             @Override
             public int read(byte[] into, int offset, int length) {
               try {
@@ -130,9 +172,9 @@ final class CsvObjectText {
               }
             }
           };
-      byte[] start = text.readNBytes(BYTE_ORDER_MARK.length());
-      if (!latin(start).equals(BYTE_ORDER_MARK)) {
-        text.unread(start);
+      byte[] mark = text.readNBytes(BYTE_ORDER_MARK.length());
+      if (!latin(mark).equals(BYTE_ORDER_MARK)) {
+        text.unread(mark);
       }
       return text;
     } catch (IOException e) {
@@ -140,11 +182,17 @@ final class CsvObjectText {
     }
   }
 
+  private InputStream decoded(InputStream bytes) {
+    return options.encoding().equals(StandardCharsets.UTF_8)
+        ? bytes
+        : new TranscodingInputStream(bytes, options.encoding());
+  }
+
   private InputStream decompressed(InputStream stored) throws IOException {
-    if (head.startsWith(GZIP_MAGIC)) {
+    if (magic.startsWith(GZIP_MAGIC)) {
       return new StrictGzipInputStream(stored);
     }
-    return head.startsWith(ZSTD_MAGIC) ? new ZstdInputStream(stored) : stored;
+    return magic.startsWith(ZSTD_MAGIC) ? new ZstdInputStream(stored) : stored;
   }
 
   /** The store throws no IOException, so one can only come from a decompressor. */

@@ -6,7 +6,6 @@ import io.stowage.storage.store.DiskErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one named text input as rows of cells. Every error names the line that it comes from. */
@@ -35,23 +34,13 @@ final class DelimitedLineReader implements AutoCloseable {
     this.splitter = LineTokenizer.of(bytes, dialect, names);
   }
 
-  void startAfterLineFeed() {
-    bytes.startAfterLineFeed();
-  }
-
   void startAt(long firstLine) {
     linesBefore = firstLine - 1;
   }
 
-  /**
-   * Reads one row of any width, with an empty text for NULL. Returns an empty list at the end of
-   * the input.
-   */
-  List<String> header() {
-    UnparsedCells cells = new UnparsedCells();
-    return IntStream.range(0, split(cells) ? cells.openWidth() : 0)
-        .mapToObj(cell -> cells.isNull(cell) ? "" : cells.string(cell))
-        .toList();
+  /** Passes over one row of any width. */
+  void header() {
+    var _ = split(new UnparsedCells());
   }
 
   /** The next rows, each with a cell for each name; or null at the end. */
@@ -70,29 +59,6 @@ final class DelimitedLineReader implements AutoCloseable {
       throw failure;
     }
     return cells.rows() == 0 ? null : cells;
-  }
-
-  boolean endsRowsWithReturnsAlone() {
-    return bytes.endsRowsWithReturnsAlone();
-  }
-
-  /** The number of bytes in the rows that have been read so far. */
-  long offset() {
-    return ended ? bytes.rowOffset() : bytes.offset();
-  }
-
-  /** Whether the rows have ended at an end-of-data marker, and not with the input. */
-  boolean endedAtMark() {
-    return ended && bytes.offset() > bytes.rowOffset();
-  }
-
-  /** Whether any input follows what has been read. */
-  boolean hasTextLeft() {
-    try {
-      return bytes.peek() != LineCountingInput.END;
-    } catch (IOException e) {
-      throw DiskErrors.of("read " + source, e);
-    }
   }
 
   private boolean split(UnparsedCells cells) {

@@ -123,7 +123,7 @@ public final class DelimitedTextReader implements ExternalRowReader {
     return values.build();
   }
 
-  private static Value value(UnparsedCells cells, int cell, Field field) {
+  static Value value(UnparsedCells cells, int cell, Field field) {
     cells.check(cell);
     return field.rules().fewestPlaces().isPresent()
         ? ValueTextFormat.parseExactly(field.type(), cells.string(cell))
@@ -138,7 +138,7 @@ public final class DelimitedTextReader implements ExternalRowReader {
   }
 
   /** Throws an error with its line and column if a cell is not of this type. */
-  static void check(DelimitedLineReader lines, UnparsedCells cells, int cell, Field field) {
+  private static void check(DelimitedLineReader lines, UnparsedCells cells, int cell, Field field) {
     try {
       if (!cells.isNull(cell)) {
         value(cells, cell, field);

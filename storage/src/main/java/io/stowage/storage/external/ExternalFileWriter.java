@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalOutput;
@@ -135,6 +136,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
                   : parquet;
           parquet.write(batch);
         }
+        case CsvReadOptions _ -> throw new IllegalArgumentException("a format for reading");
         case ExternalFileFormat.Csv csv -> {
           if (text == null) {
             text = compressed();

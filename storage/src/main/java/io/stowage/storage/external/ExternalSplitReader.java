@@ -10,6 +10,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
@@ -85,8 +86,10 @@ public final class ExternalSplitReader implements AutoCloseable {
       FileColumnReader file =
           switch (source.format()) {
             case ExternalFileFormat.Parquet _ ->
-                new ParquetSplitReader(object, split, columns, mayMatch);
-            case ExternalFileFormat.Csv csv -> new CsvSplitReader(object, split, csv, columns);
+                new ParquetSplitReader(object, split, source, columns, mayMatch);
+            case CsvReadOptions csv -> new CsvSplitReader(object, split, source, csv, columns);
+            case ExternalFileFormat.Csv _ ->
+                throw new IllegalArgumentException("a format for writing");
           };
       return new ExternalSplitReader(object, file, columns, constants, deleted);
     } catch (RuntimeException e) {

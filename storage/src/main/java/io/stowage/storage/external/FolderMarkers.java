@@ -15,11 +15,12 @@ public final class FolderMarkers {
   public static final String INCOMPLETE = ExternalUrls.INCOMPLETE_MARKER;
   public static final String SUCCESS = ExternalUrls.SUCCESS_MARKER;
 
-  /**
-   * Table formats in which a log says which files are current. Their other files hold deleted rows.
-   */
+  /** Folders in which a log says which files count, and why their other files must not be read. */
   public static final Map<String, String> TABLE_LOGS =
-      Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
+      Map.of(
+          "_delta_log", "a Delta Lake table, whose files may hold deleted rows",
+          ".hoodie", "a Hudi table, whose files may hold deleted rows",
+          "_spark_metadata", "the sink of a Spark stream, which may hold files of failed batches");
 
   private static final Pattern PART = Pattern.compile("part-\\p{XDigit}{12}-\\d+-\\d+\\.[a-z.]+");
 
@@ -41,8 +42,7 @@ public final class FolderMarkers {
                 .formatted(folder, marker))
         : new StowageException(
             SqlState.FEATURE_NOT_SUPPORTED,
-            "%s is a %s table, whose files may hold deleted rows; export it as plain Parquet first"
-                .formatted(folder, TABLE_LOGS.get(marker)));
+            "%s is %s; export it as plain Parquet first".formatted(folder, TABLE_LOGS.get(marker)));
   }
 
   /**

@@ -2,15 +2,11 @@ package io.stowage.storage.external;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -22,7 +18,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The columns that Hive-style partitioning keeps in the names of folders. Every row of {@code
@@ -44,12 +39,7 @@ public final class HivePartitionColumns {
     this.columns = columns;
   }
 
-  /** Refuses files whose folders name different columns. */
-  public static HivePartitionColumns of(List<Path> files) {
-    return ofPaths(files.stream().map(file -> file.normalize().toString()).toList());
-  }
-
-  /** The same, for paths whose names are separated by slashes. */
+  /** Refuses files whose folders name different columns. Slashes separate the names in a path. */
   public static HivePartitionColumns ofPaths(List<String> files) {
     Set<String> names = textsOf(files.getFirst()).keySet();
     List<Map<String, Optional<String>>> texts = new ArrayList<>();
@@ -68,15 +58,6 @@ public final class HivePartitionColumns {
 
   public List<Field> fields() {
     return columns;
-  }
-
-  public boolean isEmpty() {
-    return columns.isEmpty();
-  }
-
-  /** Extends a reader of one of the files with the columns that the file's folders name. */
-  public ExternalRowReader addTo(ExternalRowReader rows, Path file) {
-    return new ReaderWithPartitionColumns(rows, file);
   }
 
   /** The value of each column that the folders of a path name; empty for NULL. */
@@ -115,10 +96,8 @@ public final class HivePartitionColumns {
         files.stream()
             .flatMap(file -> Objects.requireNonNull(file.get(name)).stream())
             .collect(Collectors.toSet());
-    return CsvTypeCandidate.narrowestFor(texts)
-        .map(CsvTypeCandidate::type)
-        .filter(type -> losesNothing(type, texts))
-        .orElse(DataType.TEXT);
+    DataType type = CsvColumnTally.plainTypeOf(texts);
+    return losesNothing(type, texts) ? type : DataType.TEXT;
   }
 
   /**
@@ -129,73 +108,5 @@ public final class HivePartitionColumns {
     return texts.stream().map(text -> ValueTextFormat.parse(type, text)).distinct().count()
             == texts.size()
         && !(type.equals(DataType.BOOLEAN) && texts.stream().anyMatch(text -> text.length() == 1));
-  }
-
-  private final class ReaderWithPartitionColumns implements ExternalRowReader {
-    private final ExternalRowReader rows;
-    private final Path file;
-    private final Map<String, Optional<String>> texts;
-    private final List<String> ownNames;
-
-    ReaderWithPartitionColumns(ExternalRowReader rows, Path file) {
-      this.rows = rows;
-      this.file = file;
-      this.texts = textsOf(file.normalize().toString());
-      this.ownNames = rows.fields().stream().map(Field::name).toList();
-    }
-
-    @Override
-    public List<Field> fields() {
-      List<Field> fields = new ArrayList<>(rows.fields());
-      columns.stream().filter(column -> !ownNames.contains(column.name())).forEach(fields::add);
-      return fields;
-    }
-
-    @Override
-    public @Nullable Batch next() {
-      Batch batch = rows.next();
-      if (batch == null) {
-        return null;
-      }
-      List<Vector> vectors = new ArrayList<>(batch.columns());
-      for (Field column : columns) {
-        int own = ownNames.indexOf(column.name());
-        if (own < 0) {
-          vectors.add(Vector.constant(column.type(), valueOf(column), batch.rows()));
-        } else {
-          requireFoldersValue(rows.fields().get(own), batch.project(own));
-        }
-      }
-      return Batch.of(batch.rows(), vectors);
-    }
-
-    private Value valueOf(Field column) {
-      try {
-        return Objects.requireNonNull(texts.get(column.name()))
-            .map(text -> ValueTextFormat.parse(column.type(), text))
-            .orElse(Value.NULL);
-      } catch (StowageException _) {
-        throw disagreement(column);
-      }
-    }
-
-    private void requireFoldersValue(Field column, Batch values) {
-      if (!values.toRows(List.of(column.type())).stream()
-          .allMatch(List.of(valueOf(column))::equals)) {
-        throw disagreement(column);
-      }
-    }
-
-    private StowageException disagreement(Field column) {
-      return new StowageException(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          "%s has other values in its column \"%s\" than its folder names; rename the folder or the column"
-              .formatted(file, column.name()));
-    }
-
-    @Override
-    public void close() {
-      rows.close();
-    }
   }
 }

@@ -4,11 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.storage.store.DiskErrors;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.stowage.model.external.StoredObject;
+import io.stowage.storage.objectstore.ObjectReader;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -20,7 +17,7 @@ public enum ImportFileFormat {
   PARQUET,
   CSV;
 
-  static final int HEAD_BYTES = 4096;
+  private static final int HEAD_BYTES = 4096;
   private static final String CONVERT = "convert it to Parquet or CSV";
   private static final String UNPACK = "decompress it first";
 
@@ -47,8 +44,15 @@ public enum ImportFileFormat {
           new Unsupported("compressed with gzip", "\\x1F\\x8B", UNPACK),
           new Unsupported("compressed with zstd", "\\x28\\xB5\\x2F\\xFD", UNPACK),
           new Unsupported("compressed with bzip2", "BZh\\d1AY&SY", UNPACK),
-          new Unsupported("UTF-16 text", "\\xFF\\xFE|\\xFE\\xFF", "convert it to UTF-8"),
-          new Unsupported("binary", ".*\\x00", CONVERT));
+          new Unsupported(
+              "UTF-16 text",
+              "\\xFF\\xFE|\\xFE\\xFF",
+              "name its encoding with encoding => 'UTF-16'"),
+          new Unsupported(
+              "binary",
+              "[^\\r\\n]*\\x00|(?:[^\\x00]*+\\x00){16}",
+              CONVERT
+                  + ", or, if it is text with NUL bytes, take those out or name its encoding, as in encoding => 'UTF-16LE'"));
 
   private record Unsupported(String kind, Pattern start, String advice) {
     Unsupported(String kind, String start, String advice) {
@@ -56,33 +60,25 @@ public enum ImportFileFormat {
     }
   }
 
-  static ImportFileFormat of(Path file) {
-    String head = headOf(file);
-    if (file.toString().endsWith(".parquet") || PARQUET_START.matcher(head).lookingAt()) {
-      return PARQUET;
+  /** The format of a file of this machine, if it is either. */
+  public static ImportFileFormat of(StoredObject file) {
+    try (ObjectReader object = LocalFiles.STORE.open(file)) {
+      String head = new String(object.read(0, (int) Math.min(file.size(), HEAD_BYTES)), ISO_8859_1);
+      return file.url().endsWith(".parquet") || PARQUET_START.matcher(head).lookingAt()
+          ? PARQUET
+          : CSV;
     }
-    requireCsv(file.toString(), head);
-    return CSV;
   }
 
   /** Throws if the start of a file, with one character for each byte, shows another format. */
   static void requireCsv(String file, String head) {
     for (Unsupported format : UNSUPPORTED) {
-      if (format.start().matcher(head).lookingAt()) {
+      if (format.start().matcher(head).region(0, Math.min(head.length(), HEAD_BYTES)).lookingAt()) {
         throw new StowageException(
             SqlState.FEATURE_NOT_SUPPORTED,
-            "%s is %s, which cannot be imported; %s"
+            "%s is %s, which cannot be read as CSV; %s"
                 .formatted(file, format.kind(), format.advice()));
       }
-    }
-  }
-
-  /** Returns the start of the file, with one character for each byte. */
-  private static String headOf(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
-      return new String(in.readNBytes(HEAD_BYTES), ISO_8859_1);
-    } catch (IOException e) {
-      throw DiskErrors.of("read " + file, e);
     }
   }
 }

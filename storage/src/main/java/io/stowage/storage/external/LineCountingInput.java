@@ -39,6 +39,11 @@ final class LineCountingInput {
     return rowLine;
   }
 
+  /** The line of the next byte. */
+  long line() {
+    return line;
+  }
+
   /** How many bytes precede the row that was last begun. */
   long rowOffset() {
     return rowOffset;
@@ -62,10 +67,6 @@ final class LineCountingInput {
       take();
     }
     return true;
-  }
-
-  boolean endsRowsWithReturnsAlone() {
-    return endings.areReturnsAlone();
   }
 
   /** For a part of a longer text. */

@@ -21,8 +21,4 @@ public final class LineEndings {
           "a carriage return was found in the data, whose lines end with line feeds; quote it in CSV, or write it as \\r in text");
     }
   }
-
-  boolean areReturnsAlone() {
-    return sawReturnAlone;
-  }
 }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** Splits input into rows and cells, as a dialect says. */
-sealed interface LineTokenizer permits CsvTokenizer, CopyTextTokenizer {
+sealed interface LineTokenizer permits CsvTokenizer, CsvFileTokenizer, CopyTextTokenizer {
   /** {@code names} are those of the cells, as far as they are known. */
   static LineTokenizer of(LineCountingInput bytes, TextFileDialect dialect, List<String> names) {
     return switch (dialect) {

@@ -11,6 +11,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ final class ParquetSplitReader implements FileColumnReader {
 
   private final ObjectReader object;
   private final ParquetFileColumns file;
+  private final SparkLegacyCalendar calendar;
   private final List<ExternalColumn> wanted;
   private final List<Optional<StoredColumn>> stored;
   private final List<StoredColumn> present;
@@ -60,6 +63,7 @@ final class ParquetSplitReader implements FileColumnReader {
   ParquetSplitReader(
       ObjectReader object,
       ExternalSplit split,
+      ExternalSource source,
       List<ExternalColumn> wanted,
       Predicate<IntFunction<MinMaxStatistics>> mayMatch) {
     this.file = new ParquetFileColumns(object, !wanted.isEmpty());
@@ -67,7 +71,11 @@ final class ParquetSplitReader implements FileColumnReader {
     this.wanted = wanted;
     try {
       List<TopLevelColumn> columns = file.columns();
-      this.stored = wanted.stream().map(column -> find(column, columns)).toList();
+      List<String> names =
+          source.respell(
+              object.object().url(), columns.stream().map(TopLevelColumn::name).toList());
+      this.calendar = SparkLegacyCalendar.of(file.reader().getFileMetaData());
+      this.stored = wanted.stream().map(column -> find(column, columns, names)).toList();
       this.present = stored.stream().flatMap(Optional::stream).toList();
       long firstRow = 0;
       for (RowGroup group : file.reader().getFileMetaData().rowGroups()) {
@@ -84,15 +92,23 @@ final class ParquetSplitReader implements FileColumnReader {
     }
   }
 
-  private static Optional<StoredColumn> find(ExternalColumn wanted, List<TopLevelColumn> columns) {
+  private Optional<StoredColumn> find(
+      ExternalColumn wanted, List<TopLevelColumn> columns, List<String> names) {
     boolean byId =
         wanted.fieldId().isPresent()
             && columns.stream().anyMatch(column -> column.fieldId().isPresent());
-    return columns.stream()
-        .filter(it -> byId ? it.fieldId().equals(wanted.fieldId()) : wanted.isNamed(it.name()))
+    return IntStream.range(0, columns.size())
+        .filter(
+            c ->
+                byId
+                    ? columns.get(c).fieldId().equals(wanted.fieldId())
+                    : wanted.isNamed(names.get(c)))
+        .mapToObj(columns::get)
         .findFirst()
         .filter(column -> !column.isUntyped())
-        .map(column -> new StoredColumn(column, column.mapping()));
+        .map(
+            column ->
+                new StoredColumn(column, calendar.converting(column.leaf(), column.mapping())));
   }
 
   /** A row group that no split would read shows that the footer is damaged. */
@@ -120,6 +136,7 @@ final class ParquetSplitReader implements FileColumnReader {
     return stored
         .get(column)
         .filter(it -> holdsPlainIntegers(it.column().leaf()))
+        .filter(it -> !calendar.changes(it.column().leaf(), it.mapping().type()))
         .filter(it -> it.mapping().type().keyType().equals(type.keyType()))
         .map(it -> it.chunkIn(group).statistics())
         .map(statistics -> boundsOf(statistics).orElse(unknown))

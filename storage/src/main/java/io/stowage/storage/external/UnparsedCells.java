@@ -81,6 +81,31 @@ final class UnparsedCells {
     offsets[++count] = bytes.size();
   }
 
+  /** Keeps only so many cells of the open row. */
+  void truncateOpenRow(int width) {
+    count = rowStart + width;
+    bytes.truncate(offsets[count]);
+  }
+
+  void dropOpenRow() {
+    truncateOpenRow(0);
+  }
+
+  /** The number of the open row's first cell. */
+  int openRow() {
+    return rowStart;
+  }
+
+  /** Whether the open row has nothing but spaces and tabs from one of its cells on. */
+  boolean openRowIsBlankFrom(int column) {
+    for (int at = offsets[rowStart + column]; at < offsets[count]; at++) {
+      if (bytes.array()[at] != ' ' && bytes.array()[at] != '\t') {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void endRow(long line) {
     if (rows == lines.length) {
       lines = Arrays.copyOf(lines, 2 * rows);

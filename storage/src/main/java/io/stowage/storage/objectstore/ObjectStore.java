@@ -24,6 +24,19 @@ public interface ObjectStore {
   /** The current version of a file. A folder is not one. */
   Optional<StoredObject> find(String url);
 
+  /**
+   * As {@link #find}, for a URL that a user gave. Some stores answer for a folder as for an empty
+   * file, and some programs mark a folder with one.
+   */
+  default Optional<StoredObject> findFile(String url) {
+    return find(url).filter(file -> file.size() > 0 || !isFolder(url));
+  }
+
+  /** Whether a file keeps a folder from having its name. An empty one may only mark that folder. */
+  default boolean occupiesName(StoredObject file) {
+    return file.size() > 0 || !ExternalUrls.isS3(file.url());
+  }
+
   /** Whether there is a folder. Some stores have one only while it holds a file. */
   boolean isFolder(String url);
 

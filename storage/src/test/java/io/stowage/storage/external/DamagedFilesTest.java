@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.ValueConvention;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import java.io.ByteArrayInputStream;
@@ -57,7 +59,7 @@ class DamagedFilesTest {
       SELECT i AS id, (i % 7)::int AS code, nullif('v' || i % 5, 'v3') AS kind, md5(i::text) AS note,
         i / 3 AS third, i % 2 = 0 AS even, DATE '2024-01-01' + i::int AS day, (i / 4)::decimal(25, 2) AS price
       FROM range(40) g(i)""";
-  private static final ExternalFileFormat CSV = new ExternalFileFormat.Csv(',', '"', '"', "", true);
+  private static final ExternalFileFormat CSV = new CsvReadOptions(Map.of());
 
   @TempDir Path folder;
 
@@ -256,8 +258,17 @@ class DamagedFilesTest {
         path.toString().endsWith(".parquet") ? ExternalFileFormat.PARQUET : CSV;
     List<ExternalColumn> columns =
         ExternalFileSummary.read(LocalFiles.STORE, file, format, 0).columns().stream()
-            .filter(column -> !column.types().isEmpty())
-            .map(column -> new ExternalColumn(column.name(), column.types().getFirst()))
+            .flatMap(
+                column ->
+                    column
+                        .type()
+                        .or(
+                            () ->
+                                column
+                                    .tally()
+                                    .flatMap(it -> it.type(ValueConvention.DECIMAL_POINT)))
+                        .map(type -> new ExternalColumn(column.name(), type))
+                        .stream())
             .toList();
     List<String> rows = new ArrayList<>();
     try (ExternalSplitReader reader =

@@ -4,30 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
-import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.storage.fixture.FileStoreFixture;
 import io.stowage.storage.fixture.RandomRowGenerator;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class DelimitedTextReaderTest {
   private static final TextFileDialect CSV = TextFileDialect.Csv.standard(false);
   private static final List<DataType> TYPES = List.of(DataType.INTEGER, DataType.TEXT);
-
-  @TempDir Path folder;
 
   @Test
   void onlyAnUnquotedEmptyCellIsNull() {
@@ -100,57 +92,9 @@ class DelimitedTextReaderTest {
   }
 
   @Test
-  void inferenceReadsEveryRowAndFindsTheByteRangeOfTheRows() throws IOException {
-    String rows = "1,1,1,\r\n".repeat(10_000) + "2,2.5,02,3\r\n";
-    Path file =
-        Files.writeString(folder.resolve("late.csv"), "\uFEFFa,b,c,d\r\n" + rows + "\\.\r\n");
-    CsvSchemaInference survey =
-        CsvSchemaInference.of(List.of(file), TextFileDialect.Csv.standard(true));
-    assertThat(survey.fields())
-        .extracting(Field::type)
-        .containsExactly(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT, DataType.BIGINT);
-    assertThat(survey.records())
-        .containsExactly(new CsvSchemaInference.DataByteRange(file, 12, 12 + rows.length(), false));
-
-    Files.writeString(file, "a,b,c,d\n" + rows + "1,1,é,1\n", StandardCharsets.ISO_8859_1);
-    assertThatThrownBy(
-            () -> CsvSchemaInference.of(List.of(file), TextFileDialect.Csv.standard(true)))
-        .isInstanceOf(StowageException.class)
-        .hasMessageContaining("late.csv, line 10003, column c: invalid byte sequence");
-  }
-
-  @Test
   void refusesBytesThatAreNotUtf8() {
     assertThatThrownBy(() -> read(CSV, TYPES, "1,a\n2,é\n".getBytes(StandardCharsets.ISO_8859_1)))
         .hasMessageContaining("line 2, column f1: invalid byte sequence");
-  }
-
-  @Test
-  void infersTheNarrowestTypeThatSuitsEveryRowOfEveryFile() throws IOException {
-    String header = "flag,n,big,x,zip,day,at,,é\n";
-    Path first =
-        Files.writeString(
-            folder.resolve("a.csv"),
-            "\uFEFF" + header + "true,1,1,1,1234,2024-01-01,2024-01-01,,1\n");
-    Path second =
-        Files.writeString(
-            folder.resolve("b.csv"),
-            header
-                + "F,,99999999999999999999,1e3,01234,2024-02-29,2024-01-01 10:00:00,,2023-02-29\n");
-    assertThat(
-            CsvSchemaInference.of(List.of(first, second), TextFileDialect.Csv.standard(true))
-                .fields())
-        .extracting(field -> field.name() + " " + field.type())
-        .containsExactly(
-            "flag BOOLEAN",
-            "n BIGINT",
-            "big DECIMAL(38,0)",
-            "x DOUBLE",
-            "zip TEXT",
-            "day DATE",
-            "at TIMESTAMP",
-            "column8 TEXT",
-            "é TEXT");
   }
 
   private static void assertRefused(String input, SqlState state, String message) {

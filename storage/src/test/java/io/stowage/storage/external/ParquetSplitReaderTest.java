@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
+import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
@@ -39,6 +41,7 @@ class ParquetSplitReaderTest {
             new ParquetSplitReader(
                 new RecordingReader(file, requests),
                 ExternalSplit.whole(new ExternalFile(file.object(), 0, Map.of(), true)),
+                new ExternalSource(LocalFiles.LOCATION, ExternalFileFormat.PARQUET, List.of()),
                 List.of(new ExternalColumn("b", DataType.TEXT)),
                 _ -> true)) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {

@@ -1,0 +1,436 @@
+package io.stowage.coordinator.external;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.external.ExternalFile;
+import io.stowage.model.external.ExternalSplit;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.external.ExternalUrls;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import io.stowage.storage.external.ExternalSplitReader;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file as people save it gives the rows of a clean one, or an error that says what to do. */
+class CsvIntakeTest {
+  private static final String CLEAN =
+      "id,city,kg,sent\n1,Leeds,1249.5,2026-03-04\n2,Porto,7.25,2026-03-15\n3,Ghent,9,2026-04-01\n";
+  private static final String ROWS =
+      "1|Leeds|1249.5|2026-03-04\n2|Porto|7.25|2026-03-15\n3|Ghent|9|2026-04-01";
+  private static final String TABLE = "id BIGINT|city TEXT|kg DOUBLE|sent DATE\n" + ROWS;
+
+  @TempDir Path folder;
+  private int writes;
+
+  @Test
+  void theShapeOfAFileDoesNotMatter() throws IOException {
+    for (String text :
+        List.of(
+            CLEAN,
+            "\uFEFF" + CLEAN.replace("\n", "\r\n"),
+            CLEAN.replace("\n", "\r\r\n"),
+            CLEAN.replace("\n", "\r"),
+            CLEAN.replace(',', ';'),
+            CLEAN.replace(',', '\t'),
+            CLEAN.replace(',', '|'),
+            "sep=:\n" + CLEAN.replace(',', ':'),
+            CLEAN.replace(",", ", ").replace("Porto", "\"Porto\""),
+            CLEAN.replaceAll("[^,\n]+", "\"$0\""),
+            CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(',', ';'),
+            CLEAN.replace("\n", ",\n"),
+            CLEAN.replaceFirst("\n", ",\n"),
+            CLEAN.replace("\n", ",\n").replaceFirst(",\n", "\n"),
+            "\n" + CLEAN.replace("\n2", "\n\n  \n2") + "\n\n",
+            CLEAN + ",,,\n,,,\n",
+            CLEAN.replace("\n2", "\n,,,\n2").replace("\n", "\r\n"),
+            CLEAN.replace("\n3", "\nid,city,kg,sent\n3"),
+            "Weights in March,,,\n,,,\n" + CLEAN,
+            "Weights, as of March\n" + CLEAN.replace(',', ';'),
+            "# Exported: 2026-05-01\n# By: depot 4\n" + CLEAN,
+            "Details,,Values,\n" + CLEAN,
+            CLEAN + "\\.\n")) {
+      assertThat(read(text)).as(text).isEqualTo(TABLE);
+    }
+  }
+
+  @Test
+  void norDoesTheSpellingOfNumbersAndDates() throws IOException {
+    String semicolons = CLEAN.replace(',', ';').replace('.', ',');
+    String date = "(\\d{4})-(\\d\\d)-(\\d\\d)";
+    for (String text :
+        List.of(
+            semicolons,
+            semicolons.replace("1249", "1.249"),
+            semicolons.replace("1249", "1\u00A0249"),
+            semicolons.replace("1249", "1 249"),
+            CLEAN.replace("1249.5", "\"1,249.50\""),
+            CLEAN.replace("1249", "1'249"),
+            CLEAN.replace("1249.5", "1.2495E+03").replace(",9,", ", +9 ,"),
+            CLEAN.replaceAll(date, "$3.$2.$1"),
+            CLEAN.replaceAll(date, "$3/$2/$1"),
+            CLEAN.replaceAll(date, "$2/$3/$1"),
+            CLEAN.replaceAll(date, "$3-$2-$1"),
+            CLEAN.replaceAll(date, "$1/$2/$3"),
+            CLEAN
+                .replace("2026-03-04", "4 Mar 2026")
+                .replace("2026-03-15", "\"March 15, 2026\"")
+                .replace("2026-04-01", "01-APR-26"))) {
+      assertThat(read(text)).as(text).isEqualTo(TABLE);
+    }
+  }
+
+  @Test
+  void aDoubtNamesItsLineAndTheOptionThatSettlesIt() throws IOException {
+    assertSettled(CLEAN + "Total,,1265.75,\n", 5, "skip_footer", "1");
+    assertSettled(CLEAN + "3 rows\n\n", 5, "skip_footer", "1");
+    assertSettled(CLEAN.replaceFirst("\n", "\n,,kg,\n"), 2, "skip_after_header", "1");
+    assertSettled(CLEAN.replace("\n2", "\n,,,\n2"), 3, "empty_rows", "false");
+    assertSettled(CLEAN.replaceAll("20(26)-(..)-(..)", "$3/$2/$1"), 2, "date_order", "'dmy'");
+    assertSettled(CLEAN.replaceAll("(\\d+)\\.(\\d+)", "\"$1,$2\""), 2, "decimal", "','");
+    assertSettled("from,to,by,at\n" + CLEAN, 2, "skip", "1");
+
+    assertThat(read("d\n04/03/2026\n")).contains("line 2, column d", "date_order => 'dmy'");
+    assertThat(read("d\n04/03/2026\n", "date_order", "mdy")).endsWith("2026-04-03");
+    assertThat(read("k,n\na,\"1,234\"\n")).contains("line 2, column n", "decimal => '.'");
+    assertThat(read("k,n\na,\"1,234\"\n", "decimal", ".")).endsWith("n BIGINT\na|1234");
+    assertThat(read("k;n\na;1.234\n")).contains("line 2, column n", "decimal => ','");
+    assertThat(read("k;n;m\na;1.234;0,5\n")).endsWith("a|1234|0.5");
+    assertThat(read("k,n\na,1.234\n")).endsWith("a|1.234");
+    assertThat(read("a;b,c\nd;e,f\n")).contains("line 1", "delimiter => ';'");
+    assertThat(read("Staff\nname;city\nAnn;Leeds\nBo;Porto\n")).contains("line 1", "skip => 1");
+    assertThat(read("Staff\n\nname;city\nAnn;Leeds\n")).isEqualTo("name TEXT|city TEXT\nAnn|Leeds");
+  }
+
+  private void assertSettled(String text, int line, String option, String value)
+      throws IOException {
+    assertThat(read(text)).contains("a.csv, line " + line, option + " => " + value);
+    assertThat(read(text, option, value.replace("'", ""))).isEqualTo(TABLE);
+  }
+
+  @Test
+  void aHeaderIsToldFromARow() throws IOException {
+    assertThat(read(CLEAN.substring(CLEAN.indexOf('\n') + 1)))
+        .isEqualTo("column1 BIGINT|column2 TEXT|column3 DOUBLE|column4 DATE\n" + ROWS);
+    assertThat(read("1;12,5\n2;9,25\n", "columns", "id, kg"))
+        .isEqualTo("id BIGINT|kg DOUBLE\n1|12.5\n2|9.25");
+    for (String text : List.of("land,2019,2020\nDE,5,6\n", "0,1\n7,9\n", "a,x\nb,x\n")) {
+      assertThat(read(text)).contains("line 1", "header => true or header => false");
+      assertThat(read(text, "header", "true").lines()).hasSize(2);
+    }
+    assertThat(read("id,2019,2020\n1,5,6\n")).startsWith("id BIGINT|2019 BIGINT");
+    assertThat(read(",name,kg\n0,Ann,5\n")).startsWith("column1 BIGINT|name TEXT|kg BIGINT");
+    assertThat(read("ORCID,full name\n")).isEqualTo("ORCID TEXT|full name TEXT");
+    assertThat(read("a,b\n1,2,3\n4,5,6\n")).contains("a.csv, line 1");
+    assertThat(read("name\nSmith, Ann\nJones, Bo\n")).contains("a.csv, line 1");
+    assertThat(read("")).contains("is empty");
+  }
+
+  @Test
+  void quotesSwallowNoRows() throws IOException {
+    String rows = "id BIGINT|item TEXT\n1|pipe 12\" steel\n2|crate\n3|screen 27\"";
+    assertThat(read("id,item\n1,pipe 12\" steel\n2,crate\n3,screen 27\"\n")).isEqualTo(rows);
+    assertThat(read("id,item\n1,\"pipe 12\\\" steel\"\n2,crate\n3,\"screen 27\\\"\"\n"))
+        .isEqualTo(rows);
+    assertThat(read("id,path\n1,\"C:\\\"\n2,\"a\"\"b\"\n")).endsWith("1|C:\\\n2|a\"b");
+    assertThat(read("id,item\n1,\"Big\" box\n")).contains("line 2", "quote => ''");
+    assertThat(read("id,item\n1,\"Big\" box\n", "quote", "")).endsWith("1|\"Big\" box");
+    assertThat(read("id,item\n1,\"open\n2,\"shut\"\n")).contains("line 2", "closing quote");
+    assertThat(read("id,who,note\n1,a,b\n2,Quay, Ltd,\n3,c,d\n")).contains("line 3", "quotes");
+  }
+
+  @Test
+  void textStaysText() throws IOException {
+    for (String values :
+        List.of(
+            "10115|75001|80331|01067",
+            "+4930123456|+4420123456",
+            "123 456 789|987 654 321",
+            "192.168.100.200|10.100.200.123|10.0.0.1",
+            "1.2.10|1.2.11|2024.1.3",
+            "10115|75001|SW1A 1AA",
+            "F|F|F|F|M",
+            "12 Main St|4 May Lane",
+            " a |NA|n/a",
+            "1".repeat(40))) {
+      String lines = values.replace('|', '\n');
+      assertThat(read("v\n" + lines + "\n")).isEqualTo("v TEXT\n" + lines);
+    }
+  }
+
+  @Test
+  void nearlyAllNumbersOrDatesAreNotText() throws IOException {
+    assertThat(read("id,kg\n1,9\n2,\"\"\n3,120\n")).endsWith("kg BIGINT\n1|9\n2|NULL\n3|120");
+    assertThat(read("id,kg\n1,9\n2,\"\"\n", "types", "kg int")).endsWith("1|9\n2|NULL");
+    assertThat(read("id,kg\n1,9\n2,n/a\n")).contains("line 3, column kg", "null => 'n/a'");
+    assertThat(read("id,kg\n1,9\n2,n/a\n3,\n", "null", "n/a")).endsWith("2|NULL\n3|NULL");
+    for (String values :
+        List.of(
+            "1.5|2|about 3",
+            "1|2|3|x",
+            "1|#DIV/0!",
+            "12 kg|9 kg",
+            "$12|$9",
+            "2024-01-01|2024-01-02|2023-02-29",
+            "2024-01-01 10:00Z|2024-01-01 10:00",
+            "2024-01-01 10:00 IST")) {
+      String lines = values.replace('|', '\n');
+      assertThat(read("v\n" + lines)).contains("column v", "types => '\"v\" TEXT'");
+      assertThat(read("v\n" + lines, "types", "v TEXT")).isEqualTo("v TEXT\n" + lines);
+    }
+  }
+
+  @Test
+  void timesKeepTheirZones() throws IOException {
+    assertThat(
+            read(
+                "at\n2026-03-04T23:30:00.000Z\n2026-03-04T10:00:00+02:00\n15.03.2026 1:00 PM UTC\n"))
+        .isEqualTo(
+            "at TIMESTAMPTZ\n2026-03-04 23:30:00+00\n2026-03-04 08:00:00+00\n2026-03-15 13:00:00+00");
+  }
+
+  @Test
+  void anotherEncodingIsNamedAndNotGuessed() throws IOException {
+    for (String encoding : List.of("windows-1252", "UTF-16", "UTF-16LE")) {
+      for (String text : List.of("id;geb\u00FChr\n1;a\n", "id;ort\n1;K\u00F6ln\n")) {
+        Files.writeString(folder.resolve("a.csv"), text, Charset.forName(encoding));
+        assertThat(readFolder()).contains("a.csv", "encoding => ");
+        assertThat(readFolder("encoding", encoding))
+            .isEqualTo(text.strip().replaceFirst(";(.*)", " BIGINT|$1 TEXT").replace(';', '|'));
+      }
+    }
+    assertThat(read("id\n\u00E9\n", "encoding", "ascii")).contains("line 2, column id", "ASCII");
+    assertThat(read("id\n1\n", "encoding", "klingon")).contains("there is no encoding");
+  }
+
+  @Test
+  void theFilesOfAFolderMayDiffer() throws IOException {
+    write("a.csv", "ID,Weight Kg,sent\n1,1.250,04/03/2026\n");
+    write("b.csv", "Tuesday\nsent;id;weight_kg\n15/03/2026;2;12,5\n");
+    assertThat(readFolder())
+        .isEqualTo("id BIGINT|weight_kg DOUBLE|sent DATE\n1|1.25|2026-03-04\n2|12.5|2026-03-15");
+    assertThat(readFolder("columns", "\"Id\" int")).isEqualTo("Id INTEGER\n1\n2");
+    write("c.csv", "sent\n03/15/2026\n");
+    assertThat(readFolder()).contains("a.csv, line 2, column sent", "date_order");
+    write("c.csv", "other\nx\n");
+    assertThat(readFolder()).contains("c.csv has the columns [other]");
+  }
+
+  @Test
+  void aFileThatPlanningDidNotOpenIsHeldToTheSameRules() throws IOException {
+    for (int day = 0; day < 100; day++) {
+      write("%03d.csv".formatted(day), day == 98 ? "ID;Kg\n98;1\n" : "id,kg\n" + day + ",1\n");
+    }
+    assertThat(readFolder("columns", "id int, kg int")).contains("\n98|1\n");
+    write("098.csv", "98,1\n");
+    assertThat(readFolder("columns", "id int, kg int")).contains("098.csv", "header => false");
+  }
+
+  @Test
+  void theNarrowestTypeSuitsEveryRowOfEveryFile() throws IOException {
+    String header = "flag,n,big,x,zip,day,at,,\u00E9\n";
+    write("a.csv", header + "true,1,1,1,1234,2024-01-01,2024-01-01,,1\n");
+    write(
+        "b.csv",
+        header + "F,,99999999999999999999,1e3,01234,2024-02-29,2024-01-01 10:00:00,,2023-02-29\n");
+    assertThat(readFolder())
+        .startsWith(
+            "flag BOOLEAN|n BIGINT|big DECIMAL(38,0)|x DOUBLE|zip TEXT|day DATE|at TIMESTAMP|column8 TEXT|\u00E9 TEXT\n");
+  }
+
+  @Test
+  void foldersAddTypedColumns() throws IOException {
+    write("day=2024-01-31/n=7/month=01/v=1.1/st=F/port=a%2Fb+%C3%BC%/x.csv", "id\n1\n");
+    write("day=__HIVE_DEFAULT_PARTITION__/n=-8/month=12/v=1.10/st=F/port=/x.csv", "id\n2\n");
+    write("_temporary/x.csv", "id\n3\n");
+    write("empty.csv", "");
+    assertThat(readFolder().lines())
+        .containsExactly(
+            "id BIGINT|day DATE|n BIGINT|month TEXT|v TEXT|st TEXT|port TEXT",
+            "1|2024-01-31|7|01|1.1|F|a/b+\u00FC%",
+            "2|NULL|-8|12|1.10|F|");
+    write("x.csv", "id\n2\n");
+    assertThat(readFolder()).contains("name the columns [], but those of");
+  }
+
+  @Test
+  void aColumnInBothFileAndFolderMustAgree() throws IOException {
+    write("id=01/x.csv", "id,n\n1,5\n");
+    assertThat(readFolder()).isEqualTo("id BIGINT|n BIGINT\n1|5");
+    write("id=02/x.csv", "id,n\n2,5\n3,5\n");
+    assertThat(readFolder()).contains("other values than the file's folder");
+  }
+
+  @Test
+  void whatIsNotCsvIsRefused() throws IOException {
+    Map<String, String> refusals =
+        Map.of(
+            "[{\"a\": 1, \"b\": 2}]", "is JSON",
+            "{\"a\": 1}\n{\"a\": 2}\n", "is JSON",
+            "[\n  1\n]\n", "is JSON",
+            "ORC\n\6\0\0", "is ORC",
+            "ARROW1\0\0", "is binary",
+            "<rows><row a='1'/></rows>", "only one line",
+            "a\n1\n\\.\n2\n", "goes on after");
+    for (Map.Entry<String, String> refusal : refusals.entrySet()) {
+      assertThat(read(refusal.getKey())).contains(refusal.getValue());
+    }
+  }
+
+  @Test
+  void aFolderWithALogOrAnUnfinishedCopyIsRefused() throws IOException {
+    write("day=1/part-aaaaaaaaaaaa-00000-0000.csv", "id\n1\n");
+    for (var marker :
+        Map.of(
+                "day=1/_INCOMPLETE", "has not finished",
+                "_delta_log/0.json", "Delta Lake",
+                "_spark_metadata/0", "Spark stream")
+            .entrySet()) {
+      write(marker.getKey(), "x");
+      assertThat(readFolder()).contains(marker.getValue());
+      assertThat(readAt(folder.resolve("day=1"))).contains(marker.getValue());
+      Path written = folder.resolve(marker.getKey());
+      Files.delete(written);
+      if (!marker.getKey().startsWith("day")) {
+        Files.delete(written.getParent());
+      }
+    }
+  }
+
+  @Test
+  void whatCopyWroteWithoutAHeaderKeepsItsEmptyRowsAndSpaces() throws IOException {
+    assertThat(read(",\n a, b\n,\n,\n", "header", "false"))
+        .endsWith("NULL|NULL\n a| b\nNULL|NULL\nNULL|NULL");
+    assertThat(read("\n1;2\n", "header", "false", "columns", "v")).isEqualTo("v TEXT\nNULL\n1;2");
+    assertThat(read("v\n1\n\n2\n")).isEqualTo("v BIGINT\n1\nNULL\n2");
+  }
+
+  /** A cut may fail, which has the file read whole, but must never change the rows. */
+  @Test
+  void anyCutGivesTheRowsOfTheWholeFile() throws IOException {
+    Random random = new Random(1);
+    List<String> items = List.of("a", "12\" b", "\"c;d\"", "\"e\n7;f;1\n\"", "", "\"g\"\"\"");
+    List<String> odd = List.of("\r\n", ";;\r\n", "id;item;kg\r\n", "", "", "");
+    int cutsThatHeld = 0;
+    for (int round = 0; round < 20; round++) {
+      StringBuilder text = new StringBuilder("Title\r\nid;item;kg\r\n");
+      for (int row = 0; row < 12; row++) {
+        text.append("%d;%s;%d,5\r\n".formatted(row, items.get(random.nextInt(items.size())), row));
+        text.append(odd.get(random.nextInt(odd.size())));
+      }
+      write("a.csv", text.toString());
+      ExternalTable table = open(folder);
+      ExternalFile file = filesOf(table).getFirst();
+      List<String> whole = rowsOf(table, ExternalSplit.whole(file));
+      assertThat(whole).hasSize(12);
+      for (int cut = 1; cut < text.length(); cut += 3) {
+        List<String> rows = new ArrayList<>();
+        try {
+          rows.addAll(rowsOf(table, new ExternalSplit(file, 0, cut)));
+          rows.addAll(rowsOf(table, new ExternalSplit(file, cut, text.length() - cut)));
+        } catch (StowageException e) {
+          assertThat(e.state()).isEqualTo(SqlState.FALSE_FILE_CLAIM);
+          continue;
+        }
+        assertThat(rows).isEqualTo(whole);
+        cutsThatHeld++;
+      }
+    }
+    assertThat(cutsThatHeld).isGreaterThan(500);
+  }
+
+  private void write(String name, String text) throws IOException {
+    Path file = folder.resolve(name);
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, text, UTF_8);
+    // Summaries are cached by a file's size and time.
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * ++writes));
+  }
+
+  private String read(String text, String... options) throws IOException {
+    write("a.csv", text);
+    return readAt(folder.resolve("a.csv"), options);
+  }
+
+  private String readFolder(String... options) throws IOException {
+    return readAt(folder, options);
+  }
+
+  /** The columns and then a line for each row, or else the error. */
+  private String readAt(Path path, String... options) throws IOException {
+    try {
+      ExternalTable table = open(path, options);
+      List<String> lines = new ArrayList<>();
+      lines.add(
+          table.table().fields().stream()
+              .map(field -> field.name() + " " + field.type())
+              .collect(Collectors.joining("|")));
+      filesOf(table).forEach(file -> lines.addAll(rowsOf(table, ExternalSplit.whole(file))));
+      return String.join("\n", lines);
+    } catch (StowageException e) {
+      return e.state().code() + " " + e.getMessage();
+    }
+  }
+
+  private ExternalTable open(Path path, String... options) throws IOException {
+    Map<String, String> given = new HashMap<>();
+    for (int i = 0; i < options.length; i += 2) {
+      given.put(options[i], options[i + 1]);
+    }
+    List<String> urls = List.of(ExternalUrls.canonical(path.toRealPath().toString()));
+    return LocalFileSet.list(urls, List.of(ExternalUrls.canonical(folder.toRealPath().toString())))
+        .openQuickly(new ExternalTableName(ExternalTableName.READ_CSV, urls, given));
+  }
+
+  private static List<Integer> fieldsOf(ExternalTable table) {
+    return IntStream.range(0, table.table().fields().size()).boxed().toList();
+  }
+
+  private static List<ExternalFile> filesOf(ExternalTable table) {
+    List<Field> fields = table.table().fields();
+    List<Column> columns =
+        fieldsOf(table).stream().map(c -> new Column(c, "c", fields.get(c).type())).toList();
+    return table.files(new Scan("t", columns, fieldsOf(table), Literal.TRUE));
+  }
+
+  private static List<String> rowsOf(ExternalTable table, ExternalSplit split) {
+    List<DataType> types = table.table().fields().stream().map(Field::type).toList();
+    List<String> lines = new ArrayList<>();
+    try (var reader = ExternalSplitReader.open(table.source(), split, fieldsOf(table))) {
+      for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
+        for (List<Value> row : batch.toRows(types)) {
+          lines.add(
+              IntStream.range(0, row.size())
+                  .mapToObj(
+                      c ->
+                          row.get(c).equals(Value.NULL)
+                              ? "NULL"
+                              : ValueTextFormat.format(types.get(c), row.get(c)))
+                  .collect(Collectors.joining("|")));
+        }
+      }
+    }
+    return lines;
+  }
+}

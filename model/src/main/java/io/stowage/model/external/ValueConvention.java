@@ -1,0 +1,12 @@
+package io.stowage.model.external;
+
+/** Says how to read a value of CSV that has two readings, such as 1,234 or 04/03/2026. */
+public enum ValueConvention {
+  /** Such a value is an error. */
+  UNDECIDED,
+  DECIMAL_POINT,
+  DECIMAL_COMMA,
+  DAY_FIRST,
+  MONTH_FIRST,
+  YEAR_FIRST
+}

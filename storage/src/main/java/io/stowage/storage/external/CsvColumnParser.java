@@ -1,0 +1,290 @@
+package io.stowage.storage.external;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
+import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ValueConvention;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.external.CsvSpelling.Kind;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Parses one column of a CSV file. Values are spelled again as PostgreSQL would, where they differ,
+ * and then parsed as COPY parses them. Where the type was inferred, each value must be one that the
+ * inference would have accepted, so that {@code 007} is not read as 7, nor a time cut off a date.
+ */
+final class CsvColumnParser {
+  private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=\\d)\\.0*$");
+
+  private final ExternalColumn column;
+  private final DataType type;
+  private final ValueConvention convention;
+  private final CsvReadOptions options;
+  private final CsvRowReader rows;
+  private final int position;
+  private final int width;
+  private final boolean isNumber;
+
+  /** The kinds of plainly written text that are parsed as they are. */
+  private final Set<Kind> plainKinds = EnumSet.noneOf(Kind.class);
+
+  /** Whether 1.249 is known to be a fraction. */
+  private final boolean trustsPoints;
+
+  private boolean needsRespelling;
+  private boolean sawText;
+
+  CsvColumnParser(
+      ExternalColumn column,
+      ValueConvention convention,
+      CsvReadOptions options,
+      CsvRowReader rows,
+      int position) {
+    this.column = column;
+    this.type = column.type();
+    this.convention = convention;
+    this.options = options;
+    this.rows = rows;
+    this.position = position;
+    this.width = rows.layout().names().size();
+    this.isNumber = CsvColumnTally.isNumber(type);
+    this.trustsPoints =
+        convention == ValueConvention.DECIMAL_POINT
+            || (convention == ValueConvention.UNDECIDED
+                && rows.layout().syntax().delimiter() == ',');
+    for (Kind kind : Kind.values()) {
+      boolean hasPoint = kind == Kind.FRACTION || kind == Kind.LONG_FRACTION;
+      if (kind == Kind.TWO_NUMBERS
+          ? trustsPoints && suits(type, Kind.FRACTION)
+          : suits(type, kind) && !(hasPoint && convention == ValueConvention.DECIMAL_COMMA)) {
+        plainKinds.add(kind);
+      }
+    }
+  }
+
+  /** Whether a type may be inferred for a column that has such a value. */
+  static boolean suits(DataType type, Kind kind) {
+    boolean isExact = type.equals(CsvColumnTally.EXACT);
+    boolean isWide = isExact || type.equals(CsvColumnTally.WIDE);
+    return switch (kind) {
+      case BOOLEAN -> type.equals(DataType.BOOLEAN);
+      case WHOLE -> CsvColumnTally.isNumber(type);
+      case LONG_WHOLE -> isWide || type.equals(DataType.BIGINT);
+      case WIDE_WHOLE -> isWide;
+      case FRACTION, NOT_FINITE, TWO_NUMBERS -> isExact || type.equals(DataType.DOUBLE);
+      case LONG_FRACTION -> isExact;
+      case DATE -> type.equals(DataType.DATE) || type.equals(DataType.TIMESTAMP);
+      case TIMESTAMP -> type.equals(DataType.TIMESTAMP);
+      case INSTANT -> type.equals(DataType.TIMESTAMPTZ);
+      case BLANK,
+          GROUPED_DIGITS,
+          NUMBER_WITH_UNIT,
+          CODE,
+          ABBREVIATED_ZONE,
+          SHORT_DATE,
+          MISSING,
+          WORD ->
+          false;
+    };
+  }
+
+  Vector parse(UnparsedCells cells) {
+    if (type.equals(DataType.TEXT)) {
+      requireText(cells);
+    } else if (needsRespelling || !mayParseAsItIs(cells)) {
+      return parseRespelled(cells);
+    }
+    try {
+      return DelimitedTextReader.parse(cells, position, width, column.field());
+    } catch (StowageException _) {
+      needsRespelling = true;
+      return parseRespelled(cells);
+    }
+  }
+
+  /** A column is guessed to be TEXT if the first rows had no values in it. */
+  private void requireText(UnparsedCells cells) {
+    if (!column.guessed() || sawText) {
+      return;
+    }
+    CsvColumnTally tally = new CsvColumnTally();
+    tally.add(cells, position, width, rows.layout().syntax().delimiter());
+    Optional<DataType> found = tally.type(ValueConvention.DECIMAL_POINT);
+    sawText = found.isPresent();
+    if (found.filter(it -> !it.equals(DataType.TEXT)).isPresent()) {
+      int cell = position;
+      while (cells.isNull(cell)) {
+        cell += width;
+      }
+      throw rows.withLocation(
+          cells,
+          cell,
+          misfit(
+              "the first rows have no value in this column, so its type is unknown; give it, as in %s or %s"
+                  .formatted(types(found.get()), types(DataType.TEXT))));
+    }
+  }
+
+  private boolean mayParseAsItIs(UnparsedCells cells) {
+    if (!column.guessed() && (trustsPoints || !isNumber)) {
+      return true;
+    }
+    for (int cell = position; cell < cells.rows() * width; cell += width) {
+      if (!cells.isNull(cell) && !isPlain(cells, cell)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isPlain(UnparsedCells cells, int cell) {
+    return plainKinds.contains(
+        CsvSpelling.plainKindOf(cells.bytes(), cells.start(cell), cells.end(cell)));
+  }
+
+  private Vector parseRespelled(UnparsedCells cells) {
+    UnparsedCells plain = new UnparsedCells();
+    for (int row = 0, cell = position; row < cells.rows(); row++, cell += width) {
+      boolean isNull = cells.isNull(cell);
+      if (isNull || type.isByteString() || isPlain(cells, cell)) {
+        plain.sink().put(cells.bytes(), cells.start(cell), cells.end(cell) - cells.start(cell));
+        isNull |= type.equals(DataType.UUID) && isNull(cells.string(cell));
+      } else {
+        rows.check(cells, cell);
+        String text = cells.string(cell);
+        isNull = isNull(text);
+        try {
+          plain.sink().put(isNull ? new byte[0] : respell(text).getBytes(UTF_8));
+        } catch (StowageException e) {
+          throw rows.withLocation(cells, cell, e);
+        }
+      }
+      plain.endCell(isNull);
+      plain.endRow(cells.line(row));
+    }
+    try {
+      return DelimitedTextReader.parse(plain, 0, 1, column.field());
+    } catch (StowageException e) {
+      for (int row = 0; row < plain.rows(); row++) {
+        requireValue(cells, row * width + position, plain, row);
+      }
+      throw e;
+    }
+  }
+
+  private void requireValue(UnparsedCells cells, int cell, UnparsedCells plain, int row) {
+    rows.check(cells, cell);
+    try {
+      if (!plain.isNull(row)) {
+        var _ = DelimitedTextReader.value(plain, row, column.field());
+      }
+    } catch (StowageException e) {
+      throw rows.withLocation(cells, cell, e);
+    }
+  }
+
+  /** No number or date is empty, so here quotes do not keep a cell from being NULL. */
+  private boolean isNull(String text) {
+    return text.isBlank() || text.strip().equals(options.nullText());
+  }
+
+  private String respell(String text) {
+    CsvSpelling spelling = CsvSpelling.of(text);
+    Kind kind = spelling.kind();
+    boolean isOwnSort =
+        isNumber ? Kind.NUMBERS.contains(kind) : type.isDateOrTime() && Kind.MOMENTS.contains(kind);
+    if (!isOwnSort || spelling.readings().isEmpty()) {
+      if (column.guessed() ? !suits(type, kind) : kind == Kind.MISSING) {
+        throw misfit(text, kind);
+      }
+      boolean isPadded = kind == Kind.CODE && convention == ValueConvention.DECIMAL_COMMA;
+      return isPadded ? text.replace(".", "").replace(',', '.') : text;
+    }
+    boolean isFraction = kind == Kind.TWO_NUMBERS && trustsPoints && text.contains(".");
+    String plain =
+        spelling
+            .under(isFraction ? ValueConvention.DECIMAL_POINT : convention)
+            .filter(_ -> kind != Kind.SHORT_DATE || options.dateOrder().isPresent())
+            .orElseThrow(() -> doubt(text, spelling));
+    if (type.isInteger()) {
+      plain = ZERO_FRACTION.matcher(plain).replaceFirst("");
+    }
+    if (column.guessed() && !suits(type, kindOfReading(kind, plain))) {
+      throw misfit(text, kind);
+    }
+    return plain;
+  }
+
+  private Kind kindOfReading(Kind kind, String plain) {
+    if (kind == Kind.SHORT_DATE) {
+      return CsvSpelling.of(plain).kind();
+    }
+    boolean mayBeCode =
+        kind == Kind.GROUPED_DIGITS && !suits(type, Kind.FRACTION) && options.decimal().isEmpty();
+    return isNumber && kind != Kind.NOT_FINITE && !mayBeCode
+        ? CsvNumberSpelling.kindOf(plain)
+        : kind;
+  }
+
+  private StowageException doubt(String text, CsvSpelling spelling) {
+    boolean isAmbiguous = spelling.evidence().isEmpty();
+    String problem =
+        isNumber
+            ? isAmbiguous
+                ? "may have a decimal mark or a mark between thousands"
+                : "does not have the decimal mark that is expected, which is a "
+                    + (convention == ValueConvention.DECIMAL_COMMA ? "comma" : "point")
+            : isAmbiguous
+                ? "is a date whose order of day, month and year is not known"
+                : "is a date with another order of day and month than is expected";
+    String choices =
+        isNumber
+            ? "decimal => ',' or decimal => '.'"
+            : spelling.kind() == Kind.SHORT_DATE
+                ? "date_order => 'dmy', date_order => 'mdy' or date_order => 'ymd'"
+                : "date_order => 'dmy' or date_order => 'mdy'";
+    return misfit(
+        "\"%s\" %s; use %s, or keep the text with %s"
+            .formatted(text, problem, choices, types(DataType.TEXT)));
+  }
+
+  private StowageException misfit(String text, Kind kind) {
+    String advice =
+        switch (kind) {
+          case MISSING -> "if it stands for no value, use null => '%s'".formatted(text.strip());
+          case NUMBER_WITH_UNIT -> "it has a unit or a sign beside its number, so take that away";
+          case GROUPED_DIGITS -> "if these are thousands, use decimal => ','";
+          case DATE, TIMESTAMP, ABBREVIATED_ZONE ->
+              type.equals(DataType.TIMESTAMPTZ) || kind == Kind.ABBREVIATED_ZONE
+                  ? "its time zone is missing or in doubt, so say that PostgreSQL's reading in UTC will do with "
+                      + types(DataType.TIMESTAMPTZ)
+                  : "give a type that suits all, as in " + types(DataType.TIMESTAMP);
+          case INSTANT -> "it has a time zone, so use " + types(DataType.TIMESTAMPTZ);
+          case FRACTION, NOT_FINITE, TWO_NUMBERS ->
+              "give a type that suits all, as in " + types(DataType.DOUBLE);
+          case LONG_WHOLE, WIDE_WHOLE, LONG_FRACTION ->
+              "give a type that keeps its digits, as in " + types("NUMERIC");
+          case BLANK, BOOLEAN, WHOLE, CODE, SHORT_DATE, WORD -> "mend the value";
+        };
+    return misfit(
+        "\"%.60s\" is no %s, which the column is taken to be; %s, or keep the text with %s"
+            .formatted(text, type, advice, types(DataType.TEXT)));
+  }
+
+  private static StowageException misfit(String message) {
+    return new StowageException(SqlState.INVALID_TEXT_REPRESENTATION, message);
+  }
+
+  private String types(Object wanted) {
+    return "types => '%s %s'"
+        .formatted(SqlIdentifiers.quote(column.name()).replace("'", "''"), wanted);
+  }
+}

@@ -1,0 +1,130 @@
+package io.stowage.storage.external;
+
+import static io.stowage.model.external.ValueConvention.DAY_FIRST;
+import static io.stowage.model.external.ValueConvention.MONTH_FIRST;
+import static io.stowage.model.external.ValueConvention.UNDECIDED;
+import static io.stowage.model.external.ValueConvention.YEAR_FIRST;
+
+import io.stowage.model.external.ValueConvention;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.external.CsvSpelling.Kind;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.Year;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads dates in any order of their parts, with or without a time of day and a zone. */
+final class CsvDateSpelling {
+  private static final Pattern MOMENT =
+      Pattern.compile(
+          """
+          (?: (?:mon|tue|wed|thu|fri|sat|sun)[a-z]*+ ,?\\x20 )?
+          (?: (?<a>\\d{1,4}+) (?<mark>[-/.]) (?<b>\\d\\d?+) \\k<mark> (?<c>\\d{1,4}+)
+            | (?<day>\\d\\d?+) (?:st|nd|rd|th|\\.)? [-/\\x20]? (?<month>[a-z]{3,9}+) \\.?,? [-/\\x20]? (?<year>\\d{4}|\\d\\d)
+            | (?<month2>[a-z]{3,9}+) \\.? \\x20 (?<day2>\\d\\d?+) (?:st|nd|rd|th)? ,? \\x20 (?<year2>\\d{4}) )
+          (?: (?:T|,?\\h++) (?<time> \\d\\d?:\\d\\d (?::\\d\\d (?:[.,]\\d++)? )? (?:\\h?[AP]M\\b)? )
+              \\x20? (?: (?<zone> Z | UTC | GMT | [+-]\\d\\d(?::?\\d\\d){0,2} | [a-z]++/[a-z_/-]++ )
+                       | (?<abbreviation>[a-z]{3,4}) )? )?
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
+  /** As in PostgreSQL, a year of two digits lies from 1970 to 2069. */
+  private static final int FIRST_SHORT_YEAR = 70;
+
+  private final Map<ValueConvention, String> readings = new EnumMap<>(ValueConvention.class);
+  private final String rest;
+
+  private CsvDateSpelling(String rest) {
+    this.rest = rest;
+  }
+
+  static Optional<CsvSpelling> of(String text) {
+    Matcher parts = MOMENT.matcher(text);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    String time = parts.group("time");
+    String zone = parts.group("zone") != null ? parts.group("zone") : parts.group("abbreviation");
+    String rest = time == null ? "" : " " + time.replace(',', '.').replaceAll("\\h", " ");
+    CsvDateSpelling date = new CsvDateSpelling(zone == null ? rest : rest + " " + zone);
+    Kind kind =
+        time == null
+            ? Kind.DATE
+            : zone == null
+                ? Kind.TIMESTAMP
+                : parts.group("zone") == null ? Kind.ABBREVIATED_ZONE : Kind.INSTANT;
+    if (parts.group("month") != null) {
+      date.add(UNDECIDED, parts.group("year"), monthOf(parts.group("month")), parts.group("day"));
+    } else if (parts.group("month2") != null) {
+      date.add(
+          UNDECIDED, parts.group("year2"), monthOf(parts.group("month2")), parts.group("day2"));
+    } else if (!date.addNumeric(
+        parts.group("a"), parts.group("mark"), parts.group("b"), parts.group("c"))) {
+      kind = Kind.SHORT_DATE;
+    }
+    boolean isValid =
+        !date.readings.isEmpty()
+            && (time == null
+                || CsvSpelling.parses(
+                    DataType.TIMESTAMPTZ, date.readings.values().iterator().next()));
+    return isValid ? Optional.of(new CsvSpelling(kind, date.readings)) : Optional.empty();
+  }
+
+  /** Returns whether the year has all its digits. Nobody writes the month first between dots. */
+  private boolean addNumeric(String a, String mark, String b, String c) {
+    boolean dotted = mark.equals(".");
+    if (a.length() == 4 && c.length() <= 2) {
+      // 2024.1.3 is more often the name of a release.
+      if (!dotted || (b.length() == 2 && c.length() == 2)) {
+        add(UNDECIDED, a, b, c);
+      }
+    } else if (a.length() <= 2 && c.length() == 4) {
+      if (dotted || Integer.parseInt(a) == Integer.parseInt(b)) {
+        add(UNDECIDED, c, b, a);
+      } else {
+        add(DAY_FIRST, c, b, a);
+        add(MONTH_FIRST, c, a, b);
+      }
+    } else if (a.length() <= 2
+        && c.length() == 2
+        && (mark.equals("/") || (a.length() == 2 && b.length() == 2))) {
+      add(DAY_FIRST, c, b, a);
+      add(MONTH_FIRST, c, a, b);
+      add(YEAR_FIRST, a, b, c);
+      return false;
+    }
+    return true;
+  }
+
+  private void add(ValueConvention order, String yearText, String monthText, String dayText) {
+    int year = Integer.parseInt(yearText);
+    int month = Integer.parseInt(monthText);
+    int day = Integer.parseInt(dayText);
+    if (yearText.length() <= 2) {
+      year += year < FIRST_SHORT_YEAR ? 2000 : 1900;
+    }
+    if (year > 0
+        && month >= 1
+        && month <= 12
+        && day >= 1
+        && day <= Month.of(month).length(Year.isLeap(year))) {
+      readings.put(order, LocalDate.of(year, month, day) + rest);
+    }
+  }
+
+  /** The number of a month's English name or of its start, and otherwise 0. */
+  private static String monthOf(String name) {
+    String upper = name.toUpperCase(Locale.ROOT);
+    for (Month month : Month.values()) {
+      if (month.name().startsWith(upper)) {
+        return Integer.toString(month.getValue());
+      }
+    }
+    return "0";
+  }
+}

@@ -1,0 +1,34 @@
+package io.stowage.storage.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.nio.charset.Charset;
+
+/** Errors that name a CSV file and a line of it. */
+final class CsvErrors {
+  private CsvErrors() {}
+
+  static StowageException format(String url, long line, String problem) {
+    return at(url, line, new StowageException(SqlState.BAD_COPY_FILE_FORMAT, problem));
+  }
+
+  static StowageException at(String url, long line, StowageException cause) {
+    return new StowageException(
+        cause.state(), "%s, line %d: %s".formatted(url, line, cause.getMessage()), cause);
+  }
+
+  static StowageException at(String url, long line, String column, StowageException cause) {
+    return new StowageException(
+        cause.state(),
+        "%s, line %d, column %s: %s".formatted(url, line, column, cause.getMessage()),
+        cause);
+  }
+
+  /** Bytes that the file's encoding cannot have reach the check for UTF-8 as zero bytes. */
+  static StowageException encoding(Charset encoding) {
+    return new StowageException(
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        "invalid byte sequence for encoding \"%s\", or a NUL byte (0x00); if the file has another encoding, name it, as in encoding => 'windows-1252'"
+            .formatted(encoding));
+  }
+}

@@ -1,0 +1,129 @@
+package io.stowage.storage.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DelimiterFinder;
+import io.stowage.storage.encoding.ByteSink;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Splits CSV as spreadsheets and RFC 4180 have it. Unlike in COPY, a quote opens a value only at
+ * its start, so the inch mark in {@code pipe 12" steel} is text. Anything but spaces after a
+ * closing quote is an error, since it shows that some quote was misunderstood.
+ */
+final class CsvFileTokenizer implements LineTokenizer {
+  private final LineCountingInput bytes;
+  private final char delimiter;
+  private final char quote;
+  private final char escape;
+  private final boolean trim;
+  private final DelimiterFinder outsideQuotes;
+  private final DelimiterFinder withinQuotes;
+  private final byte[] nullText;
+  private final boolean joinsReturns;
+  private boolean quoted;
+  private boolean rowHasQuotes;
+
+  /**
+   * Creates a tokenizer.
+   *
+   * @param joinsReturns whether CR CR LF, which programs on Windows write by mistake, is one line
+   *     end. That hides blank lines between lone carriage returns.
+   */
+  CsvFileTokenizer(LineCountingInput bytes, CsvSyntax syntax, boolean joinsReturns) {
+    this.bytes = bytes;
+    this.delimiter = syntax.delimiter();
+    this.quote = syntax.quote();
+    this.escape = syntax.escape();
+    this.trim = syntax.trim();
+    this.outsideQuotes = new DelimiterFinder(delimiter, delimiter);
+    this.withinQuotes = new DelimiterFinder(escape, quote);
+    this.nullText = syntax.nullText().getBytes(StandardCharsets.UTF_8);
+    this.joinsReturns = joinsReturns;
+  }
+
+  @Override
+  public boolean split(UnparsedCells cells) throws IOException {
+    rowHasQuotes = false;
+    for (boolean more = true; more; ) {
+      more = readCell(cells.sink());
+      if (!more && !quoted && cells.openRowIsEndMark()) {
+        return false;
+      }
+      cells.endCell(!quoted && cells.openCellIs(nullText));
+    }
+    return true;
+  }
+
+  boolean rowHasQuotes() {
+    return rowHasQuotes;
+  }
+
+  /** Reads one cell, and returns whether the row has another. */
+  private boolean readCell(ByteSink cell) throws IOException {
+    if (trim) {
+      skipSpaces();
+    }
+    quoted = bytes.peek() == quote;
+    if (quoted) {
+      return readQuoted(cell);
+    }
+    int start = cell.size();
+    int next = bytes.takeAfterPlain(outsideQuotes, cell);
+    while (next != delimiter && !endsRow(next)) {
+      cell.putByte(next);
+      next = bytes.takeAfterPlain(outsideQuotes, cell);
+    }
+    while (trim && cell.size() > start && cell.array()[cell.size() - 1] == ' ') {
+      cell.truncate(cell.size() - 1);
+    }
+    return next == delimiter;
+  }
+
+  private boolean readQuoted(ByteSink cell) throws IOException {
+    rowHasQuotes = true;
+    bytes.take();
+    while (true) {
+      int next = bytes.takeAfterPlain(withinQuotes, cell);
+      if (next == LineCountingInput.END) {
+        throw misquoted("a quote is never closed");
+      }
+      if ((next == escape || next == quote) && (bytes.peek() == quote || bytes.peek() == next)) {
+        next = bytes.take();
+      } else if (next == quote) {
+        break;
+      }
+      cell.putByte(next);
+    }
+    skipSpaces();
+    int next = bytes.take();
+    if (next != delimiter && !endsRow(next)) {
+      throw misquoted("a quoted value goes on after its closing quote");
+    }
+    return next == delimiter;
+  }
+
+  private boolean endsRow(int taken) throws IOException {
+    while (taken == '\r' && joinsReturns && bytes.peek() == '\r') {
+      bytes.take();
+    }
+    return bytes.endsRow(taken);
+  }
+
+  private void skipSpaces() throws IOException {
+    while (bytes.peek() == ' ' && delimiter != ' ') {
+      bytes.take();
+    }
+  }
+
+  private StowageException misquoted(String problem) {
+    return new StowageException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        problem
+            + (escape == quote
+                ? "; if a backslash stands before quotes within values, use escape => '\\'"
+                : "; if quotes within values are doubled, use escape => '%s'".formatted(quote))
+            + ", and if quotes are ordinary text, quote => ''");
+  }
+}

@@ -1,0 +1,221 @@
+package io.stowage.storage.external;
+
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The first lines of a CSV file, split by a syntax that may be the wrong one.
+ *
+ * @param rows those up to any error, without blank lines
+ * @param failure why no more could be split
+ */
+record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> failure) {
+  private static final String DELIMITERS = ",;\t|";
+  private static final int MOST_ROWS = 100;
+
+  /**
+   * The start of a file's text.
+   *
+   * @param latin the same bytes, each as a character
+   * @param line the number of the line that starts at {@code offset}
+   * @param isAll whether the file ends with it
+   */
+  record Head(String url, byte[] bytes, String latin, long offset, long line, boolean isAll) {
+    Head after(int length, int lines) {
+      return new Head(
+          url,
+          Arrays.copyOfRange(bytes, length, bytes.length),
+          latin.substring(length),
+          offset + length,
+          line + lines,
+          isAll);
+    }
+  }
+
+  /**
+   * One row.
+   *
+   * @param end the offset of what follows it, which starts in {@code nextLine}
+   */
+  record Row(List<String> cells, long line, long start, long end, long nextLine) {
+    int width() {
+      return cells.size();
+    }
+
+    boolean isSplit() {
+      return width() > 1;
+    }
+
+    /** Without spaces around it, and empty beyond the row's end. */
+    String cell(int column) {
+      return column < width() ? cells.get(column).strip() : "";
+    }
+
+    int filled() {
+      return (int) cells.stream().filter(cell -> !cell.isBlank()).count();
+    }
+
+    /** Up to the last cell that has text. */
+    int usedWidth() {
+      int used = width();
+      while (used > 0 && cell(used - 1).isEmpty()) {
+        used--;
+      }
+      return used;
+    }
+  }
+
+  /**
+   * Splits the head with the delimiter that gives the most rows of one width. Among equals, such as
+   * the comma and the semicolon of {@code 1;12,5}, the one that gives more numbers and dates wins.
+   */
+  static CsvHeadRows detect(Head head, CsvReadOptions options, Optional<Character> known) {
+    if (known.isPresent()) {
+      return split(head, options, known.get());
+    }
+    CsvHeadRows commas = split(head, options, ',');
+    List<CsvHeadRows> all = new ArrayList<>(List.of(commas));
+    for (char delimiter : DELIMITERS.substring(1).toCharArray()) {
+      if (head.latin().indexOf(delimiter) >= 0 && !options.quote().equals(Optional.of(delimiter))) {
+        all.add(split(head, options, delimiter));
+      }
+    }
+    int most = all.stream().mapToInt(CsvHeadRows::tableRows).max().orElseThrow();
+    if (most == 0) {
+      return all.stream()
+          .filter(it -> !it.rows.isEmpty() && it.rows.getFirst().width() > 1)
+          .filter(it -> !options.deniesHeader() && it.rows.stream().skip(1).anyMatch(Row::isSplit))
+          .findFirst()
+          .orElse(commas);
+    }
+    List<CsvHeadRows> best =
+        all.stream()
+            .filter(it -> it.tableRows() == most)
+            .sorted(Comparator.comparingLong(CsvHeadRows::values).reversed())
+            .toList();
+    CsvHeadRows first = best.getFirst();
+    if (first == commas && options.deniesHeader()) {
+      return first;
+    }
+    if (best.size() > 1 && first.values() == best.get(1).values()) {
+      throw first.doubt(head, best.get(1));
+    }
+    if (options.deniesHeader() && first.values() == 0 && commas.failure.isEmpty()) {
+      throw first.doubt(head, commas);
+    }
+    return first;
+  }
+
+  private StowageException doubt(Head head, CsvHeadRows other) {
+    return CsvErrors.format(
+        head.url(),
+        rows.getFirst().line(),
+        "the delimiter is in doubt; use delimiter => '%s' or delimiter => '%s'"
+            .formatted(syntax.delimiterText(), other.syntax.delimiterText()));
+  }
+
+  private static CsvHeadRows split(Head head, CsvReadOptions options, char delimiter) {
+    char quote = options.quote().orElse(CsvSyntax.NO_QUOTE);
+    char escape = options.escape().orElse(quote);
+    CsvSyntax syntax =
+        new CsvSyntax(delimiter, quote, escape, options.trim().orElse(false), options.nullText());
+    boolean mayTrim = options.trim().isEmpty() && !options.deniesHeader();
+    if (mayTrim && head.latin().contains(delimiter + " ") && isSpaced(head, syntax)) {
+      syntax = syntax.trimming();
+    }
+    if (options.escape().isEmpty() && head.latin().contains("\\" + quote)) {
+      CsvSyntax escaping = syntax.withEscape('\\');
+      CsvHeadRows doubled = split(head, syntax, Integer.MAX_VALUE);
+      if (split(head, escaping, Integer.MAX_VALUE).tableRows() > doubled.tableRows()) {
+        syntax = escaping;
+      }
+    }
+    return split(head, syntax, MOST_ROWS);
+  }
+
+  private static CsvHeadRows split(Head head, CsvSyntax syntax, int mostRows) {
+    LineCountingInput bytes = new LineCountingInput(new ByteArrayInputStream(head.bytes()));
+    CsvFileTokenizer tokenizer = new CsvFileTokenizer(bytes, syntax, true);
+    UnparsedCells cells = new UnparsedCells();
+    List<Row> rows = new ArrayList<>();
+    long before = head.line() - 1;
+    try {
+      while (rows.size() < mostRows && bytes.startRow() && tokenizer.split(cells)) {
+        Row row =
+            new Row(
+                IntStream.range(0, cells.openWidth()).mapToObj(cells::string).toList(),
+                before + bytes.rowLine(),
+                head.offset() + bytes.rowOffset(),
+                head.offset() + bytes.offset(),
+                before + bytes.line());
+        boolean isCut = !head.isAll() && bytes.peek() == LineCountingInput.END;
+        if (!isCut && (row.isSplit() || row.filled() > 0 || tokenizer.rowHasQuotes())) {
+          rows.add(row);
+        }
+        cells.dropOpenRow();
+      }
+      return new CsvHeadRows(syntax, rows, Optional.empty());
+    } catch (StowageException e) {
+      return new CsvHeadRows(
+          syntax, rows, Optional.of(CsvErrors.at(head.url(), before + bytes.rowLine(), e)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether the table's first row has a space after each delimiter. */
+  private static boolean isSpaced(Head head, CsvSyntax syntax) {
+    CsvHeadRows untrimmed = split(head, syntax, MOST_ROWS);
+    int width = untrimmed.tableWidth();
+    return untrimmed.rows.stream()
+        .filter(row -> row.width() == width && row.filled() > 1)
+        .limit(1)
+        .map(row -> row.cells().subList(1, row.usedWidth()))
+        .anyMatch(cells -> cells.stream().allMatch(cell -> cell.startsWith(" ")));
+  }
+
+  /**
+   * The width of the table: the commonest of two or more cells, if three in four rows have it from
+   * the first that does. Otherwise it is that of the first row.
+   */
+  int tableWidth() {
+    return tableRows() > 0 ? commonestWidth() : rows.isEmpty() ? 0 : rows.getFirst().width();
+  }
+
+  private int commonestWidth() {
+    Map<Integer, Integer> counts = new HashMap<>();
+    rows.stream().filter(Row::isSplit).forEach(row -> counts.merge(row.width(), 1, Integer::sum));
+    return rows.stream()
+        .map(Row::width)
+        .max(Comparator.comparingInt(width -> counts.getOrDefault(width, 0)))
+        .orElse(0);
+  }
+
+  /** How many rows have the commonest width; none if they are not a table. */
+  private int tableRows() {
+    int width = commonestWidth();
+    List<Row> from = rows.stream().dropWhile(row -> row.width() != width).toList();
+    int count = (int) from.stream().filter(row -> row.width() == width).count();
+    boolean isTable =
+        width > 1 && 4 * count >= 3 * from.size() && (count > 1 || from.size() == rows.size());
+    return isTable ? count : 0;
+  }
+
+  private long values() {
+    return rows.stream()
+        .flatMap(row -> row.cells().stream())
+        .filter(cell -> !cell.matches("(?i)[tf]") && CsvSpelling.of(cell).kind().isValue())
+        .count();
+  }
+}

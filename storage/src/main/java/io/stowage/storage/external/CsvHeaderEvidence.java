@@ -1,0 +1,106 @@
+package io.stowage.storage.external;
+
+import io.stowage.storage.external.CsvHeadRows.Row;
+import io.stowage.storage.external.CsvSpelling.Kind;
+import java.util.List;
+
+/**
+ * Compares a line with the rows below it, to tell a header from a row. {@code kg} above numbers
+ * speaks for a header, and {@code 12} above numbers for a row. Only {@code country,2019,2020} and
+ * {@code Leeds,12,15} cannot be told apart.
+ *
+ * @param names the cells that are words above values
+ * @param values the cells that are like the values below them
+ * @param texts the cells above text
+ * @param startsWithValue whether the first cell is one of the {@code values}, as a header's hardly
+ *     is
+ * @param hasDateOrTruth whether one of the {@code values} is no number
+ * @param counts whether the {@code values} rise by one, as numbered columns and years do
+ * @param recurs whether one of the {@code texts} is in its column again
+ */
+record CsvHeaderEvidence(
+    int names,
+    int values,
+    int texts,
+    boolean startsWithValue,
+    boolean hasDateOrTruth,
+    boolean counts,
+    boolean recurs) {
+  private static final int COMPARED_ROWS = 12;
+
+  static CsvHeaderEvidence of(Row line, List<Row> all, CsvSyntax syntax) {
+    List<Row> below =
+        all.stream()
+            .filter(row -> row.width() >= line.usedWidth() && !row.cells().equals(line.cells()))
+            .limit(COMPARED_ROWS)
+            .toList();
+    int names = 0;
+    int values = 0;
+    int texts = 0;
+    boolean startsWithValue = false;
+    boolean hasDateOrTruth = false;
+    boolean counts = true;
+    boolean recurs = false;
+    String previous = "";
+    for (int c = 0; c < line.width(); c++) {
+      String cell = line.cell(c);
+      Kind own = kindOf(cell, syntax);
+      if (own == Kind.BLANK || own == Kind.MISSING) {
+        continue;
+      }
+      int column = c;
+      List<Kind> kinds =
+          below.stream()
+              .map(row -> kindOf(row.cell(column), syntax))
+              .filter(kind -> kind != Kind.BLANK && kind != Kind.MISSING)
+              .toList();
+      boolean isTyped = 2 * kinds.stream().filter(Kind::isValue).count() > kinds.size();
+      if (own.isValue() && (kinds.isEmpty() || (isTyped && kinds.stream().anyMatch(own::isLike)))) {
+        counts &= cell.matches("\\d{1,9}") && (values == 0 || follows(previous, cell));
+        previous = cell;
+        values++;
+        startsWithValue |= c == 0;
+        hasDateOrTruth |= !kinds.isEmpty() && !own.isLike(Kind.WHOLE);
+      } else if (isTyped) {
+        names++;
+      } else {
+        texts++;
+        recurs |= below.stream().anyMatch(row -> row.cell(column).equals(cell));
+      }
+    }
+    return new CsvHeaderEvidence(
+        names, values, texts, startsWithValue, hasDateOrTruth, counts && values > 1, recurs);
+  }
+
+  private static boolean follows(String previous, String number) {
+    return previous.matches("\\d{1,9}")
+        && Integer.parseInt(previous) + 1 == Integer.parseInt(number);
+  }
+
+  /** Columns are called t, f and inf too. */
+  private static Kind kindOf(String cell, CsvSyntax syntax) {
+    Kind kind = cell.equals(syntax.nullText()) ? Kind.BLANK : CsvSpelling.of(cell).kind();
+    return kind == Kind.BOOLEAN && cell.length() == 1 ? Kind.WORD : kind;
+  }
+
+  boolean hasValues() {
+    return values > 0;
+  }
+
+  boolean isHeader() {
+    return names > 0 && !startsWithValue && !hasDateOrTruth;
+  }
+
+  boolean isRow() {
+    return names == 0 && (hasDateOrTruth || (startsWithValue && !counts));
+  }
+
+  boolean isDoubtful() {
+    return !isHeader() && !isRow() && (hasValues() || recurs);
+  }
+
+  /** For the line below a header. */
+  boolean isSecondHeader() {
+    return !hasValues() && (names > 1 || (names == 1 && texts == 0));
+  }
+}

@@ -1,0 +1,32 @@
+package io.stowage.storage.external;
+
+import java.util.List;
+
+/**
+ * Where the rows of one CSV file are, and how they are written.
+ *
+ * @param names of the columns; none if the file has no text
+ * @param width the cells of each line. Those after the named ones must be empty.
+ * @param rowsOffset the bytes of UTF-8 before the first row
+ * @param rowsLine the number of the line that starts there
+ * @param header the header's cells as they are written, if a row with these can only repeat it
+ * @param notes what was decided without being told, for the user
+ */
+record CsvLayout(
+    CsvSyntax syntax,
+    List<String> names,
+    boolean hasHeader,
+    int width,
+    long rowsOffset,
+    long rowsLine,
+    List<String> header,
+    EmptyRows emptyRows,
+    List<String> notes) {
+  /** What a line of nothing but delimiters is. */
+  enum EmptyRows {
+    KEPT,
+    SKIPPED,
+    /** Two or more at the end of a file are a spreadsheet's. Any other may be a row of NULLs. */
+    DOUBTFUL
+  }
+}

@@ -1,0 +1,238 @@
+package io.stowage.storage.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
+import io.stowage.model.external.ExternalUrls;
+import io.stowage.storage.external.CsvHeadRows.Head;
+import io.stowage.storage.external.CsvHeadRows.Row;
+import io.stowage.storage.external.CsvLayout.EmptyRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the layout of a CSV file from its start and the options alone, so the coordinator and every
+ * worker that reads a part of the file find the same. In
+ *
+ * <pre>
+ *   Weights in March;;
+ *   id;city;kg
+ *   1;Leeds;12,5
+ * </pre>
+ *
+ * the first line is too empty to name the columns. The second is known to, because it has words
+ * above numbers. A line is passed over only on such evidence; without it, the error says which
+ * option settles the matter.
+ */
+final class CsvLayoutDetector {
+  /** Excel's way to name the delimiter. */
+  private static final Pattern SEP_LINE =
+      Pattern.compile("(?i)\"?sep=([\\p{Punct}\\t])\"?[,;]*+(?:\\r\\n?|\\n)");
+
+  /** A header without any rows is otherwise more often a row, or a file of another format. */
+  private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][^<>{}=@]*|\\?column\\?");
+
+  private final Head head;
+  private final CsvReadOptions options;
+  private final CsvSyntax syntax;
+  private final List<Row> rows;
+  private final int width;
+  private final boolean isOwnFile;
+  private final List<String> notes = new ArrayList<>();
+
+  private CsvLayoutDetector(Head head, CsvReadOptions options, CsvHeadRows split) {
+    this.head = head;
+    this.options = options;
+    this.syntax = split.syntax();
+    this.isOwnFile = isWrittenByCopy(head);
+    this.rows = split.rows().stream().filter(row -> row.filled() > 0).toList();
+    boolean isFirstRowAll = options.deniesHeader() && !split.rows().isEmpty();
+    this.width = isFirstRowAll ? split.rows().getFirst().width() : split.tableWidth();
+  }
+
+  static CsvLayout detect(Head start, CsvReadOptions options) {
+    Matcher sep = SEP_LINE.matcher(start.latin());
+    boolean hasSep = sep.lookingAt();
+    Head head = hasSep ? start.after(sep.end(), 1) : start;
+    Optional<Character> delimiter =
+        options
+            .delimiter()
+            .or(() -> hasSep ? Optional.of(sep.group(1).charAt(0)) : Optional.empty())
+            .or(() -> isWrittenByCopy(head) ? Optional.of(',') : Optional.empty());
+    CsvHeadRows split = CsvHeadRows.detect(head, options, delimiter);
+    if (split.rows().isEmpty() && split.failure().isPresent()) {
+      throw split.failure().get();
+    }
+    return new CsvLayoutDetector(head, options, split).layout();
+  }
+
+  private static boolean isWrittenByCopy(Head head) {
+    return FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(head.url()));
+  }
+
+  private CsvLayout layout() {
+    if (options.delimiter().isEmpty() && syntax.delimiter() != ',') {
+      notes.add("the delimiter is '%s'".formatted(syntax.delimiterText()));
+    }
+    if (options.escape().isEmpty() && syntax.escape() != syntax.quote()) {
+      notes.add("a backslash escapes quotes");
+    }
+    if (options.trim().isEmpty() && syntax.trim()) {
+      notes.add("the spaces around values are dropped");
+    }
+    if (options.deniesHeader() || rows.isEmpty()) {
+
+      boolean hasRows = options.deniesHeader() && !head.latin().isEmpty();
+      // Blank lines alone are the NULLs of one column.
+      return withoutHeader(hasRows ? Math.max(1, width) : 0);
+    }
+    int first = options.skip().isPresent() ? 0 : firstRowOfTable();
+    CsvHeaderEvidence evidence = evidenceOf(first);
+    if (options.header().isEmpty() && evidence.isRow()) {
+      notes.add("there is no header");
+      return withoutHeader(width);
+    }
+    if (options.header().isEmpty() && evidence.isDoubtful()) {
+      throw error(
+          rows.get(first),
+          "it may be a header or a row, since it has values like those below it; use header => true or header => false");
+    }
+    return withHeader(first, evidence);
+  }
+
+  /** Passes over titles and remarks. */
+  private int firstRowOfTable() {
+    long used =
+        IntStream.range(0, width)
+            .filter(c -> rows.stream().anyMatch(row -> !row.cell(c).isEmpty()))
+            .count();
+    int first =
+        IntStream.range(0, rows.size())
+            .filter(r -> fits(rows.get(r)) && 2L * rows.get(r).filled() > used)
+            .findFirst()
+            .orElse(0);
+    Row top = rows.getFirst();
+    if (first == 0 || evidenceOf(0).isRow()) {
+      return 0;
+    }
+    Row found = rows.get(first);
+    Row above = rows.get(first - 1);
+    boolean isSetApart = above.nextLine() < found.line() || above.cell(0).startsWith("#");
+    boolean areRemarks =
+        rows.subList(0, first).stream()
+            .allMatch(row -> row.filled() == 1 || row.cell(0).startsWith("#"));
+    CsvHeaderEvidence evidence = evidenceOf(first);
+    if (evidence.isHeader() || (isSetApart && areRemarks && !evidence.hasValues())) {
+      notes.add("the lines before line %d are passed over".formatted(found.line()));
+      return first;
+    }
+    if (fits(top) && (top.filled() > 1 || top.cell(0).isEmpty())) {
+      return 0;
+    }
+    throw error(
+        top,
+        "it has %d values, but line %d has %d with the delimiter '%s'; if the table starts there, use skip => %d, and otherwise mend the header, or use skip => 0 and delimiter => ','"
+            .formatted(
+                top.filled(),
+                found.line(),
+                found.filled(),
+                syntax.delimiterText(),
+                found.line() - 1));
+  }
+
+  /** Either the header or the rows may end with a delimiter that the others lack. */
+  private boolean fits(Row header) {
+    return header.usedWidth() <= width
+        && (header.width() >= width
+            || rows.stream()
+                .filter(row -> row.width() == width)
+                .allMatch(row -> row.usedWidth() <= header.width()));
+  }
+
+  private CsvHeaderEvidence evidenceOf(int row) {
+    return CsvHeaderEvidence.of(rows.get(row), rows.subList(row + 1, rows.size()), syntax);
+  }
+
+  private CsvLayout withoutHeader(int count) {
+    List<String> names = IntStream.rangeClosed(1, count).mapToObj(c -> "column" + c).toList();
+    return new CsvLayout(
+        syntax, names, false, count, head.offset(), head.line(), List.of(), emptyRows(), notes);
+  }
+
+  private CsvLayout withHeader(int position, CsvHeaderEvidence evidence) {
+    Row header = rows.get(position);
+    int between = options.skipAfterHeader().orElse(0);
+    if (options.skipAfterHeader().isEmpty()
+        && width > 1
+        && position + 1 < rows.size()
+        && evidenceOf(position + 1).isSecondHeader()
+        && !rows.get(position + 1).cells().equals(header.cells())) {
+      throw error(
+          rows.get(position + 1),
+          "it has words above the numbers or dates, like a row of units or a second header; leave it out with skip_after_header => 1, make it the header with skip => %d, or keep it with skip_after_header => 0"
+              .formatted(header.nextLine() - 1));
+    }
+    Row last = rows.get(Math.min(position + between, rows.size() - 1));
+    List<Row> below = rows.subList(rows.indexOf(last) + 1, rows.size());
+    int cells = fits(header) ? width : header.width();
+    int used = below.stream().mapToInt(Row::usedWidth).max().orElse(0);
+    int columns = Math.min(Math.min(cells, header.width()), Math.max(header.usedWidth(), used));
+    List<String> names =
+        IntStream.range(0, columns)
+            .mapToObj(c -> header.cell(c).isEmpty() ? "column" + (c + 1) : header.cell(c))
+            .toList();
+    if (names.stream().anyMatch(name -> name.contains("\0") || name.contains("\uFFFD"))) {
+      throw CsvErrors.at(head.url(), header.line(), CsvErrors.encoding(options.encoding()));
+    }
+    if (rows.size() == 1
+        && options.header().isEmpty()
+        && !names.stream().allMatch(PLAIN_NAME.asMatchPredicate())
+        && head.isAll()
+        && !isOwnFile) {
+      throw error(
+          header,
+          "the file has only one line, which does not look like the names of columns; if it is CSV, use header => true or header => false");
+    }
+    if (Set.copyOf(names).size() < names.size()) {
+      throw CsvErrors.at(
+          head.url(),
+          header.line(),
+          new StowageException(
+              SqlState.DUPLICATE_COLUMN,
+              "it names a column twice; if it is a row, use header => false, and if it is not, skip => %d as well"
+                  .formatted(header.nextLine() - 1)));
+    }
+    return new CsvLayout(
+        syntax,
+        names,
+        true,
+        cells,
+        last.end(),
+        last.nextLine(),
+        evidence.isHeader() && columns > 1 ? header.cells().subList(0, columns) : List.of(),
+        emptyRows(),
+        notes);
+  }
+
+  /** COPY writes a row of NULLs so. It never ends a line with a carriage return. */
+  private EmptyRows emptyRows() {
+    if (options.emptyRows().orElse(options.deniesHeader() || isOwnFile)) {
+      return EmptyRows.KEPT;
+    }
+    boolean hasReturns =
+        !rows.isEmpty()
+            && head.latin()
+                .substring(0, (int) (rows.getFirst().end() - head.offset()))
+                .contains("\r");
+    return options.emptyRows().isPresent() || hasReturns ? EmptyRows.SKIPPED : EmptyRows.DOUBTFUL;
+  }
+
+  private StowageException error(Row row, String problem) {
+    return CsvErrors.format(head.url(), row.line(), problem);
+  }
+}

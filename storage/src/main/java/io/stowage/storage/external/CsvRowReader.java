@@ -1,0 +1,245 @@
+package io.stowage.storage.external;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
+import io.stowage.storage.external.CsvLayout.EmptyRows;
+import io.stowage.storage.external.CsvSpelling.Kind;
+import io.stowage.storage.store.DiskErrors;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a range of a CSV file as rows of cells, without its blank lines and repeated headers. Every
+ * rule looks at one line, or at the file's end, so it holds wherever a range begins.
+ */
+final class CsvRowReader implements AutoCloseable {
+  private static final Pattern TOTAL =
+      Pattern.compile(
+          "(?iu)(?:grand |sub)?(?:totals?|sum)(?: general| g\u00E9n\u00E9ral)?:?|(?:summe|gesamt(?:summe|ergebnis)?|totaal|totale|summa|suma|razem|\u0438\u0442\u043E\u0433\u043E|\u5408\u8A08|\u5408\u8BA1):?");
+
+  private final String url;
+  private final InputStream input;
+  private final CsvLayout layout;
+  private final CsvReadOptions options;
+  private final int columns;
+  private final boolean endsFile;
+  private final long linesBefore;
+  private final byte[] firstName;
+  private final LineCountingInput bytes;
+  private final CsvFileTokenizer tokenizer;
+  private UnparsedCells previous = new UnparsedCells();
+  private boolean ended;
+  private boolean hasSeenBreakInRow;
+
+  /** The doubtful empty rows since the last other row, and the line of the first. */
+  private int emptyRows;
+
+  private long firstEmptyLine;
+
+  /** Creates a reader of text that starts with a row, and that it closes. */
+  CsvRowReader(
+      String url,
+      InputStream input,
+      CsvLayout layout,
+      CsvReadOptions options,
+      boolean startsFile,
+      boolean endsFile) {
+    this.url = url;
+    this.input = input;
+    this.layout = layout;
+    this.options = options;
+    this.columns = layout.names().size();
+    this.endsFile = endsFile;
+    this.linesBefore = layout.rowsLine() - 1;
+    this.firstName =
+        layout.header().stream().findFirst().orElse("").getBytes(StandardCharsets.UTF_8);
+    this.bytes = new LineCountingInput(input);
+    this.tokenizer = new CsvFileTokenizer(bytes, layout.syntax(), layout.width() != 1);
+    if (!startsFile) {
+      bytes.startAfterLineFeed();
+    }
+  }
+
+  CsvLayout layout() {
+    return layout;
+  }
+
+  /** The next rows, each with a cell for each name; or null at the end. */
+  @Nullable UnparsedCells next() {
+    if (ended) {
+      return null;
+    }
+    UnparsedCells cells = previous.successor();
+    while (!ended && !cells.isFull()) {
+      ended = !split(cells);
+      if (!ended && isRow(cells)) {
+        cells.endRow(line());
+        hasSeenBreakInRow |= bytes.line() > bytes.rowLine() + 1;
+      } else {
+        cells.dropOpenRow();
+      }
+    }
+    previous = cells.rows() > 0 ? cells : previous;
+    if (ended) {
+      requireCleanEnd();
+    }
+    return cells.rows() > 0 ? cells : null;
+  }
+
+  private boolean split(UnparsedCells cells) {
+    try {
+      if (!bytes.startRow()) {
+        return false;
+      }
+      if (tokenizer.split(cells)) {
+        return true;
+      }
+      if (!endsFile || bytes.peek() != LineCountingInput.END) {
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "the file goes on after a line of just \\. which ends the data for COPY; quote that value");
+      }
+      return false;
+    } catch (IOException e) {
+      throw DiskErrors.of("read " + url, e);
+    } catch (StowageException e) {
+      throw CsvErrors.at(url, line(), e);
+    }
+  }
+
+  /** In a file of one column, a blank line is a NULL. */
+  private boolean isRow(UnparsedCells cells) {
+    int width = cells.openWidth();
+    if (layout.width() != 1 && cells.openRowIsBlankFrom(0) && !tokenizer.rowHasQuotes()) {
+      if (width != layout.width() || layout.emptyRows() == EmptyRows.SKIPPED) {
+        return false;
+      }
+      if (layout.emptyRows() == EmptyRows.DOUBTFUL) {
+        firstEmptyLine = emptyRows++ == 0 ? line() : firstEmptyLine;
+        return false;
+      }
+    }
+    if (emptyRows > 0) {
+      throw doubtfulEmptyRow();
+    }
+    if (repeatsHeader(cells)) {
+      return false;
+    }
+    if (width != layout.width() || (width > columns && !cells.openRowIsBlankFrom(columns))) {
+      throw wrongWidth(cells);
+    }
+    cells.truncateOpenRow(columns);
+    return true;
+  }
+
+  /** Files that were joined into one have their headers among the rows. */
+  private boolean repeatsHeader(UnparsedCells cells) {
+    List<String> header = layout.header();
+    int first = cells.openRow();
+    return !header.isEmpty()
+        && cells.end(first) - cells.start(first) == firstName.length
+        && Arrays.equals(
+            cells.bytes(), cells.start(first), cells.end(first), firstName, 0, firstName.length)
+        && cells.openWidth() >= header.size()
+        && IntStream.range(1, header.size())
+            .allMatch(c -> cells.string(first + c).equals(header.get(c)));
+  }
+
+  private StowageException wrongWidth(UnparsedCells cells) {
+    int width = cells.openWidth();
+    String problem =
+        width == layout.width()
+            ? "it has a value in a column that has no name, and no values in the first rows; name that column in the header"
+            : "it has %d values where %d are expected, and starts with \"%.30s\"; %s"
+                .formatted(
+                    width,
+                    layout.width(),
+                    cells.string(cells.openRow()),
+                    width > layout.width()
+                        ? "put quotes around a value that has the delimiter '%s', or name another with delimiter => ';'"
+                            .formatted(layout.syntax().delimiterText())
+                        : "add the missing values, or, if it is a remark below the table, leave out the last lines, as with skip_footer => 1");
+    return CsvErrors.format(url, line(), problem);
+  }
+
+  private StowageException doubtfulEmptyRow() {
+    return CsvErrors.format(
+        url,
+        firstEmptyLine,
+        "it has only delimiters; pass over such empty rows with empty_rows => false, or read them as NULLs with empty_rows => true");
+  }
+
+  private void requireCleanEnd() {
+    if (emptyRows > 0 && (emptyRows == 1 || !endsFile)) {
+      throw doubtfulEmptyRow();
+    }
+    if (endsFile && layout.hasHeader() && options.skipFooter().isEmpty() && endsWithTotals()) {
+      throw CsvErrors.format(
+          url,
+          previous.line(previous.rows() - 1),
+          "it looks like a row of totals; leave it out with skip_footer => 1, or keep it with skip_footer => 0");
+    }
+  }
+
+  /** Whether the last row has a word for a total, numbers, and nothing else. */
+  private boolean endsWithTotals() {
+    int end = previous.rows() * columns;
+    List<String> filled =
+        IntStream.range(Math.max(0, end - columns), end)
+            .mapToObj(cell -> previous.string(cell).strip())
+            .filter(text -> !text.isEmpty())
+            .toList();
+    return filled.size() > 1
+        && TOTAL.matcher(filled.getFirst()).matches()
+        && filled.stream()
+            .skip(1)
+            .map(text -> CsvSpelling.of(text).kind())
+            .allMatch(kind -> Kind.NUMBERS.contains(kind) || kind == Kind.MISSING);
+  }
+
+  private long line() {
+    return linesBefore + bytes.rowLine();
+  }
+
+  /** The bytes of the rows that have been read. */
+  long offset() {
+    return bytes.offset();
+  }
+
+  boolean hasSeenBreakInRow() {
+    return hasSeenBreakInRow;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Throws if a cell is not text in the file's encoding. */
+  void check(UnparsedCells cells, int cell) {
+    try {
+      cells.check(cell);
+    } catch (StowageException _) {
+      throw withLocation(cells, cell, CsvErrors.encoding(options.encoding()));
+    }
+  }
+
+  StowageException withLocation(UnparsedCells cells, int cell, StowageException cause) {
+    return CsvErrors.at(url, cells.line(cell / columns), layout.names().get(cell % columns), cause);
+  }
+
+  @Override
+  public void close() {
+    try {
+      input.close();
+    } catch (IOException e) {
+      throw DiskErrors.of("close " + url, e);
+    }
+  }
+}

@@ -235,7 +235,11 @@ public final class StatementPlanner {
     CheckedPlan checked = optimize(explain.statement(), query).checked();
     return PlannedStatement.withKnownResult(
         Optional.empty(),
-        AttemptResult.of(explained(explain, PlanReport.estimated(checked, snapshot.tables()), "")));
+        AttemptResult.of(
+            explained(
+                explain,
+                PlanReport.estimated(checked, snapshot.tables()),
+                snapshot.external().notes())));
   }
 
   private RowChangePlanner changePlanner(SqlStatement.ChangeRows change, StatementRequest request) {

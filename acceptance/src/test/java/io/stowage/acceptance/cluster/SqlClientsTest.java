@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -331,6 +332,47 @@ final class SqlClientsTest {
         .succeeded();
     assertThat(CLUSTER.rows("SELECT concat(id, note, junk) FROM notes ORDER BY id"))
         .containsExactly("1", "2bx", "007");
+  }
+
+  @Test
+  void importSaysWhatItDecidedAndNamesItsOwnOptions() throws Exception {
+    String text = "Weights;\nID;kg\n1;12,5\n2;n/a\n";
+    Path lake = Files.createDirectories(folder.resolve("sheets"));
+    CLUSTER.execute(
+        "CREATE LOCATION sheets '" + lake + "'; CREATE TABLE weights (id int, kg real)");
+    for (Path file : List.of(write("sheet.csv", text), write("sheets/sheet.csv", text))) {
+      assertThat(CLUSTER.stowage("import", "weights", file, "--append").failed())
+          .contains("sheet.csv, line 4, column kg", "--null 'n/a'");
+      assertThat(
+              CLUSTER.stowage("import", "weights", file, "--append", "--null", "n/a").succeeded())
+          .contains("the delimiter is ';'", "\"kg\" has decimal commas");
+    }
+    assertThat(CLUSTER.rows("SELECT count(*), sum(kg)::int FROM weights")).containsExactly("4|25");
+  }
+
+  @Test
+  void importInfersTypesFromAllRowsOfItsOwnFiles() throws Exception {
+    String rows = "1,1,,a note that is long enough to fill a file\n".repeat(400_000);
+    CLUSTER
+        .stowage("import", "late", write("late.csv", "a,b,c,d\n" + rows + "2.5,02,3,x\n"))
+        .succeeded();
+    assertThat(CLUSTER.rows("SELECT count(*), max(a), min(b), sum(c) FROM late"))
+        .containsExactly("400001|2.5|02|3");
+  }
+
+  @Test
+  void aJobFileMayHaveAByteOrderMarkOrANamedEncoding() throws Exception {
+    CLUSTER
+        .stowage("run", write("marked.sql", "\uFEFFCREATE TABLE towns (name text);\r\n"))
+        .succeeded();
+    Path old =
+        Files.writeString(
+            folder.resolve("old.sql"),
+            "INSERT INTO towns VALUES ('K\u00F6ln')",
+            StandardCharsets.ISO_8859_1);
+    assertThat(CLUSTER.stowage("run", old).failed()).contains("--encoding");
+    CLUSTER.stowage("run", old, "--encoding", "windows-1252").succeeded();
+    assertThat(CLUSTER.rows("TABLE towns")).containsExactly("K\u00F6ln");
   }
 
   @Test

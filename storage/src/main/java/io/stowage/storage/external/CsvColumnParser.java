@@ -260,7 +260,7 @@ final class CsvColumnParser {
     String advice =
         switch (kind) {
           case MISSING -> "if it stands for no value, use null => '%s'".formatted(text.strip());
-          case NUMBER_WITH_UNIT -> "it has a unit or a sign beside its number, so take that away";
+          case NUMBER_WITH_UNIT -> "take away the unit or sign beside it";
           case GROUPED_DIGITS -> "if these are thousands, use decimal => ','";
           case DATE, TIMESTAMP, ABBREVIATED_ZONE ->
               type.equals(DataType.TIMESTAMPTZ) || kind == Kind.ABBREVIATED_ZONE
@@ -276,7 +276,11 @@ final class CsvColumnParser {
         };
     return misfit(
         "\"%.60s\" is no %s, which the column is taken to be; %s, or keep the text with %s"
-            .formatted(text, type, advice, types(DataType.TEXT)));
+            .formatted(
+                text,
+                kind == Kind.NUMBER_WITH_UNIT ? "number" : type,
+                advice,
+                types(DataType.TEXT)));
   }
 
   private static StowageException misfit(String message) {

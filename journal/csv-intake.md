@@ -1,0 +1,39 @@
+# Reading CSV as people save it
+
+## The problem
+`read_csv` and `import` applied COPY's rules to files that PostgreSQL never wrote, and whatever did not fit became TEXT or NULL. Two inch marks made four rows two.
+`kg` in one file and `Kg` in another gave a sum of 10 for 30. Of 70 ways to save one file, 15 were misread and 9 were refused without their cause.
+`import` also had a second reader of its own, with its own listing and inference, so each fix was needed twice.
+
+## Who finds a file's layout
+| Option | Outcome |
+|---|---|
+| The coordinator, which sends it with each file | With declared columns it opens only 32 files, so the others would be read on a guess. |
+| A library's sniffer (uniVocity, DuckDB) | Not tried. They always guess, and we need to know when a file is in doubt. |
+| **A pure function of the file's first 64 kB and the options** | Each range fetched the header anyway. Files of a folder may differ, and nothing is sent. |
+
+Every later rule looks at one line or at the file's end, so it holds wherever a range begins. A range that cannot decide fails as a wrong cut does, and the file is read whole.
+
+## Who reports a bad value
+The first plan kept an example of each odd value during inference, to fail at planning. That would have been a second set of messages beside those for values after the sample.
+Now inference only counts. A column that is nearly all numbers gets their type, and the reader fails on the `n/a`, whether it is in line 2 or line 2,000,000. Queries of other columns still run.
+
+## What is refused, and what is guessed
+| Input | Choice | Why |
+|---|---|---|
+| `1,234`, `04/03/2026` | The column decides, over all files | Deciding for each file would refuse 12 of a month's 31 daily files. A later value that contradicts the column is an error, since earlier ones may have been misread. |
+| `"12,5"` between commas | Needs `decimal` | A list of two ids looks the same. |
+| `,,,` | Skipped on a spreadsheet's signs, kept on COPY's, and otherwise an error | Skipping all loses a row of NULLs that our own COPY wrote. Keeping all miscounts every sheet with empty rows. |
+| ` Leeds ` | Kept, and `import` says so | COPY writes such text without quotes. |
+| A header `Kg` | Stays `"Kg"`; the error for `kg` names it | Folding would break every query that quotes it today. |
+| `12 kg` | An error | Dropping units would add pounds to kilograms. |
+| 46085 for a date | A BIGINT | Postcodes and ids have the same range. |
+| `land,2019,2020` | Needs `header` | `Leeds,12,15` looks the same. |
+
+A wrong guess on the way: digits with a leading zero were tested first, as codes, which made `04.03.2026` TEXT. A tie between delimiters was also won by counting `f` as a value.
+
+## One reader for `import`
+The client used to read a file twice, once to infer and once to send its bytes, which the workers parsed again. It now infers from the same 16 MB as the cluster, parses
+ranges on four threads and sends blocks. If a later row defies the sample, it cancels the COPY and starts again with all rows seen, so the types are still those that suit every row.
+
+PERF

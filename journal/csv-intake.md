@@ -35,5 +35,3 @@ A wrong guess on the way: digits with a leading zero were tested first, as codes
 ## One reader for `import`
 The client used to read a file twice, once to infer and once to send its bytes, which the workers parsed again. It now infers from the same 16 MB as the cluster, parses
 ranges on four threads and sends blocks. If a later row defies the sample, it cancels the COPY and starts again with all rows seen, so the types are still those that suit every row.
-
-PERF

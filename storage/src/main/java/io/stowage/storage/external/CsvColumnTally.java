@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * <p>A column that is nearly all numbers or dates gets their type. Whoever reads the {@code n/a}
  * among them then fails with its line, where TEXT would make 9 greater than 120 without a word.
  */
+@SuppressWarnings("EnumOrdinal") // A count is raised for each cell, and is never stored.
 public final class CsvColumnTally {
   /** The type of numbers that a DOUBLE would change. They are read without rounding. */
   public static final DataType EXACT = DataType.decimal(DataType.MAX_PRECISION, 16);

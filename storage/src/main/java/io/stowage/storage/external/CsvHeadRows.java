@@ -5,8 +5,8 @@ import io.stowage.model.external.CsvReadOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,19 +27,13 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
   /**
    * The start of a file's text.
    *
-   * @param latin the same bytes, each as a character
+   * @param latin its bytes, each as a character
    * @param line the number of the line that starts at {@code offset}
    * @param isAll whether the file ends with it
    */
-  record Head(String url, byte[] bytes, String latin, long offset, long line, boolean isAll) {
+  record Head(String url, String latin, long offset, long line, boolean isAll) {
     Head after(int length, int lines) {
-      return new Head(
-          url,
-          Arrays.copyOfRange(bytes, length, bytes.length),
-          latin.substring(length),
-          offset + length,
-          line + lines,
-          isAll);
+      return new Head(url, latin.substring(length), offset + length, line + lines, isAll);
     }
   }
 
@@ -105,7 +99,7 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
             .sorted(Comparator.comparingLong(CsvHeadRows::values).reversed())
             .toList();
     CsvHeadRows first = best.getFirst();
-    if (first == commas && options.deniesHeader()) {
+    if (first.syntax.delimiter() == ',' && options.deniesHeader()) {
       return first;
     }
     if (best.size() > 1 && first.values() == best.get(1).values()) {
@@ -145,7 +139,9 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
   }
 
   private static CsvHeadRows split(Head head, CsvSyntax syntax, int mostRows) {
-    LineCountingInput bytes = new LineCountingInput(new ByteArrayInputStream(head.bytes()));
+    LineCountingInput bytes =
+        new LineCountingInput(
+            new ByteArrayInputStream(head.latin().getBytes(StandardCharsets.ISO_8859_1)));
     CsvFileTokenizer tokenizer = new CsvFileTokenizer(bytes, syntax, true);
     UnparsedCells cells = new UnparsedCells();
     List<Row> rows = new ArrayList<>();

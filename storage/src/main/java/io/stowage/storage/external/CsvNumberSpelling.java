@@ -49,10 +49,12 @@ final class CsvNumberSpelling {
   /** The groups are the sign, the whole part, the fraction's digits and the exponent. */
   private static Pattern numbers(String mark, String thousands) {
     String spaced = "[1-9]\\d{0,2}(?:[ '\u2019\u00A0\u2009\u202F]\\d{3})++";
-    String marked = "[1-9]\\d{0,2}(?:%1$s\\d{3})++|[1-9]\\d?(?:%1$s\\d\\d(?=%1$s))++%1$s\\d{3}";
+    String marked =
+        "[1-9]\\d{0,2}(?:%1$s\\d{3})++|[1-9]\\d?(?:%1$s\\d\\d(?=%1$s))++%1$s\\d{3}"
+            .formatted(thousands);
     return Pattern.compile(
         "([-+\u2212]?)(0|[1-9]\\d*+|%s|%s|(?=%s\\d))(?:%3$s(\\d*+))?([eE][-+]?\\d{1,3})?"
-            .formatted(spaced, marked.formatted(thousands), mark));
+            .formatted(spaced, marked, mark));
   }
 
   static Optional<CsvSpelling> of(String text) {

@@ -115,8 +115,7 @@ final class CsvObjectText {
       head += latin(text.readNBytes(asked));
       asked *= 2;
     }
-    byte[] bytes = head.getBytes(StandardCharsets.ISO_8859_1);
-    return new Head(url(), bytes, head, offset, line, head.length() < asked);
+    return new Head(url(), head, offset, line, head.length() < asked);
   }
 
   /** The rows in a range of bytes that starts and ends with a line. */

@@ -1,7 +1,8 @@
 package io.stowage.bench;
 
 import io.stowage.bench.spark.SparkClusterSettings;
-import io.stowage.bench.systems.SubprocessRunner;
+import io.stowage.bench.systems.CoreAffinity;
+import io.stowage.bench.systems.ThirdCopyWaiter;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -66,6 +67,14 @@ final class BenchmarkClusterOptions {
       description = "All nodes of the temporary cluster share one link of --link-mbit.")
   boolean sharedLink;
 
+  // On, the counts of bytes and packets leave out other programs; it gains no speed. It is off
+  // because it needs root. Turn it on to compare those counts. See journal/scoreboard.md.
+  @Option(
+      names = "--own-network",
+      description =
+          "Runs the temporary cluster in a network namespace, so that only its own packets are counted. That needs root on Linux.")
+  boolean ownNetwork;
+
   @Option(
       names = "--metrics-port",
       paramLabel = "PORT",
@@ -77,7 +86,7 @@ final class BenchmarkClusterOptions {
       names = "--copies-wait",
       paramLabel = "SECONDS",
       description = "How long to wait for third copies, before and after each round.")
-  int copiesWait = 4000;
+  int copiesWait = ThirdCopyWaiter.DEFAULT_TIMEOUT_SECONDS;
 
   @Option(
       names = "--workers",
@@ -110,8 +119,7 @@ final class BenchmarkClusterOptions {
   @Option(
       names = "--layout-budget",
       paramLabel = "PERCENT",
-      description =
-          "Passed to `up` for the temporary cluster. 0 turns automatic second layouts off.")
+      description = "Passed on to the temporary cluster. 0 turns automatic second layouts off.")
   @Nullable Integer layoutBudget;
 
   @Option(
@@ -165,8 +173,7 @@ final class BenchmarkClusterOptions {
    */
   void pin() throws IOException {
     if (cpus != null) {
-      String self = Long.toString(ProcessHandle.current().pid());
-      SubprocessRunner.run(List.of("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, self));
+      CoreAffinity.pin(ProcessHandle.current().pid(), cpus);
     }
   }
 
@@ -209,10 +216,13 @@ final class BenchmarkClusterOptions {
     if (workerMemory != null) {
       options.addAll(List.of("--worker-memory", workerMemory));
     }
-    if (layoutBudget != null) {
-      options.addAll(List.of("--layout-budget", layoutBudget.toString()));
-    }
+    options.addAll(coordinatorOptions());
     return options;
+  }
+
+  /** Options that both {@code up} and a coordinator's {@code node} take. */
+  List<String> coordinatorOptions() {
+    return layoutBudget == null ? List.of() : List.of("--layout-budget=" + layoutBudget);
   }
 
   int cores() {

@@ -12,6 +12,7 @@ import io.stowage.bench.loading.LoadScalingCommand;
 import io.stowage.bench.multinight.MultiNightBenchmarkCommand;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.skew.SkewedKeyWorkload;
+import io.stowage.bench.tpcds.TpcdsWorkload;
 import io.stowage.bench.tpch.TpchWorkload;
 import io.stowage.optimizer.OptimizerSettings;
 import java.io.IOException;
@@ -128,6 +129,23 @@ public final class BenchmarkCommand {
       throws SQLException, IOException, InterruptedException {
     return options.measure(
         "skew", new SkewedKeyWorkload(options.scale), jobs, SkewedKeyWorkload::slowdowns);
+  }
+
+  @Command(
+      description =
+          "TPC-DS beside DuckDB, in rounds of its 103 queries, and then each query alone.",
+      showDefaultValues = true)
+  int tpcds(
+      @Option(
+              names = "--jobs",
+              defaultValue = "103",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Mixin BenchmarkOptions options)
+      throws SQLException, IOException, InterruptedException {
+    options.compareEachTemplate();
+    return options.measure("tpcds", new TpcdsWorkload(options.scale), jobs);
   }
 
   @Command(description = "TPC-H, in rounds of its 22 queries.", showDefaultValues = true)

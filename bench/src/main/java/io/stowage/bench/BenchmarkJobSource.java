@@ -19,9 +19,15 @@ record BenchmarkJobSource(String name, Workload workload, int jobs, BenchmarkOpt
   }
 
   @Override
-  public BenchmarkReport.Setup setup(ComparedSystem contestant, long seed) {
+  public BenchmarkJobList oneOfEach(String prefix, long seed) {
+    long templates = BenchmarkJobList.sample(workload).stream().filter(options::wants).count();
+    return BenchmarkJobList.of(workload, options::wants, prefix, Math.toIntExact(templates), seed);
+  }
+
+  @Override
+  public BenchmarkReport.Setup setup(ComparedSystem contestant, long seed, int concurrency) {
     return new BenchmarkReport.Setup(
-        name, contestant.system(), contestant.planner(), options.scale, seed, options.concurrency);
+        name, contestant.system(), contestant.planner(), options.scale, seed, concurrency);
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -94,6 +95,12 @@ final class BenchmarkOptions {
   int rounds = 3;
 
   @Option(
+      names = "--each-alone",
+      description =
+          "After the contestants' rounds, runs one job of each template alone, and prints its processor time and exchanged bytes.")
+  boolean eachAlone;
+
+  @Option(
       names = "--reuse",
       paramLabel = "CLASS",
       description = "Times only the freight jobs that can reuse all, some or none of the layouts.")
@@ -145,7 +152,8 @@ final class BenchmarkOptions {
       String name, Workload workload, int jobs, Function<BenchmarkReport, List<String>> remarks)
       throws SQLException, IOException, InterruptedException {
     validate(workload, jobs);
-    if (clusterOptions.capsLinks() && !LinuxNamespaceSandbox.inside()) {
+    if ((clusterOptions.capsLinks() || clusterOptions.ownNetwork)
+        && !LinuxNamespaceSandbox.inside()) {
       return LinuxNamespaceSandbox.rerun(command);
     }
     clusterOptions.pin();
@@ -161,7 +169,7 @@ final class BenchmarkOptions {
       }
       if (contestants != null) {
         SystemComparisonResult comparison =
-            new SystemComparisonRunner(entries, jobSource).run(rounds, seed);
+            new SystemComparisonRunner(entries, jobSource).run(rounds, seed, eachAlone);
         return print(
             comparison.lines(answers.conclusion()), comparison, comparison.problems() == 0);
       }
@@ -169,7 +177,7 @@ final class BenchmarkOptions {
           entries
               .getFirst()
               .run(
-                  jobSource.setup(soleContestant(), seed),
+                  jobSource.setup(soleContestant(), seed, concurrency),
                   jobSource.jobList("night", seed),
                   WorkloadRunner.TimingListener.NONE);
       List<String> lines = new ArrayList<>(report.lines());
@@ -177,7 +185,24 @@ final class BenchmarkOptions {
       if (checksums != null) {
         lines.add(answers.conclusion());
       }
-      return print(lines, report, report.total().right() == jobs);
+      return print(lines, report, report.problems().isEmpty());
+    }
+  }
+
+  /**
+   * Makes the benchmark a comparison that ends with each template alone. Its contestants are
+   * Stowage and DuckDB, unless the command line names others.
+   */
+  void compareEachTemplate() {
+    eachAlone = true;
+    if (contestants == null) {
+      boolean namesOne =
+          Stream.of("--system", "--planner", "--checksums", "--link-mbit")
+              .anyMatch(command.commandLine().getParseResult()::hasMatchedOption);
+      contestants =
+          namesOne
+              ? List.of(soleContestant())
+              : List.of(ComparedSystem.AWARE, ComparedSystem.DUCKDB);
     }
   }
 
@@ -234,16 +259,16 @@ final class BenchmarkOptions {
         !clusterOptions.sharedLink || clusterOptions.capsLinks(),
         "--shared-link needs --link-mbit, and works only with the temporary cluster.");
     require(
-        clusterOptions.layoutBudget == null
-            || !(clusterOptions.namesRunningCluster()
-                || (clusterOptions.capsLinks() && !clusterOptions.sharedLink)),
-        "--layout-budget works only with the temporary cluster, and not with a link for each worker.");
+        (clusterOptions.layoutBudget == null && !clusterOptions.ownNetwork)
+            || !clusterOptions.namesRunningCluster(),
+        "--layout-budget and --own-network work only with the temporary cluster.");
     require(
         clusterOptions.cpus == null || !clusterOptions.namesRunningCluster(),
         "--cpus cannot pin a running cluster: start it, and the benchmark, under taskset.");
     require(
         contestants == null || Set.copyOf(contestants).size() == contestants.size(),
         "Name each contestant once.");
+    require(!eachAlone || contestants != null, "--each-alone needs --contestants.");
     List<WorkloadJob> sample = BenchmarkJobList.sample(workload);
     List<String> known = sample.stream().map(WorkloadJob::template).sorted().toList();
     require(

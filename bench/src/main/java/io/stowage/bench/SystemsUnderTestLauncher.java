@@ -20,9 +20,13 @@ import io.stowage.bench.spark.SparkSystemUnderTest;
 import io.stowage.bench.systems.DuckDbSystemUnderTest;
 import io.stowage.bench.systems.LocalClusterController;
 import io.stowage.bench.systems.NoNaiveFallbackAssertion;
+import io.stowage.bench.systems.ProcessCpuTime;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.systems.ThirdCopyWaiter;
+import io.stowage.bench.workload.GeneratedCsvFiles;
 import io.stowage.bench.workload.Workload;
+import io.stowage.bench.workload.WorkloadTable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -70,9 +74,10 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
 
   List<RunningSystemUnderTest> startAndLoad(List<ComparedSystem> contestants)
       throws SQLException, IOException, InterruptedException {
+    List<WorkloadTable> tables = tables();
     AnswerChecker answers =
         options.checksums == null
-            ? closeLater(new DuckDbAnswerChecker(workload.tables(), scratch))
+            ? closeLater(new DuckDbAnswerChecker(tables, scratch))
             : new ChecksumAnswerChecker(
                 options.checksums,
                 "%s scale=%s seed=%d".formatted(name, options.scale, options.seed));
@@ -82,20 +87,32 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
       SystemUnderTest system = closeLater(start(contestant));
       WorkloadRunner runner =
           new WorkloadRunner(
-              system, answers, options.concurrency, progress(contestant), options.progress);
+              system,
+              answers,
+              options.concurrency,
+              progress(contestant),
+              options.progress,
+              processes(system));
       Optional<ClusterUsageMeter> meter =
           system instanceof StowageSystemUnderTest stowage
               ? Optional.of(meter(stowage, runner.progress()))
               : Optional.empty();
       if (!loaded) {
-        runner.load(workload.tables());
+        runner.load(tables);
       }
-      if (meter.isPresent() && !meter.get().awaitCopies()) {
-        throw new IOException("the tables still lack copies; see --copies-wait");
+      if (meter.isPresent()) {
+        meter.get().copies().await();
       }
-      entries.add(new RunningSystemUnderTest(contestant, runner, processes(system), meter));
+      entries.add(new RunningSystemUnderTest(contestant, runner, meter));
     }
     return entries;
+  }
+
+  /** Without DuckDB, the rows are loaded only once, and may be too many for this machine's disk. */
+  private List<WorkloadTable> tables() {
+    return options.checksums == null
+        ? GeneratedCsvFiles.of(workload.tables(), scratch)
+        : workload.tables();
   }
 
   private SystemUnderTest start(ComparedSystem contestant) throws SQLException, IOException {
@@ -119,8 +136,8 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
         stowage,
         cluster().links(),
         cluster().workersCpuSeconds(),
-        Duration.ofSeconds(clusterOptions.copiesWait),
-        progress);
+        cluster().nodes(),
+        new ThirdCopyWaiter(stowage, Duration.ofSeconds(clusterOptions.copiesWait), progress));
   }
 
   private MeasuredCluster cluster() throws IOException, SQLException {
@@ -141,7 +158,8 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
     Optional<WorkerMetricsScraper> metrics =
         clusterOptions.metricsPort == null
             ? Optional.empty()
-            : Optional.of(new WorkerMetricsScraper(workerHosts(urls), clusterOptions.metricsPort));
+            : Optional.of(
+                new WorkerMetricsScraper(workerAddresses(urls, clusterOptions.metricsPort)));
     return new MeasuredCluster(
         urls,
         new RemoteClusterLinks(Optional.ofNullable(clusterOptions.linkMbit), metrics),
@@ -149,23 +167,19 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
         () -> metrics.map(WorkerMetricsScraper::cpuSeconds).orElse(OptionalDouble.empty()));
   }
 
-  private static List<String> workerHosts(List<URI> urls) throws SQLException {
+  private static List<String> workerAddresses(List<URI> urls, int port) throws SQLException {
     try (StowageSystemUnderTest stowage = new StowageSystemUnderTest(urls, "aware")) {
       return stowage
           .query("SELECT address FROM system.nodes WHERE role = 'worker' AND state = 'up'")
           .values()
           .stream()
-          .map(row -> String.valueOf(row.getFirst()).replaceFirst(":\\d+$", ""))
+          .map(row -> String.valueOf(row.getFirst()).replaceFirst(":\\d+$", ":" + port))
           .toList();
     }
   }
 
   private static Supplier<OptionalDouble> cpuSeconds(List<ProcessHandle> processes) {
-    return () ->
-        processes.stream()
-            .flatMap(process -> process.info().totalCpuDuration().stream())
-            .mapToDouble(time -> time.toMillis() / 1000.0)
-            .reduce(Double::sum);
+    return () -> ProcessCpuTime.secondsIfLocal(processes);
   }
 
   private MeasuredCluster temporaryCluster() throws IOException {
@@ -178,7 +192,8 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
       String memory =
           Objects.requireNonNullElse(
               clusterOptions.workerMemory, BenchmarkClusterOptions.ROUTED_MEMORY);
-      URI url = routed.start(links, clusterOptions.cores(), memory);
+      URI url =
+          routed.start(links, clusterOptions.cores(), memory, clusterOptions.coordinatorOptions());
       return new MeasuredCluster(
           List.of(url), links, routed.processes(), cpuSeconds(routed.workerProcesses()));
     }

@@ -1,8 +1,9 @@
 package io.stowage.bench.comparison;
 
+import static io.stowage.bench.systems.ProcessCpuTime.seconds;
+
 import io.stowage.bench.runner.WorkloadRunner;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -56,12 +57,5 @@ final class CpuTimeMeter implements WorkloadRunner.TimingListener {
     double before = seconds(all);
     Thread.sleep(SAMPLE_INTERVAL);
     return (seconds(all) - before) * 1000 / SAMPLE_INTERVAL.toMillis();
-  }
-
-  private static double seconds(Collection<ProcessHandle> processes) {
-    return processes.stream()
-        .flatMap(process -> process.info().totalCpuDuration().stream())
-        .mapToDouble(time -> time.toMillis() / 1000.0)
-        .sum();
   }
 }

@@ -12,14 +12,19 @@ import java.util.Optional;
 /**
  * A system that is running and has loaded the workload's tables.
  *
- * @param processes those of its processes that are on this machine
  * @param meter present for Stowage
  */
 public record RunningSystemUnderTest(
-    ComparedSystem contestant,
-    WorkloadRunner runner,
-    List<ProcessHandle> processes,
-    Optional<ClusterUsageMeter> meter) {
+    ComparedSystem contestant, WorkloadRunner runner, Optional<ClusterUsageMeter> meter) {
+  /** Those of its processes that are on this machine. */
+  List<ProcessHandle> processes() {
+    return runner.processes();
+  }
+
+  RunningSystemUnderTest oneJobAtATime() {
+    return new RunningSystemUnderTest(contestant, runner.oneAtATime(), meter);
+  }
+
   /** Times and checks the jobs. */
   public BenchmarkReport run(
       BenchmarkReport.Setup setup, BenchmarkJobList jobList, WorkloadRunner.TimingListener listener)

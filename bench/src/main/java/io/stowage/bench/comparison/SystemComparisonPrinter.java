@@ -32,6 +32,10 @@ final class SystemComparisonPrinter {
     jobsWorseThanBlind("aware moved more than blind", "bytes", comparison.movedMore());
     headings("template", comparison.templates());
     headings("group", comparison.groups());
+    SystemComparisonRound alone = comparison.eachAlone();
+    if (alone != null) {
+      lines.addAll(new EachTemplateAloneTable(comparison.contestants(), alone).lines());
+    }
     problems();
     rounds();
     network();
@@ -86,7 +90,7 @@ final class SystemComparisonPrinter {
   }
 
   private void problems() {
-    for (SystemComparisonRound round : comparison.rounds()) {
+    for (SystemComparisonRound round : comparison.checkedRounds()) {
       round
           .turns()
           .forEach(

@@ -6,6 +6,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a comparison. Ratios are those of the first system to each of the others.
@@ -13,6 +15,8 @@ import java.util.function.Function;
  * @param movedMore the jobs that shuffled more bytes under aware than under blind
  * @param ranSlower the jobs that took more milliseconds under aware than under blind
  * @param templates statistics over all rounds, as are {@code groups}
+ * @param eachAlone a further round with one job of each template at a time, if there was one. The
+ *     ratios and statistics leave it out.
  */
 public record SystemComparisonResult(
     List<ComparedSystem> contestants,
@@ -21,9 +25,12 @@ public record SystemComparisonResult(
     List<JobRegressionVsBlindPlanner> ranSlower,
     Map<ComparedSystem, Map<String, BenchmarkJobStatistics>> groups,
     Map<ComparedSystem, Map<String, BenchmarkJobStatistics>> templates,
-    List<SystemComparisonRound> rounds) {
+    List<SystemComparisonRound> rounds,
+    @Nullable SystemComparisonRound eachAlone) {
   static SystemComparisonResult of(
-      List<ComparedSystem> contestants, List<SystemComparisonRound> rounds) {
+      List<ComparedSystem> contestants,
+      List<SystemComparisonRound> rounds,
+      @Nullable SystemComparisonRound eachAlone) {
     return new SystemComparisonResult(
         contestants,
         contestants.stream()
@@ -34,12 +41,17 @@ public record SystemComparisonResult(
         JobRegressionVsBlindPlanner.ranSlower(rounds),
         figuresBy(BenchmarkJobOutcome::group, contestants, rounds),
         figuresBy(BenchmarkJobOutcome::template, contestants, rounds),
-        rounds);
+        rounds,
+        eachAlone);
+  }
+
+  List<SystemComparisonRound> checkedRounds() {
+    return Stream.concat(rounds.stream(), Stream.ofNullable(eachAlone)).toList();
   }
 
   /** How many jobs, of any contestant, failed or were wrong. */
   public long problems() {
-    return rounds.stream()
+    return checkedRounds().stream()
         .flatMap(round -> round.turns().values().stream())
         .mapToLong(result -> result.report().problems().size())
         .sum();

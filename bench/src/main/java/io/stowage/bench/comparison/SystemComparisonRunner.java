@@ -21,30 +21,47 @@ public record SystemComparisonRunner(List<RunningSystemUnderTest> entries, JobSo
   public interface JobSource {
     BenchmarkJobList jobList(String prefix, long seed);
 
-    BenchmarkReport.Setup setup(ComparedSystem contestant, long seed);
+    /** One job of each template. */
+    BenchmarkJobList oneOfEach(String prefix, long seed);
+
+    BenchmarkReport.Setup setup(ComparedSystem contestant, long seed, int concurrency);
   }
 
-  public SystemComparisonResult run(int rounds, long seed)
+  /** With {@code eachAlone}, one job of each template runs alone after the rounds. */
+  public SystemComparisonResult run(int rounds, long seed, boolean eachAlone)
       throws SQLException, IOException, InterruptedException {
     SplittableRandom seeds = new SplittableRandom(seed);
     List<SystemComparisonRound> finished = new ArrayList<>();
     for (int number = 1; number <= rounds; number++) {
-      finished.add(runRound(number, seeds.nextInt(Integer.MAX_VALUE)));
+      long own = seeds.nextInt(Integer.MAX_VALUE);
+      finished.add(runRound(number, own, jobSource.jobList("round" + number + "_", own), entries));
     }
+    SystemComparisonRound alone =
+        eachAlone
+            ? runRound(
+                rounds + 1,
+                seed,
+                jobSource.oneOfEach("alone", seed),
+                entries.stream().map(RunningSystemUnderTest::oneJobAtATime).toList())
+            : null;
     return SystemComparisonResult.of(
-        entries.stream().map(RunningSystemUnderTest::contestant).toList(), finished);
+        entries.stream().map(RunningSystemUnderTest::contestant).toList(), finished, alone);
   }
 
-  private SystemComparisonRound runRound(int number, long seed)
+  private SystemComparisonRound runRound(
+      int number, long seed, BenchmarkJobList jobList, List<RunningSystemUnderTest> systems)
       throws SQLException, IOException, InterruptedException {
-    BenchmarkJobList jobList = jobSource.jobList("round" + number + "_", seed);
-    List<RunningSystemUnderTest> order = new ArrayList<>(entries);
+    List<RunningSystemUnderTest> order = new ArrayList<>(systems);
     Collections.rotate(order, 1 - number);
     Map<ComparedSystem, SystemComparisonRound.SystemResult> turns =
         new EnumMap<>(ComparedSystem.class);
     for (RunningSystemUnderTest entry : order) {
       CpuTimeMeter time = new CpuTimeMeter(entry, entries);
-      BenchmarkReport report = entry.run(jobSource.setup(entry.contestant(), seed), jobList, time);
+      BenchmarkReport report =
+          entry.run(
+              jobSource.setup(entry.contestant(), seed, entry.runner().concurrency()),
+              jobList,
+              time);
       if (report.cluster() != null) {
         entry.runner().progress().accept("Round " + number + ": " + report.cluster().summary());
       }

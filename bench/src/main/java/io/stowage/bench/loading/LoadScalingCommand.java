@@ -1,10 +1,12 @@
 package io.stowage.bench.loading;
 
 import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.bench.systems.CoreAffinity;
 import io.stowage.bench.systems.CpuTimeByRoleMeter;
 import io.stowage.bench.systems.LocalClusterController;
-import io.stowage.bench.systems.SubprocessRunner;
+import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.systems.TemporaryClusterOptions;
+import io.stowage.bench.systems.ThirdCopyWaiter;
 import io.stowage.protocol.rpc.ClusterConnectionUrl;
 import java.io.IOException;
 import java.net.URI;
@@ -106,10 +108,10 @@ public final class LoadScalingCommand implements Callable<Integer> {
   private final Map<String, Double> oneWorker = new HashMap<>();
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, InterruptedException, SQLException {
     if (url != null) {
       try (Connection connection = connect(url)) {
-        measure(connection, source, List.of());
+        measure(url, connection, source, List.of());
       }
       return ExitCode.OK;
     }
@@ -132,7 +134,7 @@ public final class LoadScalingCommand implements Callable<Integer> {
         String folder = scratch.folder().toAbsolutePath().resolve("source").toString();
         try (Connection connection = connect(cluster.urls().getFirst())) {
           update(connection, "CREATE LOCATION source " + quoted(folder));
-          measure(connection, folder, cluster.nodes());
+          measure(cluster.urls().getFirst(), connection, folder, cluster.nodes());
         }
       }
     }
@@ -147,17 +149,30 @@ public final class LoadScalingCommand implements Callable<Integer> {
     for (LocalClusterController.Node node : nodes) {
       if (node.role().equals("worker")) {
         String cpus = cpu + "-" + (cpu + workerCores - 1);
-        SubprocessRunner.run(
-            List.of(
-                "taskset", "--all-tasks", "--cpu-list", "--pid", cpus, Long.toString(node.pid())));
+        CoreAffinity.pin(node.pid(), cpus);
         cpu += workerCores;
       }
     }
   }
 
   private void measure(
-      Connection connection, String folder, List<LocalClusterController.Node> nodes)
-      throws SQLException, IOException {
+      URI coordinator,
+      Connection connection,
+      String folder,
+      List<LocalClusterController.Node> nodes)
+      throws SQLException, IOException, InterruptedException {
+    try (StowageSystemUnderTest cluster =
+        new StowageSystemUnderTest(List.of(coordinator), "aware")) {
+      measure(connection, new ThirdCopyWaiter(cluster), folder, nodes);
+    }
+  }
+
+  private void measure(
+      Connection connection,
+      ThirdCopyWaiter copies,
+      String folder,
+      List<LocalClusterController.Node> nodes)
+      throws SQLException, IOException, InterruptedException {
     long workers =
         Long.parseLong(
             value(
@@ -181,6 +196,7 @@ public final class LoadScalingCommand implements Callable<Integer> {
         CpuTimeByRoleMeter meter = new CpuTimeByRoleMeter(nodes);
         long start = System.nanoTime();
         update(connection, load);
+        copies.await();
         if (round >= 0) {
           seconds.add((System.nanoTime() - start) / 1e9);
           cpuSeconds += nodes.isEmpty() ? 0 : meter.millis("worker") / 1e3 / rounds;

@@ -7,7 +7,7 @@ import java.util.List;
  * What one round cost, with the loads before it and the background jobs that ended during it.
  *
  * @param problems a line for each job that failed or was wrong
- * @param seconds from the submission of its first job to the end of its last
+ * @param seconds from the submission of its first job until the last third copy existed
  * @param storage the state after the round, when its outputs have been dropped
  */
 record BenchmarkRoundResult(

@@ -6,7 +6,9 @@ import io.stowage.bench.runner.DependencyOrderedJobRunner;
 import io.stowage.bench.systems.FinishedJobPoller;
 import io.stowage.bench.systems.ReportedJobCosts;
 import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.ThirdCopyWaiter;
 import io.stowage.bench.workload.WorkloadJob;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,9 +17,10 @@ import java.util.Set;
 import java.util.function.DoubleSupplier;
 
 /**
- * Runs rounds on a cluster, and measures what each costs. After its jobs, a round waits for any
- * background job that is running, checks its outputs and drops them. The wait does not favour the
- * system: at the target of 9,000 jobs an hour, a round of 40 has 16 seconds.
+ * Runs rounds on a cluster, and measures what each costs. After its jobs, a round waits for their
+ * third copies and for any background job that is running, checks its outputs and drops them. The
+ * wait does not favour the system: at the target of 9,000 jobs an hour, a round of 40 has 16
+ * seconds.
  *
  * <p>The workers compute the checksums, and that processor time is subtracted. But if a background
  * job ran during the checks, the two cannot be told apart, so both count.
@@ -56,10 +59,11 @@ final class MultiNightRunner {
 
   /** A round that {@code endsPeriod} also waits for the background jobs that it gives rise to. */
   BenchmarkRoundResult run(List<WorkloadJob> jobs, boolean endsPeriod)
-      throws SQLException, InterruptedException {
+      throws SQLException, IOException, InterruptedException {
     List<String> problems = new ArrayList<>();
     Stopwatch clock = Stopwatch.createStarted();
     List<WorkloadJob> published = forEach(jobs, cluster::run, "FAILED", problems);
+    new ThirdCopyWaiter(cluster).await();
     double seconds = clock.elapsed().toMillis() / 1e3;
     awaitBackgroundJobs(endsPeriod ? QUIET_PERIOD : Duration.ZERO);
 

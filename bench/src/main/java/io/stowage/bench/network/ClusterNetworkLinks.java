@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 /** The network under a cluster, as far as the benchmark can control and observe it. */
 public interface ClusterNetworkLinks {
   /** The kernel's counters. Their bytes include protocol overhead and control messages. */
-  record Counters(long bytes, @Nullable Long droppedPackets) {
+  record Counters(long bytes, @Nullable Long packets, @Nullable Long droppedPackets) {
     public Counters minus(Counters earlier) {
       return new Counters(
           bytes - earlier.bytes,
-          droppedPackets == null || earlier.droppedPackets == null
-              ? null
-              : droppedPackets - earlier.droppedPackets);
+          difference(packets, earlier.packets),
+          difference(droppedPackets, earlier.droppedPackets));
+    }
+
+    private static @Nullable Long difference(@Nullable Long now, @Nullable Long earlier) {
+      return now == null || earlier == null ? null : now - earlier;
     }
   }
 

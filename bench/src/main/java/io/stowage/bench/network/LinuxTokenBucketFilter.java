@@ -29,14 +29,16 @@ final class LinuxTokenBucketFilter {
   /** Summed over the filters in this process's network namespace, since they were added. */
   static ClusterNetworkLinks.Counters counters() throws IOException {
     long bytes = 0;
+    long packets = 0;
     long drops = 0;
     for (JsonNode queue :
         new ObjectMapper().readTree(SubprocessRunner.run("tc", "-s", "-j", "qdisc"))) {
       if (queue.path("kind").asText().equals("tbf")) {
         bytes += queue.path("bytes").asLong();
+        packets += queue.path("packets").asLong();
         drops += queue.path("drops").asLong();
       }
     }
-    return new ClusterNetworkLinks.Counters(bytes, drops);
+    return new ClusterNetworkLinks.Counters(bytes, packets, drops);
   }
 }

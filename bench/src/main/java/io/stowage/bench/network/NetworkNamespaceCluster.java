@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A cluster on this machine whose workers sit behind {@link PerWorkerCappedLinks}. Since {@code
@@ -47,15 +48,23 @@ public final class NetworkNamespaceCluster implements AutoCloseable {
     this.folder = folder;
   }
 
-  /** Returns the coordinator's URL once every node is up. */
-  public URI start(PerWorkerCappedLinks links, int workerCores, String workerMemory)
+  /**
+   * Returns the coordinator's URL once every node is up.
+   *
+   * @param coordinatorOptions further options of {@code stowage node}, for the coordinator
+   */
+  public URI start(
+      PerWorkerCappedLinks links,
+      int workerCores,
+      String workerMemory,
+      List<String> coordinatorOptions)
       throws IOException {
     Files.createDirectories(folder.resolve("logs"));
     SubprocessRunner.run(launcher.toString(), "init", "--secrets", secrets().toString());
     for (int member = 0; member < CATALOGS; member++) {
-      startControlNode("catalog", member, FIRST_PORT + member);
+      startControlNode("catalog", member, FIRST_PORT + member, List.of());
     }
-    startControlNode("coordinator", 0, FIRST_PORT + CATALOGS);
+    startControlNode("coordinator", 0, FIRST_PORT + CATALOGS, coordinatorOptions);
     List<String> size = List.of("--cores=" + workerCores, "--memory=" + workerMemory);
     for (int worker = 0; worker < links.workers(); worker++) {
       workers.add(
@@ -90,13 +99,14 @@ public final class NetworkNamespaceCluster implements AutoCloseable {
     nodes().forEach(node -> node.process().onExit().join());
   }
 
-  private void startControlNode(String role, int index, int port) throws IOException {
-    controlNodes.add(
-        launch(List.of(), role, index, PerWorkerCappedLinks.HUB_HOST, port, CONTROL_NODE_SIZE));
+  private void startControlNode(String role, int index, int port, List<String> options)
+      throws IOException {
+    List<String> all = Stream.concat(CONTROL_NODE_SIZE.stream(), options.stream()).toList();
+    controlNodes.add(launch(List.of(), role, index, PerWorkerCappedLinks.HUB_HOST, port, all));
   }
 
   private NodeProcess launch(
-      List<String> prefix, String role, int index, String host, int port, List<String> size)
+      List<String> prefix, String role, int index, String host, int port, List<String> options)
       throws IOException {
     String name = role + "-" + index;
     String health = host + ":" + (port + HEALTH_PORT_OFFSET);
@@ -114,7 +124,7 @@ public final class NetworkNamespaceCluster implements AutoCloseable {
             "--seeds=" + SEEDS,
             "--data=" + folder.resolve(name),
             "--secrets=" + secrets()));
-    command.addAll(size);
+    command.addAll(options);
     Path log = folder.resolve("logs").resolve(name + ".log");
     Process process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();

@@ -22,7 +22,7 @@ public record RemoteClusterLinks(Optional<Double> megabits, Optional<WorkerMetri
   public Optional<Counters> counters() {
     return metrics.stream()
         .flatMapToDouble(workers -> workers.receivedBytes().stream())
-        .mapToObj(bytes -> new Counters((long) bytes, null))
+        .mapToObj(bytes -> new Counters((long) bytes, null, null))
         .findAny();
   }
 }

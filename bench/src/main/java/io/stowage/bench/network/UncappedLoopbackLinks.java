@@ -14,6 +14,7 @@ import java.util.OptionalDouble;
 public final class UncappedLoopbackLinks implements ClusterNetworkLinks {
   private static final Path DEVICES = Path.of("/proc/self/net/dev");
   private static final int RECEIVED_BYTES = 1;
+  private static final int RECEIVED_PACKETS = 2;
   private static final int DROPPED_PACKETS = 4;
 
   @Override
@@ -35,6 +36,8 @@ public final class UncappedLoopbackLinks implements ClusterNetworkLinks {
 
   private static Counters counters(List<String> fields) {
     return new Counters(
-        Long.parseLong(fields.get(RECEIVED_BYTES)), Long.parseLong(fields.get(DROPPED_PACKETS)));
+        Long.parseLong(fields.get(RECEIVED_BYTES)),
+        Long.parseLong(fields.get(RECEIVED_PACKETS)),
+        Long.parseLong(fields.get(DROPPED_PACKETS)));
   }
 }

@@ -14,8 +14,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Reads the counters that workers on other machines serve at {@code /metrics}. A worker that stops
- * answering keeps its last values, so the sums never fall when a machine is lost.
+ * Reads the counters that workers serve at {@code /metrics}. A worker that stops answering keeps
+ * its last values, so the sums never fall when a machine is lost.
  */
 public final class WorkerMetricsScraper {
   private static final int TIMEOUT_MILLIS = 5000;
@@ -23,11 +23,11 @@ public final class WorkerMetricsScraper {
   private final List<URI> pages;
   private final Map<URI, Properties> latest = new ConcurrentHashMap<>();
 
-  /** Fails unless every one of the hosts answers on this port. */
-  public WorkerMetricsScraper(List<String> hosts, int port) throws IOException {
+  /** Fails unless every one of the workers answers. Each is given as its {@code host:port}. */
+  public WorkerMetricsScraper(List<String> addresses) throws IOException {
     pages =
-        hosts.stream()
-            .map(host -> URI.create("http://%s:%d/metrics".formatted(host, port)))
+        addresses.stream()
+            .map(address -> URI.create("http://%s/metrics".formatted(address)))
             .distinct()
             .toList();
     for (URI page : pages) {
@@ -45,6 +45,11 @@ public final class WorkerMetricsScraper {
 
   public OptionalDouble receivedBytes() {
     return sum("machine_network_received_bytes_total");
+  }
+
+  /** What the workers have sent to other nodes. */
+  public OptionalDouble sentBytes() {
+    return sum("stowage_sent_bytes_total");
   }
 
   private OptionalDouble sum(String name) {

@@ -1,10 +1,7 @@
 package io.stowage.bench.reference;
 
+import io.stowage.bench.workload.GeneratedCsvFiles;
 import io.stowage.bench.workload.WorkloadTable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -15,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.duckdb.DuckDBConnection;
 
 /**
@@ -34,6 +30,15 @@ public final class DuckDbDatabase implements AutoCloseable {
 
   /** Keeps what does not fit in memory under {@code folder}, until it is closed. */
   public DuckDbDatabase(Path folder, int threads) throws SQLException {
+    this(folder, threads, false);
+  }
+
+  /** A database that keeps its tables compressed in a file, for those that outgrow the memory. */
+  public static DuckDbDatabase onDisk(Path folder, int threads) throws SQLException {
+    return new DuckDbDatabase(folder, threads, true);
+  }
+
+  private DuckDbDatabase(Path folder, int threads, boolean onDisk) throws SQLException {
     scratch = TemporaryFolder.in(folder);
     Properties settings = new Properties();
     settings.setProperty("integer_division", "true");
@@ -45,7 +50,9 @@ public final class DuckDbDatabase implements AutoCloseable {
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("threads", Integer.toString(threads));
     settings.setProperty("temp_directory", scratch.folder().resolve("spill").toString());
-    database = DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
+    String file = onDisk ? scratch.folder().resolve("tables.duckdb").toString() : "";
+    database =
+        DriverManager.getConnection("jdbc:duckdb:" + file, settings).unwrap(DuckDBConnection.class);
   }
 
   /** A folder for files that need not outlive the database. */
@@ -140,19 +147,9 @@ public final class DuckDbDatabase implements AutoCloseable {
   }
 
   private static List<Path> write(List<WorkloadTable.Part> parts, Path folder) {
-    return IntStream.range(0, parts.size())
-        .parallel()
-        .mapToObj(index -> write(parts.get(index), folder.resolve(index + ".csv")))
+    return parts.parallelStream()
+        .map(part -> GeneratedCsvFiles.fileOf(part, folder).path())
         .toList();
-  }
-
-  private static Path write(WorkloadTable.Part part, Path file) {
-    try (Writer out = Files.newBufferedWriter(file)) {
-      part.writeCsv(out);
-      return file;
-    } catch (IOException e) {
-      throw new UncheckedIOException("could not write " + file, e);
-    }
   }
 
   @Override

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A night's results.
  *
  * @param wallMs from the first submission until the last job ended
- * @param jobsPerHour counts only the jobs whose answers were right
+ * @param jobsPerHour counts only the jobs whose answers were right, and the time until their last
+ *     third copy existed. It is 0 if the benchmark gave up waiting for that.
  * @param cluster null unless the system is Stowage
  */
 public record BenchmarkReport(
@@ -34,11 +35,10 @@ public record BenchmarkReport(
     double wallMs =
         jobs.stream().mapToDouble(job -> job.startMs() + job.elapsedMs()).max().orElse(0);
     BenchmarkJobStatistics total = BenchmarkJobStatistics.of(jobs);
-    long jobsPerHour = Math.round(total.right() * 3_600_000 / wallMs);
     return new BenchmarkReport(
         setup,
         wallMs,
-        jobsPerHour,
+        perHour(total, wallMs / 1e3),
         total,
         null,
         BenchmarkJobStatistics.by(BenchmarkJobOutcome::group, jobs),
@@ -47,7 +47,13 @@ public record BenchmarkReport(
   }
 
   public BenchmarkReport with(ClusterUsage use) {
-    return new BenchmarkReport(setup, wallMs, jobsPerHour, total, use, groups, templates, jobs);
+    Double copiesSeconds = use.copiesSeconds();
+    long rate = copiesSeconds == null ? 0 : perHour(total, use.jobsSeconds() + copiesSeconds);
+    return new BenchmarkReport(setup, wallMs, rate, total, use, groups, templates, jobs);
+  }
+
+  private static long perHour(BenchmarkJobStatistics total, double seconds) {
+    return Math.round(total.right() * 3600 / seconds);
   }
 
   /** The problems, a table, and last the {@link #summary}. */
@@ -77,12 +83,16 @@ public record BenchmarkReport(
     return lines;
   }
 
-  /** A line for each job that is not right. */
+  /** A line for each job that is not right, and one if third copies were never made. */
   public List<String> problems() {
-    return jobs.stream()
+    List<String> problems = new ArrayList<>();
+    jobs.stream()
         .filter(job -> job.problem() != null)
-        .map(job -> job.verdict() + " " + job.job() + ": " + job.problem())
-        .toList();
+        .forEach(job -> problems.add(job.verdict() + " " + job.job() + ": " + job.problem()));
+    if (cluster != null && cluster.copiesSeconds() == null) {
+      problems.add("FAILED: outputs still lacked copies after --copies-wait");
+    }
+    return problems;
   }
 
   /** Scripts compare versions by this line, so its form must not change. */

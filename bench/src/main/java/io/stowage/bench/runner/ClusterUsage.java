@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param carriedBytes as the kernel counted them, until all copies existed
  * @param carriedShareDuringJobs of the links' capacity, by the kernel's count
  * @param coreShare of the workers' cores, until the last job ended
+ * @param cpuSeconds of all nodes, until all copies existed
  */
 public record ClusterUsage(
     int workers,
@@ -46,8 +47,10 @@ public record ClusterUsage(
     @Nullable Double usefulShareDuringJobs,
     @Nullable Long carriedBytes,
     @Nullable Double carriedShareDuringJobs,
+    @Nullable Long carriedPackets,
     @Nullable Long droppedPackets,
-    @Nullable Double coreShare) {
+    @Nullable Double coreShare,
+    @Nullable Double cpuSeconds) {
 
   /** One line of names and values, for people and scripts alike. */
   public String summary() {
@@ -72,6 +75,8 @@ public record ClusterUsage(
         .add("carried_link_pct_during_jobs=" + percent(carriedShareDuringJobs))
         .add("dropped_packets=" + (droppedPackets == null ? "-" : droppedPackets))
         .add("core_pct=" + percent(coreShare))
+        .add("carried_packets=" + (carriedPackets == null ? "-" : carriedPackets))
+        .add("cpu_s=" + scaled(cpuSeconds, 1))
         .toString();
   }
 

@@ -3,17 +3,17 @@ package io.stowage.bench.runner;
 import io.stowage.bench.network.ClusterNetworkLinks;
 import io.stowage.bench.systems.FinishedJobPoller;
 import io.stowage.bench.systems.JobCostMetric;
+import io.stowage.bench.systems.ProcessCpuTime;
 import io.stowage.bench.systems.ReportedJobCosts;
 import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.ThirdCopyWaiter;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,23 +23,21 @@ import org.jspecify.annotations.Nullable;
  * links stay capped until its own copies exist, so that each round pays for exactly its own bytes.
  *
  * @param workersCpuSeconds gives the processor time of all the workers so far, if it can be known
- * @param copiesTimeout how long to wait for pending copies
+ * @param nodes the cluster's processes on this machine
  */
 public record ClusterUsageMeter(
     StowageSystemUnderTest cluster,
     ClusterNetworkLinks links,
     Supplier<OptionalDouble> workersCpuSeconds,
-    Duration copiesTimeout,
-    Consumer<String> progress) {
-  private static final int COPIES = 3;
-  private static final Duration SHORTEST_POLL = Duration.ofMillis(50);
-  private static final Duration LONGEST_POLL = Duration.ofSeconds(1);
-  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
-
-  private record Worker(String machine, long incarnation, long cores) {}
+    List<ProcessHandle> nodes,
+    ThirdCopyWaiter copies) {
+  private record Worker(long incarnation, long cores) {}
 
   private record Sample(
-      long nanos, Optional<ClusterNetworkLinks.Counters> counters, OptionalDouble cpuSeconds) {
+      long nanos,
+      Optional<ClusterNetworkLinks.Counters> counters,
+      OptionalDouble cpuSeconds,
+      double nodesCpuSeconds) {
     double secondsSince(Sample earlier) {
       return (nanos - earlier.nanos) / 1e9;
     }
@@ -49,27 +47,10 @@ public record ClusterUsageMeter(
     }
   }
 
-  /** Waits until every table has all its replicas. Returns false if that took too long. */
-  public boolean awaitCopies() throws SQLException, InterruptedException {
-    Instant start = Instant.now();
-    Duration nextReport = REPORT_INTERVAL;
-    for (long pending = tablesLackingCopies(); pending > 0; pending = tablesLackingCopies()) {
-      Duration waited = Duration.between(start, Instant.now());
-      if (waited.compareTo(copiesTimeout) >= 0) {
-        progress.accept("Gave up waiting for the copies of %d tables".formatted(pending));
-        return false;
-      }
-      if (waited.compareTo(nextReport) >= 0) {
-        progress.accept("%d tables lack copies after %d s".formatted(pending, waited.toSeconds()));
-        nextReport = nextReport.plus(REPORT_INTERVAL);
-      }
-      Thread.sleep(
-          Math.clamp(waited.toMillis() / 20, SHORTEST_POLL.toMillis(), LONGEST_POLL.toMillis()));
-    }
-    return true;
-  }
-
-  /** The measurement of one round, which also tells {@code inner} when the jobs start and end. */
+  /**
+   * The measurement of one round, which also tells {@code inner} when the jobs start, and when
+   * their last copy exists.
+   */
   public Measurement around(WorkloadRunner.TimingListener inner) throws SQLException {
     return new Measurement(inner);
   }
@@ -80,7 +61,7 @@ public record ClusterUsageMeter(
     private Map<String, Worker> workers = Map.of();
     private List<String> workersLost = List.of();
     private long startEpochSecond;
-    private Sample start = new Sample(0, Optional.empty(), OptionalDouble.empty());
+    private Sample start = new Sample(0, Optional.empty(), OptionalDouble.empty(), 0);
     private Sample jobsEnded = start;
     private Sample copiesEnded = start;
     private Optional<Long> backlog = Optional.empty();
@@ -95,9 +76,7 @@ public record ClusterUsageMeter(
 
     @Override
     public void starting() throws SQLException, IOException, InterruptedException {
-      if (!awaitCopies()) {
-        throw new IOException("earlier copies are still pending, and would distort the round");
-      }
+      copies.await();
       workers = workersUp();
       inner.starting();
       links.cap();
@@ -107,11 +86,11 @@ public record ClusterUsageMeter(
 
     @Override
     public void ended() throws SQLException, IOException, InterruptedException {
-      inner.ended();
       backlog = copyBacklog();
       jobsEnded = sample();
-      copied = awaitCopies();
+      copied = copies.tryAwait();
       copiesEnded = sample();
+      inner.ended();
       backgroundBytes = ReportedJobCosts.sum(history.next().backgroundJobs()).networkBytes();
       Map<String, Worker> now = workersUp();
       workersLost =
@@ -126,7 +105,7 @@ public record ClusterUsageMeter(
     /** {@code costs} are those of all the round's jobs. */
     public ClusterUsage result(ReportedJobCosts costs) {
       long exchanges = costs.amount(JobCostMetric.WIRE_BYTES);
-      long copies = costs.amount(JobCostMetric.REPLICA_BYTES);
+      long replicas = costs.amount(JobCostMetric.REPLICA_BYTES);
       long repeated = costs.amount(JobCostMetric.RETRY_BYTES);
       Optional<Long> toSelf = costs.of(JobCostMetric.LOCAL_WIRE_BYTES).map(Double::longValue);
       double betweenWorkers = (double) (exchanges - toSelf.orElse(0L));
@@ -140,25 +119,29 @@ public record ClusterUsageMeter(
           copied ? copiesEnded.secondsSince(jobsEnded) : null,
           exchanges,
           toSelf.orElse(null),
-          copies,
+          replicas,
           backlog.orElse(null),
           repeated,
           backgroundBytes,
-          exchanges + copies + repeated + backgroundBytes,
+          exchanges + replicas + repeated + backgroundBytes,
           costs.amount(JobCostMetric.RETRIES),
           workersLost,
-          copied ? linkShare(betweenWorkers + copies, copiesEnded) : null,
-          linkShare(betweenWorkers + copies - backlog.orElse(copies / (COPIES - 1)), jobsEnded),
+          copied ? linkShare(betweenWorkers + replicas, copiesEnded) : null,
+          linkShare(
+              betweenWorkers + replicas - backlog.orElse(replicas / (ThirdCopyWaiter.COPIES - 1)),
+              jobsEnded),
           carried.map(ClusterNetworkLinks.Counters::bytes).orElse(null),
           jobsEnded
               .countersSince(start)
               .map(counters -> linkShare((double) counters.bytes(), jobsEnded))
               .orElse(null),
+          carried.map(ClusterNetworkLinks.Counters::packets).orElse(null),
           carried.map(ClusterNetworkLinks.Counters::droppedPackets).orElse(null),
           start.cpuSeconds().isEmpty()
               ? null
               : (jobsEnded.cpuSeconds().orElseThrow() - start.cpuSeconds().orElseThrow())
-                  / (cores * jobsSeconds));
+                  / (cores * jobsSeconds),
+          nodes.isEmpty() ? null : copiesEnded.nodesCpuSeconds() - start.nodesCpuSeconds());
     }
 
     private @Nullable Double linkShare(double bytes, Sample until) {
@@ -170,7 +153,11 @@ public record ClusterUsageMeter(
   }
 
   private Sample sample() throws IOException {
-    return new Sample(System.nanoTime(), links.counters(), workersCpuSeconds.get());
+    return new Sample(
+        System.nanoTime(),
+        links.counters(),
+        workersCpuSeconds.get(),
+        ProcessCpuTime.seconds(nodes));
   }
 
   private Optional<Long> copyBacklog() throws SQLException {
@@ -180,28 +167,16 @@ public record ClusterUsageMeter(
     return Optional.of(cluster.number("SELECT sum(pending_copy_bytes) FROM system.tables"));
   }
 
-  private long tablesLackingCopies() throws SQLException {
-    long machines = workersUp().values().stream().map(Worker::machine).distinct().count();
-    String count =
-        """
-        SELECT count(*) FROM system.tables
-        WHERE files > 0 AND min_copies < CASE WHEN layout LIKE 'REPLICATED%%' THEN %d ELSE %d END"""
-            .formatted(machines, Math.min(COPIES, machines));
-    return cluster.number(count);
-  }
-
   private Map<String, Worker> workersUp() throws SQLException {
     return cluster
         .query(
-            "SELECT name, machine, incarnation, cores FROM system.nodes WHERE role = 'worker' AND state = 'up'")
+            "SELECT name, incarnation, cores FROM system.nodes WHERE role = 'worker' AND state = 'up'")
         .values()
         .stream()
         .collect(
             Collectors.toMap(
                 row -> String.valueOf(row.getFirst()),
-                row ->
-                    new Worker(
-                        String.valueOf(row.get(1)), number(row.get(2)), number(row.get(3)))));
+                row -> new Worker(number(row.get(1)), number(row.get(2)))));
   }
 
   private static long number(@Nullable Object value) {

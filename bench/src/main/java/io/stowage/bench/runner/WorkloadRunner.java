@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import io.stowage.bench.runner.BenchmarkJobOutcome.Verdict;
 import io.stowage.bench.systems.JobCostMetric;
+import io.stowage.bench.systems.ProcessCpuTime;
 import io.stowage.bench.systems.ReportedJobCosts;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.workload.BenchmarkJobList;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +25,23 @@ import org.jspecify.annotations.Nullable;
  * @param concurrency how many jobs are submitted at a time
  * @param progress is told of each step, a line at a time
  * @param verbose whether {@code progress} is also told as each table and each timed job is done
+ * @param processes those of the system's processes that are on this machine
  */
 public record WorkloadRunner(
     SystemUnderTest system,
     AnswerChecker answers,
     int concurrency,
     Consumer<String> progress,
-    boolean verbose) {
+    boolean verbose,
+    List<ProcessHandle> processes) {
   public WorkloadRunner(
       SystemUnderTest system, AnswerChecker answers, int concurrency, Consumer<String> progress) {
-    this(system, answers, concurrency, progress, false);
+    this(system, answers, concurrency, progress, false, List.of());
+  }
+
+  /** This runner, with one job at a time. It then measures each job's processor time. */
+  public WorkloadRunner oneAtATime() {
+    return new WorkloadRunner(system, answers, 1, progress, verbose, processes);
   }
 
   /** Is told when the timed part of a night starts and ends. */
@@ -70,10 +79,11 @@ public record WorkloadRunner(
       throws SQLException, IOException, InterruptedException {
     prepare(jobList);
     progress.accept("Running " + jobList.timed().size() + " jobs, " + concurrency + " at a time");
+    Map<String, ReportedJobCosts> costs = new ConcurrentHashMap<>();
     listener.starting();
-    List<DependencyOrderedJobRunner.JobRun> runs = runTimed(jobList.timed());
+    List<DependencyOrderedJobRunner.JobRun> runs = runTimed(jobList.timed(), costs);
     listener.ended();
-    Map<String, ReportedJobCosts> costs = system.costs();
+    system.costs().forEach((job, reported) -> costs.merge(job, reported, ReportedJobCosts::plus));
 
     List<WorkloadJob> published =
         runs.stream()
@@ -88,8 +98,8 @@ public record WorkloadRunner(
     return runs.stream().map(run -> outcome(run, wrong.get(run.job().name()), costs)).toList();
   }
 
-  private List<DependencyOrderedJobRunner.JobRun> runTimed(List<WorkloadJob> jobs)
-      throws InterruptedException {
+  private List<DependencyOrderedJobRunner.JobRun> runTimed(
+      List<WorkloadJob> jobs, Map<String, ReportedJobCosts> measured) throws InterruptedException {
     Stopwatch clock = Stopwatch.createStarted();
     AtomicInteger published = new AtomicInteger();
     return DependencyOrderedJobRunner.run(
@@ -98,7 +108,7 @@ public record WorkloadRunner(
         job -> {
           Stopwatch own = Stopwatch.createStarted();
           try {
-            system.run(job);
+            measured.put(job.name(), runAndMeasure(job));
           } catch (SQLException e) {
             detail(clock, "%s FAILED after %s: %s".formatted(job.name(), own, e.getMessage()));
             throw e;
@@ -108,6 +118,17 @@ public record WorkloadRunner(
               "%d of %d published: %s in %s"
                   .formatted(published.incrementAndGet(), jobs.size(), job.name(), own));
         });
+  }
+
+  private ReportedJobCosts runAndMeasure(WorkloadJob job) throws SQLException {
+    if (concurrency > 1 || processes.isEmpty()) {
+      system.run(job);
+      return ReportedJobCosts.NONE;
+    }
+    double before = ProcessCpuTime.seconds(processes);
+    system.run(job);
+    double millis = Math.rint(1e3 * (ProcessCpuTime.seconds(processes) - before));
+    return new ReportedJobCosts(Map.of(JobCostMetric.PROCESS_CPU_MS, millis));
   }
 
   private void detail(Stopwatch clock, String line) {

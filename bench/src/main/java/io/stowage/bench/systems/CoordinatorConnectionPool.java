@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A pool of JDBC connections, spread over the coordinators. It grows to the largest number of
- * concurrent callers.
+ * A pool of JDBC connections, spread over the coordinators from the first on. It grows to the
+ * largest number of concurrent callers.
  */
 public final class CoordinatorConnectionPool implements AutoCloseable {
   /**
@@ -103,7 +103,7 @@ public final class CoordinatorConnectionPool implements AutoCloseable {
     int first = opened.getAndIncrement();
     for (int tried = 1; ; tried++) {
       try {
-        return setUp(open(coordinators.get((first + tried) % coordinators.size())));
+        return setUp(open(coordinators.get((first + tried - 1) % coordinators.size())));
       } catch (SQLException e) {
         if (tried == coordinators.size()) {
           throw e;
@@ -130,9 +130,10 @@ public final class CoordinatorConnectionPool implements AutoCloseable {
     return DriverManager.getConnection(cluster.forJdbc(), properties);
   }
 
+  /** Closes the connections that are not in use. A later operation opens a new one. */
   @Override
   public void close() throws SQLException {
-    for (Connection connection : idle) {
+    for (Connection connection = idle.poll(); connection != null; connection = idle.poll()) {
       connection.close();
     }
   }

@@ -1,6 +1,5 @@
 package io.stowage.bench.systems;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,10 +32,10 @@ public final class CpuTimeByRoleMeter {
   }
 
   private long total(String role) {
-    return processes.getOrDefault(role, List.of()).stream()
-        .flatMap(pid -> ProcessHandle.of(pid).stream())
-        .flatMap(process -> process.info().totalCpuDuration().stream())
-        .mapToLong(Duration::toMillis)
-        .sum();
+    List<ProcessHandle> running =
+        processes.getOrDefault(role, List.of()).stream()
+            .flatMap(pid -> ProcessHandle.of(pid).stream())
+            .toList();
+    return Math.round(1e3 * ProcessCpuTime.seconds(running));
   }
 }

@@ -21,7 +21,12 @@ public enum JobCostMetric {
   EXCHANGES,
   SORTS,
   SORTED_ROWS,
-  SCANNED_ROWS;
+  SCANNED_ROWS,
+  /**
+   * The processor time of all the system's processes while the job ran. The benchmark measures it,
+   * and only for a job that runs alone.
+   */
+  PROCESS_CPU_MS;
 
   public String column() {
     return name().toLowerCase(Locale.ROOT);

@@ -58,6 +58,17 @@ public final class LocalClusterController implements AutoCloseable {
         status.path("nodes").valueStream().map(LocalClusterController::node).toList());
   }
 
+  /** The {@code host:port} at which each worker serves {@code /metrics}. */
+  public List<String> workerHttpAddresses() throws IOException {
+    return new ObjectMapper()
+        .readTree(folder.resolve("cluster.json").toFile())
+        .path("seats")
+        .valueStream()
+        .filter(seat -> seat.path("role").asText().equals("WORKER"))
+        .map(seat -> "127.0.0.1:" + seat.path("httpPort").asInt())
+        .toList();
+  }
+
   public List<Node> nodes() throws IOException {
     return status().nodes();
   }

@@ -57,7 +57,7 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
   public void load(WorkloadTable table) throws SQLException, IOException {
     switch (table) {
       case WorkloadTable.Computed computed ->
-          create(computed.name(), computed.layout(), computed.query());
+          connections.submit(create(computed.name(), computed.layout(), computed.query()));
       case WorkloadTable.Streamed streamed -> {
         connections.submit(
             "CREATE OR REPLACE TABLE %s (%s) %s"
@@ -69,7 +69,12 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
 
   @Override
   public void run(WorkloadJob job) throws SQLException {
-    create(job.name(), job.layout(), job.query());
+    connections.submit(statement(job));
+  }
+
+  /** The statement that {@link #run} submits. */
+  public static String statement(WorkloadJob job) {
+    return create(job.name(), job.layout(), job.query());
   }
 
   @Override
@@ -200,8 +205,8 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
     connections.close();
   }
 
-  private void create(String table, String layout, String query) throws SQLException {
-    connections.submit("CREATE OR REPLACE TABLE %s %s AS\n%s".formatted(table, layout, query));
+  private static String create(String table, String layout, String query) {
+    return "CREATE OR REPLACE TABLE %s %s AS\n%s".formatted(table, layout, query);
   }
 
   /** One COPY for all the parts, so that each partition ends up as a single sorted run. */

@@ -20,6 +20,10 @@ public final class TemporaryClusterOptions {
       description = "The command that starts the cluster.")
   Path launcher;
 
+  public Path launcher() {
+    return launcher;
+  }
+
   public TemporaryFolder scratch() {
     return TemporaryFolder.in(scratch);
   }

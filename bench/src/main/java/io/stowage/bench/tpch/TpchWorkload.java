@@ -1,15 +1,12 @@
 package io.stowage.bench.tpch;
 
+import io.stowage.bench.workload.ShuffledRounds;
 import io.stowage.bench.workload.Workload;
 import io.stowage.bench.workload.WorkloadJob;
 import io.stowage.bench.workload.WorkloadTable;
 import io.trino.tpch.TpchTable;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,27 +28,14 @@ public record TpchWorkload(double scale) implements Workload {
 
   @Override
   public List<WorkloadJob> jobs(String prefix, int count, long seed) {
-    Random random = new Random(seed);
-    List<Integer> numbers =
-        IntStream.rangeClosed(1, QUERIES).boxed().collect(Collectors.toCollection(ArrayList::new));
-    List<WorkloadJob> jobs = new ArrayList<>();
-    for (int round = 0; jobs.size() < count; round++) {
-      Collections.shuffle(numbers, random);
-      for (int number : numbers) {
-        String template = "q" + number;
-        String query = TpchQueries.text(number, scale);
-        jobs.add(
-            new WorkloadJob(
-                prefix + round + "_" + template,
-                template,
-                "tpch",
-                "",
-                query,
-                query.contains("ORDER BY"),
-                List.of()));
-      }
-    }
-    return List.copyOf(jobs.subList(0, count));
+    List<WorkloadJob> round = IntStream.rangeClosed(1, QUERIES).mapToObj(this::job).toList();
+    return ShuffledRounds.of(round, prefix, count, seed);
+  }
+
+  private WorkloadJob job(int number) {
+    String name = "q" + number;
+    String query = TpchQueries.text(number, scale);
+    return new WorkloadJob(name, name, "tpch", "", query, query.contains("ORDER BY"), List.of());
   }
 
   /** As in the specification's refresh function, new orders have dates from all years. */

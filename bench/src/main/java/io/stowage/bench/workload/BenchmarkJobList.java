@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  */
 public record BenchmarkJobList(List<WorkloadJob> preparation, List<WorkloadJob> timed) {
   /** Every workload's first so many jobs include all its templates. */
-  private static final int SAMPLE = 100;
+  private static final int SAMPLE = 120;
 
   /** The first {@code count} jobs that are {@code wanted}; none if the workload has no such job. */
   public static BenchmarkJobList of(

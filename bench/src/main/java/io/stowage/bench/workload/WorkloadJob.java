@@ -34,6 +34,10 @@ public record WorkloadJob(
     return new WorkloadJob(name, template, group, layout, query, ordered, awaited);
   }
 
+  public WorkloadJob named(String other) {
+    return new WorkloadJob(other, template, group, layout, query, ordered, inputs);
+  }
+
   public WorkloadJob withQuery(String other) {
     return new WorkloadJob(name, template, group, layout, other, ordered, inputs);
   }

@@ -16,6 +16,15 @@ public sealed interface WorkloadTable {
   /** The layout clauses, as Stowage's CREATE TABLE takes them. */
   String layout();
 
+  /** The same table in a schema. */
+  default WorkloadTable inSchema(String schema) {
+    String qualified = schema + "." + name();
+    return switch (this) {
+      case Computed table -> new Computed(qualified, layout(), table.query());
+      case Streamed table -> new Streamed(qualified, layout(), table.columns(), table.parts());
+    };
+  }
+
   /** The layout's sort keys, for systems that can keep nothing else of it. */
   default Optional<String> sortKeys() {
     return LayoutClauseKeys.of(layout()).sortKeys();
@@ -48,6 +57,10 @@ public sealed interface WorkloadTable {
   /** Rows that are made here and sent as CSV, in parts that can be written at the same time. */
   record Streamed(String name, String layout, List<Column> columns, List<Part> parts)
       implements WorkloadTable {
+    public Streamed withParts(List<Part> others) {
+      return new Streamed(name, layout, columns, others);
+    }
+
     public String columnDefinitions() {
       return columns.stream()
           .map(column -> column.name() + " " + column.type())

@@ -24,7 +24,8 @@ final class SystemComparisonResultTest {
           List.of(
               round(1, right("a", 100, 10), right("a", 400, 100)),
               round(2, right("b", 200, 30), right("b", 100, 30)),
-              round(3, right("c", 50, 80), right("c", 100, 40))));
+              round(3, right("c", 50, 80), right("c", 100, 40))),
+          null);
 
   @Test
   void ratiosAreComputedPerRoundAndTheWorstIsFromTheFirstSystemsView() {
@@ -53,7 +54,7 @@ final class SystemComparisonResultTest {
             "a", "t", "g", 0, 1, Verdict.WRONG, "a row is missing", ReportedJobCosts.NONE);
 
     SystemComparisonResult spoilt =
-        SystemComparisonResult.of(CONTESTANTS, List.of(round(1, right("a", 1, 1), wrong)));
+        SystemComparisonResult.of(CONTESTANTS, List.of(round(1, right("a", 1, 1), wrong)), null);
 
     assertThat(spoilt.problems()).isOne();
     assertThat(spoilt.lines(ALL_RIGHT)).contains("blind: WRONG a: a row is missing");

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -102,6 +103,46 @@ final class WorkloadRunnerTest {
         .endsWith(
             "night system=stowage planner=aware scale=0.5 jobs=3 wrong=1 failed=1 p50_ms=100.0 p99_ms=900.0"
                 + " max_planning_ms=6.0 shuffled_bytes=30 wire_bytes=12 jobs_per_hour=3600");
+  }
+
+  @Test
+  void theRateCountsTheTimeUntilTheLastThirdCopy() {
+    BenchmarkReport report =
+        BenchmarkReport.of(
+            new BenchmarkReport.Setup("night", "stowage", "aware", 1, 1, 8),
+            List.of(
+                new BenchmarkJobOutcome(
+                    "a", "t", "g", 0, 1000, RIGHT, null, ReportedJobCosts.NONE)));
+
+    assertThat(report.with(oneSecondOfJobsAnd(3.0)).jobsPerHour()).isEqualTo(900);
+    assertThat(report.with(oneSecondOfJobsAnd(3.0)).problems()).isEmpty();
+    assertThat(report.with(oneSecondOfJobsAnd(null)).jobsPerHour()).isZero();
+    assertThat(report.with(oneSecondOfJobsAnd(null)).problems()).hasSize(1);
+  }
+
+  private static ClusterUsage oneSecondOfJobsAnd(@Nullable Double copiesSeconds) {
+    return new ClusterUsage(
+        3,
+        0,
+        1,
+        copiesSeconds,
+        0,
+        null,
+        0,
+        null,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   private static ReportedJobCosts costs(double planningMs, double shuffled, double wire) {

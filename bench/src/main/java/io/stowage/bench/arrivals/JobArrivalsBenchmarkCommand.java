@@ -1,13 +1,18 @@
 package io.stowage.bench.arrivals;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Stopwatch;
 import io.stowage.bench.runner.BenchmarkJobOutcome.Verdict;
 import io.stowage.bench.runner.ParallelTableLoader;
+import io.stowage.bench.systems.ConcurrentSteps;
 import io.stowage.bench.systems.NoNaiveFallbackAssertion;
+import io.stowage.bench.systems.SimulatedUsers;
 import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.ThirdCopyWaiter;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -26,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -38,11 +44,16 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true)
 public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
   private static final Duration BETWEEN_SAMPLES = Duration.ofSeconds(5);
+  private static final Duration IDLE_SESSION = Duration.ofSeconds(30);
+  private static final int SETS_LOADED_AT_ONCE = 6;
   private static final String OUTPUTS = "arrival";
 
   @Spec CommandSpec command;
 
-  @Parameters(paramLabel = "FILE", description = "What `references` wrote.")
+  @Parameters(
+      paramLabel = "FILE",
+      description =
+          "What `references` wrote. The checksums that DuckDB could not compute are added to it.")
   Path referencesFile;
 
   @Option(
@@ -56,14 +67,20 @@ public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
   @Option(names = "--no-load", description = "The cluster has the tables already.")
   boolean noLoad;
 
-  @Option(names = "--jobs", paramLabel = "N", description = "Jobs to send.")
-  int jobs = 9_000;
+  @Option(names = "--jobs", paramLabel = "N", description = "Jobs to send. Default: as in FILE.")
+  @Nullable Integer jobs;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "The time within which they arrive.")
-  int seconds = 3_600;
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "The time within which they arrive. Default: as in FILE.")
+  @Nullable Integer seconds;
 
-  @Option(names = "--users", paramLabel = "N", description = "Users to send them as.")
-  int users = 300;
+  @Option(
+      names = "--users",
+      paramLabel = "N",
+      description = "Users to send them as. Default: as in FILE.")
+  @Nullable Integer users;
 
   @Option(
       names = "--at-once",
@@ -78,63 +95,152 @@ public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
   @Option(names = "--json", paramLabel = "FILE", description = "Also write every job's times.")
   @Nullable Path json;
 
+  @Option(
+      names = "--verdicts",
+      paramLabel = "FILE",
+      description =
+          "Where each job's verdict is written as it comes, as a line of JSON. Default: beside FILE, named for the night's start.")
+  @Nullable Path verdictsFile;
+
+  @Option(
+      names = "--copies-wait",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the third copy of a table.")
+  int copiesWait = ThirdCopyWaiter.DEFAULT_TIMEOUT_SECONDS;
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
-    ReferenceChecksums references = ReferenceChecksums.read(referencesFile);
+    ArrivalMix mix = ArrivalMix.read(referencesFile);
+    int jobCount = requireNonNullElse(jobs, mix.jobs());
+    int period = requireNonNullElse(seconds, mix.seconds());
+    int userCount = requireNonNullElse(users, mix.users());
+    if (jobCount < 1 || userCount < 1 || atOnce < 1 || period < 0) {
+      throw new ParameterException(
+          command.commandLine(), "All counts must be positive; only --seconds may be 0.");
+    }
     try (var _ = new NoNaiveFallbackAssertion(urls);
         StowageSystemUnderTest admin = new StowageSystemUnderTest(urls, "aware");
-        SimulatedUsers simulatedUsers = SimulatedUsers.create(admin, urls, users, planner)) {
+        SimulatedUsers simulatedUsers = SimulatedUsers.create(admin, urls, userCount, planner)) {
+      ThirdCopyWaiter copies =
+          new ThirdCopyWaiter(admin, Duration.ofSeconds(copiesWait), this::progress);
       if (!noLoad) {
-        ParallelTableLoader.loadAll(references.tables(), admin::load);
+        load(mix, admin);
       }
-      JobArrivalsBenchmarkReport report = night(references, admin, simulatedUsers);
+      mix = withAllAnswers(mix);
+      copies.await();
+      long start = Instant.now().getEpochSecond();
+      List<ArrivalTimetable.Arrival> timetable =
+          ArrivalTimetable.of(mix, outputPrefix(start), jobCount, period, userCount);
+      JobArrivalsBenchmarkReport report = night(start, timetable, copies, simulatedUsers);
       report.lines().forEach(command.commandLine().getOut()::println);
       if (json != null) {
         new ObjectMapper().writeValue(json.toFile(), report);
       }
-      return report.count(Verdict.RIGHT) == jobs ? 0 : 1;
+      return report.count(Verdict.RIGHT) == jobCount && report.outputsNeverCopied() == 0 ? 0 : 1;
     }
+  }
+
+  private void load(ArrivalMix mix, StowageSystemUnderTest admin)
+      throws IOException, InterruptedException {
+    Stopwatch clock = Stopwatch.createStarted();
+    // The largest sets come last in a mix, and take the longest.
+    ConcurrentSteps.forEach(
+        mix.sets().reversed(),
+        SETS_LOADED_AT_ONCE,
+        set -> {
+          admin.submit("CREATE SCHEMA IF NOT EXISTS " + set.schema());
+          ParallelTableLoader.loadAll(
+              set.tables(), table -> admin.load(table.inSchema(set.schema())));
+          SimulatedUsers.share(admin, set.schema());
+          progress("Loaded %s after %d s".formatted(set.schema(), clock.elapsed().toSeconds()));
+        });
+  }
+
+  /** Has another planner answer where DuckDB could not, and keeps that for later nights. */
+  private ArrivalMix withAllAnswers(ArrivalMix known)
+      throws IOException, InterruptedException, SQLException {
+    ArrivalMix mix = known;
+    try (StowageSystemUnderTest other =
+        new StowageSystemUnderTest(urls, planner.equals("blind") ? "aware" : "blind")) {
+      for (FreightTableSet set : known.sets()) {
+        if (set.checksums().isEmpty() || set.reference().equals(planner)) {
+          Stopwatch clock = Stopwatch.createStarted();
+          mix = mix.with(ReferenceAnswers.byPlanner(set, other));
+          mix.write(referencesFile);
+          progress(
+              "The planner %s answered for %s in %d s"
+                  .formatted(other.planner(), set.schema(), clock.elapsed().toSeconds()));
+        }
+      }
+    }
+    return mix;
   }
 
   private JobArrivalsBenchmarkReport night(
-      ReferenceChecksums references, StowageSystemUnderTest admin, SimulatedUsers simulatedUsers)
-      throws InterruptedException, SQLException {
-    long start = Instant.now().getEpochSecond();
-    String prefix = OUTPUTS + start + "_";
-    OpenLoopJobSubmitter submitter =
-        new OpenLoopJobSubmitter(
-            references, references.jobs(prefix, jobs), simulatedUsers.users(), atOnce);
-    List<ClusterHealthSample> samples = new ArrayList<>();
-    try (ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor()) {
-      var _ =
-          watch.scheduleWithFixedDelay(
-              () -> sampleHealth(submitter, admin, samples),
-              0,
-              BETWEEN_SAMPLES.toSeconds(),
-              TimeUnit.SECONDS);
-      submitter.run(Duration.ofSeconds(seconds));
+      long start,
+      List<ArrivalTimetable.Arrival> timetable,
+      ThirdCopyWaiter copies,
+      SimulatedUsers simulatedUsers)
+      throws IOException, InterruptedException, SQLException {
+    StowageSystemUnderTest admin = copies.cluster();
+    Path file =
+        requireNonNullElse(
+            verdictsFile, referencesFile.resolveSibling("verdicts-" + start + ".jsonl"));
+    progress("Sending %d jobs. Their verdicts go to %s".formatted(timetable.size(), file));
+    try (VerdictLog verdicts = new VerdictLog(file, this::progress);
+        ThirdCopyWatcher watcher = new ThirdCopyWatcher(copies)) {
+      OpenLoopJobSubmitter submitter =
+          new OpenLoopJobSubmitter(timetable, simulatedUsers, atOnce, watcher, verdicts::add);
+      List<ClusterHealthSample> samples = new ArrayList<>();
+      try (ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor()) {
+        every(watch, BETWEEN_SAMPLES, () -> samples.add(sampleHealth(submitter, admin, verdicts)));
+        every(watch, BETWEEN_SAMPLES, () -> simulatedUsers.disconnectIdle(IDLE_SESSION));
+        submitter.run();
+      }
+      long workers = samples.stream().mapToLong(ClusterHealthSample::workersUp).min().orElse(0);
+      return new JobArrivalsBenchmarkReport(
+          start,
+          verdicts.outcomes(),
+          submitter.lastCopySecond(),
+          submitter.outputsNeverCopied(),
+          JobArrivalsBenchmarkReport.totals(admin, outputPrefix(start), workers),
+          samples);
     }
-    long workers = samples.stream().mapToLong(ClusterHealthSample::workersUp).min().orElse(0);
-    return new JobArrivalsBenchmarkReport(
-        start,
-        submitter.outcomes(),
-        JobArrivalsBenchmarkReport.totals(admin, prefix, workers),
-        samples);
   }
 
-  private void sampleHealth(
-      OpenLoopJobSubmitter submitter,
-      StowageSystemUnderTest admin,
-      List<ClusterHealthSample> samples) {
-    try {
-      ClusterHealthSample health = ClusterHealthSample.sample(submitter.now(), admin, OUTPUTS);
-      samples.add(health);
-      List<JobArrivalOutcome> over = submitter.outcomes();
-      Map<Verdict, Long> verdicts =
-          over.stream().collect(groupingBy(JobArrivalOutcome::verdict, TreeMap::new, counting()));
-      command.commandLine().getErr().printf("%s; %s%n", verdicts, health);
-    } catch (SQLException e) {
-      command.commandLine().getErr().println("The cluster's health is unknown: " + e.getMessage());
-    }
+  private interface Chore {
+    void run() throws SQLException;
+  }
+
+  private void every(ScheduledExecutorService watch, Duration interval, Chore chore) {
+    Runnable tolerant =
+        () -> {
+          try {
+            chore.run();
+          } catch (SQLException e) {
+            progress("The cluster did not answer: " + e.getMessage());
+          }
+        };
+    var _ = watch.scheduleWithFixedDelay(tolerant, 0, interval.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private ClusterHealthSample sampleHealth(
+      OpenLoopJobSubmitter submitter, StowageSystemUnderTest admin, VerdictLog verdicts)
+      throws SQLException {
+    ClusterHealthSample health =
+        ClusterHealthSample.sample(submitter.now(), submitter.unfinishedJobs(), admin, OUTPUTS);
+    Map<Verdict, Long> counts =
+        verdicts.outcomes().stream()
+            .collect(groupingBy(JobArrivalOutcome::verdict, TreeMap::new, counting()));
+    progress(counts + "; " + health);
+    return health;
+  }
+
+  private static String outputPrefix(long startEpochSecond) {
+    return OUTPUTS + startEpochSecond + "_";
+  }
+
+  private void progress(String line) {
+    command.commandLine().getErr().println(line);
   }
 }

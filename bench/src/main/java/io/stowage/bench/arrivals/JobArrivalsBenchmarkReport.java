@@ -2,6 +2,7 @@ package io.stowage.bench.arrivals;
 
 import io.stowage.bench.runner.BenchmarkJobOutcome.Verdict;
 import io.stowage.bench.runner.BenchmarkJobStatistics;
+import io.stowage.bench.runner.NamedFigures;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,12 +20,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The results of a night of jobs that arrived on a timetable.
  *
+ * @param lastCopySecond when the last output had all its copies. The rates are taken until then.
  * @param totals over its jobs, from {@code system.jobs}. Checks and drops are not among them.
  * @param samples the cluster's health, every few seconds
  */
 record JobArrivalsBenchmarkReport(
     long startEpochSecond,
     List<JobArrivalOutcome> outcomes,
+    double lastCopySecond,
+    int outputsNeverCopied,
     Map<String, Long> totals,
     List<ClusterHealthSample> samples) {
   private static final int PROBLEMS_SHOWN = 10;
@@ -52,7 +57,7 @@ record JobArrivalsBenchmarkReport(
     figures.put("jobs_on_all_workers", "count(*) FILTER (WHERE workers >= %d)".formatted(workers));
     figures.put("users", "count(DISTINCT user_name)");
     String sql =
-        "SELECT %s FROM system.jobs WHERE state = 'done' AND target LIKE '%s%%' AND sql_text LIKE 'CREATE%%'"
+        "SELECT %s FROM system.jobs WHERE state = 'done' AND target LIKE '%%.%s%%' AND sql_text LIKE 'CREATE%%'"
             .formatted(String.join(", ", figures.values()), prefix);
     Iterator<@Nullable Object> values = cluster.query(sql).values().getFirst().iterator();
     Map<String, Long> totals = new LinkedHashMap<>();
@@ -70,7 +75,8 @@ record JobArrivalsBenchmarkReport(
 
   List<String> lines() {
     List<String> lines =
-        new ArrayList<>(List.of("minute    sent   p50 s   p99 s  pending copies MB"));
+        new ArrayList<>(
+            List.of("minute    sent   p50 s   p99 s  pending copies MB  unfinished jobs"));
     outcomes.stream()
         .collect(
             Collectors.groupingBy(
@@ -78,13 +84,14 @@ record JobArrivalsBenchmarkReport(
         .forEach(
             (minute, sent) ->
                 lines.add(
-                    "%6d %7d %7.2f %7.2f %18.1f"
+                    "%6d %7d %7.2f %7.2f %18.1f %16d"
                         .formatted(
                             minute,
                             sent.size(),
                             spread(sent).p50(),
                             spread(sent).p99(),
-                            largestCopyBacklog(minute) / 1e6)));
+                            largest(minute, ClusterHealthSample::pendingCopyBytes) / 1e6,
+                            largest(minute, ClusterHealthSample::unfinishedJobs))));
     changesOfHealth()
         .forEach(
             health ->
@@ -99,14 +106,20 @@ record JobArrivalsBenchmarkReport(
         .filter(outcome -> outcome.problem() != null)
         .limit(PROBLEMS_SHOWN)
         .forEach(outcome -> lines.add(outcome.job() + ": " + outcome.problem()));
+    if (outputsNeverCopied > 0) {
+      lines.add(outputsNeverCopied + " outputs still lacked copies after --copies-wait");
+    }
+    outcomes.stream()
+        .collect(Collectors.groupingBy(JobArrivalOutcome::size, TreeMap::new, Collectors.toList()))
+        .forEach((size, jobs) -> lines.add(sizeSummary(size, jobs)));
     lines.add(summary());
     return lines;
   }
 
-  private long largestCopyBacklog(int minute) {
+  private long largest(int minute, ToLongFunction<ClusterHealthSample> backlog) {
     return samples.stream()
         .filter(sample -> (int) (sample.at() / 60) == minute)
-        .mapToLong(ClusterHealthSample::pendingCopyBytes)
+        .mapToLong(backlog)
         .max()
         .orElse(0);
   }
@@ -117,12 +130,26 @@ record JobArrivalsBenchmarkReport(
         .mapToObj(samples::get);
   }
 
+  private static String sizeSummary(String size, List<JobArrivalOutcome> jobs) {
+    BenchmarkJobStatistics.Percentiles seconds = spread(jobs);
+    return "size=%s %s"
+        .formatted(
+            size,
+            new NamedFigures()
+                .add("jobs", jobs.size())
+                .add("p50_s", seconds.p50())
+                .add("p99_s", seconds.p99())
+                .add("max_s", seconds.max())
+                .add("total_s", jobs.stream().mapToDouble(JobArrivalOutcome::seconds).sum()));
+  }
+
   private String summary() {
     double lastArrival = outcomes.stream().mapToDouble(JobArrivalOutcome::arrived).max().orElse(0);
-    double end = outcomes.stream().mapToDouble(JobArrivalOutcome::ended).max().orElse(0);
+    double lastJob = outcomes.stream().mapToDouble(JobArrivalOutcome::ended).max().orElse(0);
+    double end = Math.max(lastJob, lastCopySecond);
     StringBuilder line =
         new StringBuilder(
-            "arrivals jobs=%d wrong=%d failed=%d p50_s=%.2f p99_s=%.2f max_s=%.2f after_last_arrival_s=%.1f"
+            "arrivals jobs=%d wrong=%d failed=%d p50_s=%.2f p99_s=%.2f max_s=%.2f after_last_arrival_s=%.1f third_copies_after_s=%.1f"
                 .formatted(
                     outcomes.size(),
                     count(Verdict.WRONG),
@@ -130,7 +157,8 @@ record JobArrivalsBenchmarkReport(
                     spread(outcomes).p50(),
                     spread(outcomes).p99(),
                     spread(outcomes).max(),
-                    end - lastArrival));
+                    lastJob - lastArrival,
+                    end - lastJob));
     totals.forEach((name, total) -> line.append(" %s=%d".formatted(name, total)));
     return line
         + " rows_per_second=%.0f jobs_per_hour=%.0f"

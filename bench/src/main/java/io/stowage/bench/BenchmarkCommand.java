@@ -11,6 +11,9 @@ import io.stowage.bench.kernels.KernelBenchmarksCommand;
 import io.stowage.bench.loading.LoadScalingCommand;
 import io.stowage.bench.multinight.MultiNightBenchmarkCommand;
 import io.stowage.bench.planning.PlanningBenchmark;
+import io.stowage.bench.scheduling.LateFaultCommand;
+import io.stowage.bench.scheduling.SmallBesideLargeCommand;
+import io.stowage.bench.scoreboard.ScoreboardCommand;
 import io.stowage.bench.skew.SkewedKeyWorkload;
 import io.stowage.bench.tpcds.TpcdsWorkload;
 import io.stowage.bench.tpch.TpchWorkload;
@@ -29,6 +32,9 @@ import picocli.CommandLine.ScopeType;
     name = "stowage bench",
     description = "Times a workload and checks every answer against DuckDB.",
     subcommands = {
+      ScoreboardCommand.class,
+      SmallBesideLargeCommand.class,
+      LateFaultCommand.class,
       MultiNightBenchmarkCommand.class,
       JobArrivalsBenchmarkCommand.class,
       ReferenceChecksumsCommand.class,

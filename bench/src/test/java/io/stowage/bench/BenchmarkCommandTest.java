@@ -57,6 +57,36 @@ final class BenchmarkCommandTest {
   }
 
   @Test
+  void eachTemplateRunsAloneWithItsProcessorTime() throws IOException {
+    Path json = folder.resolve("alone.json");
+
+    int exit =
+        bench(
+            "tpch --contestants duckdb --rounds 1 --each-alone --templates q1,q6 --scale 0.003 --jobs 2 --warmup 0 --json "
+                + json);
+
+    assertThat(exit).as("%s%s", out, err).isZero();
+    JsonNode jobs =
+        new ObjectMapper().readTree(json.toFile()).at("/each_alone/turns/duckdb/report/jobs");
+    assertThat(jobs.findValuesAsText("template")).containsExactlyInAnyOrder("q1", "q6");
+    assertThat(jobs.findValues("process_cpu_ms")).hasSize(2);
+    assertThat(out.toString()).containsPattern("each alone +duckdb cpu ms");
+  }
+
+  @Test
+  void theScoreboardRefusesWhatNoLineHas() {
+    assertThat(bench("scoreboard night-2")).isEqualTo(2);
+    assertThat(bench("scoreboard late-fault --set link-mbit=5")).isEqualTo(2);
+    assertThat(err.toString()).contains("night-10", "--link-mbit");
+  }
+
+  @Test
+  void aScoreboardLineWhoseCommandFailsHasNoFigures() {
+    assertThat(bench("scoreboard night-10 late-fault --set scale=0")).isOne();
+    assertThat(out.toString()).containsPattern("night-10 +FAILED.*\\Rlate-fault +FAILED");
+  }
+
+  @Test
   void aMisspeltTemplateIsRefusedWithTheRightNames() {
     assertThat(bench("night --templates visits,journey")).isEqualTo(2);
     assertThat(err.toString()).contains("journeys");

@@ -1,0 +1,62 @@
+package io.stowage.bench.scoreboard;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stowage.bench.runner.NamedFigures;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * A line of the scoreboard: fixed benchmark commands, and the figures that their reports give.
+ * Changing a command makes its line incomparable with those in journal/scoreboard.md.
+ */
+record ScoreboardLine(
+    String name, List<BenchmarkInvocation> commands, Function<List<JsonNode>, NamedFigures> row) {
+  private static final String ALL_CORES =
+      " --workers=8 --worker-cores=4 --worker-memory=6g --layout-budget=0 --concurrency=16";
+  private static final String BESIDE_DUCKDB = " --contestants=aware,duckdb --rounds=1";
+  private static final String ONE_CORE_EACH =
+      "night --scale=0.5 --jobs=80 --warmup=120 --worker-cores=1 --worker-memory=600m --layout-budget=0 --own-network";
+
+  static final List<ScoreboardLine> ALL =
+      List.of(
+          of(
+              "night-1",
+              ScoreboardRows::besideDuckDb,
+              "night --scale=1 --jobs=400 --warmup=400" + ALL_CORES + BESIDE_DUCKDB),
+          of(
+              "night-10",
+              ScoreboardRows::night,
+              "night --scale=10 --jobs=80 --warmup=80" + ALL_CORES),
+          of(
+              "tpcds",
+              ScoreboardRows::tpcds,
+              "tpcds --scale=2 --jobs=103 --warmup=309" + ALL_CORES + BESIDE_DUCKDB),
+          of(
+              "capped-links",
+              ScoreboardRows::cappedLinks,
+              "night --scale=4 --jobs=120 --warmup=40 --workers=16 --worker-cores=1 --worker-memory=2g --link-mbit=12 --concurrency=32"),
+          of(
+              "many-workers",
+              ScoreboardRows::manyAgainstFew,
+              ONE_CORE_EACH + " --workers=8",
+              ONE_CORE_EACH + " --workers=128"),
+          of(
+              "small-beside-large",
+              ScoreboardRows::asReported,
+              "small-beside-large --scale=1 --jobs=100 --workers=4 --worker-memory=2g"),
+          of(
+              "late-fault",
+              ScoreboardRows::asReported,
+              "late-fault --scale=1 --workers=4 --worker-memory=2g"));
+
+  private static ScoreboardLine of(
+      String name, Function<List<JsonNode>, NamedFigures> row, String... commands) {
+    return new ScoreboardLine(
+        name, Stream.of(commands).map(BenchmarkInvocation::parse).toList(), row);
+  }
+
+  boolean has(String option) {
+    return commands.stream().anyMatch(command -> command.has(option));
+  }
+}

@@ -17,4 +17,8 @@ Under G1, which coordinators and catalog members use, the halt itself can wait w
 **Test.** `FullHeapWatchdogTest` fills a JVM of its own with each of the workers' two collectors, and checks the decision on given figures. The script stays, since only it shows that a real node starts the watchdog.
 Under load the worker ended after 44 s of its 60, with more than two runnable threads for each core, and after 41 s on four cores that it shared with four busy loops besides. The unit tests have three minutes for 2.4 s.
 
+**It failed once more,** in a fresh clone of cbe1aa43 on an idle machine: the worker was still there after 60 s. Twenty runs with every round logged did not repeat that, so the cause is not proved.
+They ended after 33 to 45 s, of which 12 went to filling the heap and 24 to the count, and rounds lasted up to 6 s. So a single odd round after the 36th second, or even the 21st in a slow run, was enough to pass the limit, because it set the count to zero.
+Now an odd round takes back only its own time, and a round with over 98% of collecting and under 2% of the heap allocated counts twice. Three rounds are still the least, so one long collection or a pause of the process ends no node. The script is unchanged.
+
 **Cost.** Two threads in each node. A worker that might have got an OutOfMemoryError after minutes of collecting, and lost only a task, now exits. A node that is kept from running by nothing but `System.gc()` for 24 s may exit too.

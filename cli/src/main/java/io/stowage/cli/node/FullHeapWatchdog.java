@@ -16,8 +16,9 @@ import java.util.concurrent.locks.LockSupport;
  * Such a node answers nobody, but need not end by itself: each collection may free just enough for
  * one more object, and a worker's threads survive an OutOfMemoryError.
  *
- * <p>A node is stuck if, round after round, collections take most of the time, little is allocated
- * between them, and the heap is never seen to have room.
+ * <p>A round is stuck if collections take most of the time, little is allocated between them, and
+ * the heap is never seen to have room. Stuck rounds add their time to a balance, and all others
+ * take theirs from it, so one odd round does not start the count again.
  *
  * <p>Once it has started, the watchdog must neither allocate nor load a class.
  */
@@ -35,6 +36,9 @@ final class FullHeapWatchdog {
   private static final double COLLECTING_SHARE_OF_TIME = 0.8;
 
   private static final double LITTLE_SHARE_OF_HEAP = 0.1;
+
+  /** A round in which next to nothing runs or is allocated counts twice. */
+  private static final double HOPELESS_SHARE = 0.02;
 
   /** A collector cannot fill all of it, since it keeps its survivor spaces empty. */
   private static final double FULL_SHARE_OF_HEAP = 0.85;
@@ -114,8 +118,12 @@ final class FullHeapWatchdog {
         !sawRoom
             && collectingNanos >= COLLECTING_SHARE_OF_TIME * nanos
             && allocatedBytes < LITTLE_SHARE_OF_HEAP * heapBytes;
-    long counted = Math.min(nanos, MOST_ROUNDS_AT_ONCE * roundNanos);
-    stuckNanos = stuck ? stuckNanos + counted : 0;
+    boolean hopeless =
+        nanos - collectingNanos < HOPELESS_SHARE * nanos
+            && allocatedBytes < HOPELESS_SHARE * heapBytes;
+    long counted =
+        Math.min(stuck && hopeless ? 2 * nanos : nanos, MOST_ROUNDS_AT_ONCE * roundNanos);
+    stuckNanos = Math.max(0, stuckNanos + (stuck ? counted : -counted));
     sawRoom = false;
     return stuckNanos >= ROUNDS * roundNanos;
   }

@@ -16,8 +16,14 @@ class FullHeapWatchdogTest {
 
   @Test
   void aNodeIsStuckAfterTwelveRoundsOfCollectingInAFullHeap() {
-    assertNotStuck(11, 2, 2, 0);
+    assertNotStuck(11, 2, 2, 50);
     watchdog.noteUsed(930);
+    assertThat(watchdog.isStuckAfterRound(2 * SECOND, 2 * SECOND, 50)).isTrue();
+  }
+
+  @Test
+  void sixRoundsAreEnoughIfNothingElseHappensInThem() {
+    assertNotStuck(5, 2, 2, 0);
     assertThat(watchdog.isStuckAfterRound(2 * SECOND, 2 * SECOND, 0)).isTrue();
   }
 
@@ -40,11 +46,19 @@ class FullHeapWatchdogTest {
   }
 
   @Test
-  void oneSightOfRoomStartsTheCountAgain() {
-    assertNotStuck(11, 2, 2, 0);
+  void anOddRoundTakesBackOnlyItsOwnTime() {
+    assertNotStuck(11, 2, 2, 50);
     watchdog.noteUsed(800);
-    assertNotStuck(12, 2, 2, 0);
-    assertThat(watchdog.isStuckAfterRound(2 * SECOND, 2 * SECOND, 0)).isTrue();
+    assertNotStuck(2, 2, 2, 50);
+    assertThat(watchdog.isStuckAfterRound(2 * SECOND, 2 * SECOND, 50)).isTrue();
+  }
+
+  @Test
+  void aNodeThatHasRoomInEveryOtherRoundIsNotStuck() {
+    for (int round = 0; round < 100; round++) {
+      watchdog.noteUsed(800);
+      assertNotStuck(2, 2, 2, 50);
+    }
   }
 
   private void assertNotStuck(int rounds, int seconds, int collectingSeconds, long allocated) {

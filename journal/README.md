@@ -47,6 +47,7 @@ terms. The entries also use these:
 - [Operator speed](operator-speed.md). Aggregates reuse their tables and use buckets for nearly distinct keys, because allocation cost more than joins and sorts.
 - [Workers' processor time](worker-cpu.md). Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
 - [Warming up the JVM](warm-up.md). Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
+- [The task scheduler](task-scheduler.md). Tasks yield at checkpoints in a fair order, places bound their memory, and a blocked task is noticed from outside.
 - [Idle cores](idle-cores.md). A task that has far more rows than its neighbours sorts, gathers and writes on the cores that they have left.
 - [Looking for the next large cost](flat-profile.md). Profiles of every process found no single large cost, and a longer training saved about a tenth of the workers' time.
 
@@ -732,8 +733,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - Without a cap they do 1.2 times the jobs of 9615486, not 1.5. A destroyed machine cost 1.14 times the time in one run and 1.29 in another.
 - Copies of outputs (35 GB) outweigh exchanges (27 GB, or 11 with second layouts). Outputs [have become 7% smaller](file-format.md#narrow-columns), and standard Parquet offers little more.
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
-- A receiver does not download until the sending stage has ended, and a running task is never preempted. A job that waits behind long tasks
-  gets [one extra thread](bugs/job-long-tasks-starve-other-users.md), after some seconds.
+- A receiver does not download until the sending stage has ended.
 - On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).
   [The targets on one machine](../docs/performance.md) for speed are mostly missed. The night at scale 10 against Spark has only two rounds.
 - Whole nights miss their target for CPU.

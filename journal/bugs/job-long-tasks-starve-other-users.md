@@ -18,6 +18,8 @@ For memory, a user who has a heavy job running lets those go first who have none
 up to 128, and each task takes memory that is not charged, so the hang would become a crash. A task that is merely suspended keeps that memory too. So a full fix must stop jobs or tasks that run, and start them again later. That was not built.
 A superuser can cancel them, since system tables and CANCEL JOB do not wait.
 
+**Closed** by [the task scheduler](../task-scheduler.md), which replaces the extra threads and the spare places. The rest of this entry describes those, as of cbe1aa43. The script is unchanged but for its first line, and holds.
+
 **Test.** `TaskSlotPoolTest.anAttemptThatHasWaitedLongRunsBesideOneThatHoldsEverySlot`. `TaskSlotPoolTest.aUserWhoHasNoThreadRunsBesideOneWhoHoldsEverySlotAndExtraThread`, and `AdmissionQueueTest.aFewUsersWhoHaveWaitedLongRunOneJobEachBesideOneWhoHoldsEveryPlace`.
 `MemoryAdmissionControllerTest.oneUsersWaitingJobDoesNotKeepAnotherUserFromFreeMemory` and `aUserIsOvertakenOnlyWhileRunningAHeavyJob`.
 The script's twelve endless jobs now belong to twelve users, and it is expected to fail. It also shows the case of memory.

@@ -1,8 +1,8 @@
-# Open: rank 3.
 """Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
 
 Promise: P42 and docs/guarantees.md, "Users get equal shares of the cluster".
 Cause: neither a job nor a task is preempted. Only four places and four threads are spared for users who have none, and no memory is.
+Fix: tasks yield and can be evicted, and admission has room for short jobs (journal/task-scheduler.md).
 """
 import threading
 

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -84,7 +85,11 @@ public class ExchangeBenchmark {
   @SuppressWarnings("ByteBufferBackingArray") // A block is the whole of its array.
   private long deliver(ShuffleReadSpec readSpec, ToLongFunction<byte[]> reader) {
     try (TaskOutputBuffer piece = held()) {
-      PartitionedTaskOutput arranged = piece.partitioned(readSpec, Runnable::run).join();
+      PartitionedTaskOutput arranged =
+          piece
+              .partitioned(
+                  readSpec, work -> CompletableFuture.completedFuture(work.apply(() -> {})))
+              .join();
       return IntStream.range(0, readSpec.partitions())
           .mapToObj(partition -> arranged.portion(partition, Long.MAX_VALUE))
           .flatMap(partitionData -> partitionData.blocks().stream())

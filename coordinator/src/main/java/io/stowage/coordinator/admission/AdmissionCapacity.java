@@ -25,7 +25,7 @@ public record AdmissionCapacity(int jobs, long memory) {
   private static final int OVERSUBSCRIPTION = 8;
 
   /** Each running job keeps its plan and its manifests in the coordinator's heap. */
-  private static final int MOST_JOBS = 128;
+  static final int MOST_JOBS = 128;
 
   /** An equal share, among the live coordinators, of what the workers' cores and memory allow. */
   public static AdmissionCapacity of(ClusterTopology topology) {

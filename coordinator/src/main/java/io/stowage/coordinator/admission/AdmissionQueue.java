@@ -6,11 +6,10 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 
@@ -19,6 +18,11 @@ import java.util.function.LongSupplier;
  * to the user with the fewest running jobs. When the queue is full, the user with the most waiting
  * jobs loses the newest of them, so a flood from one user never displaces another's jobs. A user
  * who has jobs at n coordinators gets a turn here in every n-th round.
+ *
+ * <p>Long jobs may hold every place for hours. So in a queue {@linkplain #ofJobs of jobs}, a user
+ * who has no running job starts beyond the capacity while few of the running jobs are short. The
+ * workers then let that job pass the long ones. If it is long too, the next must wait a little
+ * longer, so the surplus grows ever more slowly.
  */
 public final class AdmissionQueue {
   /** The weight of the latest job in the moving average of job durations. */
@@ -26,16 +30,21 @@ public final class AdmissionQueue {
 
   private static final double LONG_WAIT_NANOS = 1e9;
 
-  /** Jobs are not preempted, so a user who has waited this long for a first place gets a spare. */
-  private static final long STARVED_NANOS = 15_000_000_000L;
+  /** A job counts as short for this long, and for a quarter more for each job beyond capacity. */
+  private static final long SHORT_NANOS = 1_000_000_000L;
 
-  private static final int SPARE_PLACES = 4;
+  private static final int PLACES_PER_SHORT_JOB = 8;
+  private static final int FEWEST_SHORT_JOBS = 2;
 
   private final int maxQueued;
   private final PlaceRule placeRule;
   private final LongSupplier nanoClock;
   private final Map<String, UserQueue> userQueues = new HashMap<>();
-  private final Set<Ticket> inSparePlaces = new HashSet<>();
+
+  /** In the order in which they started. */
+  private final SequencedSet<Ticket> started = new LinkedHashSet<>();
+
+  private final boolean makesRoomForShortJobs;
   private int capacity;
   private int running;
   private int queued;
@@ -50,6 +59,21 @@ public final class AdmissionQueue {
 
   /** A queue in which no user can take all places, however long that user's work runs. */
   public AdmissionQueue(int capacity, PlaceRule placeRule, int maxQueued, LongSupplier nanoClock) {
+    this(capacity, placeRule, maxQueued, nanoClock, false);
+  }
+
+  /** A queue that always has room for short jobs. */
+  public static AdmissionQueue ofJobs(int capacity, int maxQueued, LongSupplier nanoClock) {
+    return new AdmissionQueue(capacity, (_, _) -> true, maxQueued, nanoClock, true);
+  }
+
+  private AdmissionQueue(
+      int capacity,
+      PlaceRule placeRule,
+      int maxQueued,
+      LongSupplier nanoClock,
+      boolean makesRoomForShortJobs) {
+    this.makesRoomForShortJobs = makesRoomForShortJobs;
     this.placeRule = placeRule;
     this.capacity = capacity;
     this.maxQueued = maxQueued;
@@ -89,7 +113,6 @@ public final class AdmissionQueue {
   public final class Ticket implements AutoCloseable {
     private final UserQueue userQueue;
     private final CountDownLatch decided = new CountDownLatch(1);
-    private final long enteredAt = nanoClock.getAsLong();
     private TicketState state = TicketState.WAITING;
     private long startedAt;
 
@@ -195,33 +218,25 @@ public final class AdmissionQueue {
   }
 
   /**
-   * Changes the capacity. If it shrinks, the jobs that are already running still finish. Users who
-   * starve get their spare places now, so this should be called often.
+   * Changes the capacity. If it shrinks, the jobs that are already running still finish. It also
+   * notices that running jobs have become long, so it should be called often.
    */
   public synchronized void resize(int jobsAtOnce, ClusterJobCounts everywhere) {
     capacity = jobsAtOnce;
     demand = everywhere;
     admit();
-    relieveStarvedUsers();
   }
 
-  private void relieveStarvedUsers() {
-    long now = nanoClock.getAsLong();
-    // Other jobs are beyond the capacity too if it has shrunk, or if they were taken over.
-    int sparesTaken = Math.min(inSparePlaces.size(), running - capacity);
-    List<UserQueue> starved =
-        userQueues.values().stream()
-            .filter(userQueue -> userQueue.running == 0 && !userQueue.waiting.isEmpty())
-            .filter(userQueue -> now - userQueue.waiting.getFirst().enteredAt >= STARVED_NANOS)
-            .sorted(Comparator.comparingLong(userQueue -> userQueue.lastTurn))
-            .limit(Math.max(0, SPARE_PLACES - sparesTaken))
-            .toList();
-    for (UserQueue userQueue : starved) {
-      queued--;
-      Ticket ticket = userQueue.waiting.remove();
-      inSparePlaces.add(ticket);
-      start(ticket);
+  private boolean hasRoomForShortJob() {
+    int surplus = running - capacity;
+    if (!makesRoomForShortJobs || surplus >= AdmissionCapacity.MOST_JOBS) {
+      return false;
     }
+    long now = nanoClock.getAsLong();
+    long shortNanos = SHORT_NANOS + SHORT_NANOS * surplus / 4;
+    long shortJobs =
+        started.reversed().stream().takeWhile(job -> now - job.startedAt < shortNanos).count();
+    return shortJobs < Math.max(FEWEST_SHORT_JOBS, capacity / PLACES_PER_SHORT_JOB);
   }
 
   private UserQueue queueOf(String user) {
@@ -229,12 +244,13 @@ public final class AdmissionQueue {
   }
 
   private void admit() {
-    while (running < capacity && queued > 0) {
+    while (queued > 0 && (running < capacity || hasRoomForShortJob())) {
       Optional<UserQueue> next =
           userQueues.values().stream()
               .filter(
                   userQueue ->
                       !userQueue.waiting.isEmpty() && placeRule.mayTake(userQueue.running, running))
+              .filter(userQueue -> running < capacity || userQueue.running == 0)
               .min(
                   Comparator.<UserQueue>comparingInt(
                           userQueue ->
@@ -257,6 +273,7 @@ public final class AdmissionQueue {
     ticket.userQueue.nextRound = round + demand.coordinatorsUsedBy(ticket.userQueue.user);
     ticket.state = TicketState.RUNNING;
     ticket.startedAt = nanoClock.getAsLong();
+    started.add(ticket);
     ticket.decided.countDown();
   }
 
@@ -270,7 +287,7 @@ public final class AdmissionQueue {
       case RUNNING -> {
         running--;
         userQueue.running--;
-        inSparePlaces.remove(ticket);
+        started.remove(ticket);
         typicalNanos += RECENT_WEIGHT * (nanoClock.getAsLong() - ticket.startedAt - typicalNanos);
       }
       case GONE -> {}

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 
 /**
  * The second step of admission: shares worker memory among the jobs that the {@link AdmissionQueue}
@@ -13,18 +14,26 @@ import java.util.concurrent.CountDownLatch;
  * and one that is larger than the whole memory runs without other heavy jobs, and spills.
  *
  * <p>A user who has a heavy job running lets those go first who have none. Otherwise that user's
- * next job could keep them from memory that is free, for as long as the first one runs.
+ * next job could keep them from memory that is free, for as long as the first one runs. And since a
+ * heavy job may run for hours, such a user waits for only a while: the workers bound their memory
+ * themselves, by spilling and by running tasks later.
  */
 public final class MemoryAdmissionController {
+  /** For each running heavy job, how long after the latest one's start the next may overcommit. */
+  private static final long PATIENCE_NANOS = 5_000_000_000L;
+
   private final Deque<MemoryClaim> waiting = new ArrayDeque<>();
 
   /** Has each user once for each of their running heavy jobs. */
   private final List<String> heavyUsers = new ArrayList<>();
 
+  private final LongSupplier nanoClock;
   private AdmissionCapacity capacity;
+  private long latestHeavyGrant;
   private long taken;
 
-  public MemoryAdmissionController(AdmissionCapacity capacity) {
+  public MemoryAdmissionController(AdmissionCapacity capacity, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.capacity = capacity;
   }
 
@@ -96,7 +105,7 @@ public final class MemoryAdmissionController {
               .filter(claim -> !heavyUsers.contains(claim.user))
               .findFirst()
               .orElse(waiting.element());
-      if (!heavyUsers.isEmpty() && taken + next.bytes > capacity.memory()) {
+      if (!heavyUsers.isEmpty() && taken + next.bytes > capacity.memory() && !mayOvercommit(next)) {
         return;
       }
       waiting.remove(next);
@@ -104,10 +113,16 @@ public final class MemoryAdmissionController {
     }
   }
 
+  private boolean mayOvercommit(MemoryClaim claim) {
+    return !heavyUsers.contains(claim.user)
+        && nanoClock.getAsLong() - latestHeavyGrant >= PATIENCE_NANOS * heavyUsers.size();
+  }
+
   private void grant(MemoryClaim claim) {
     taken += claim.bytes;
     if (claim.heavy) {
       heavyUsers.add(claim.user);
+      latestHeavyGrant = nanoClock.getAsLong();
     }
     claim.granted.countDown();
   }

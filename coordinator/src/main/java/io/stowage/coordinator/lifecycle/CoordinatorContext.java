@@ -11,7 +11,6 @@ import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
-import io.stowage.coordinator.engine.LowPriorityAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
@@ -38,7 +37,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The services that all jobs of one coordinator share. */
@@ -55,7 +53,6 @@ record CoordinatorContext(
     WorkloadProfileUpdater workload,
     ClusterActivity activity,
     JobEventLog log,
-    BooleanSupplier hasUserJobs,
     Duration patience,
     Duration planningTime) {
   JobCatalogClient newJobClient(JobSubmission submission) {
@@ -131,13 +128,6 @@ record CoordinatorContext(
                 .call(new CatalogQuery.ReadUser(user.name()))
                 .map(found -> found.limit(UserLimit.MAX_TEMP_BYTES))
                 .orElse(0L));
-  }
-
-  ExecutionEngine engineFor(JobSettings settings) {
-    ExecutionEngine engine = engine(settings.engine());
-    return settings.isMaintenance()
-        ? LowPriorityAttemptExecution.engine(engine, hasUserJobs)
-        : engine;
   }
 
   ExecutionEngine engine(String engine) {

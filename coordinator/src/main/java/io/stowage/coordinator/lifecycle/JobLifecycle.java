@@ -261,7 +261,8 @@ final class JobLifecycle {
     var _ = context.clusterView().topology(begun.topologyVersion());
     TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
     ExecutionEngine engine =
-        TempQuotaAttemptExecution.engine(context.engineFor(request.jobSettings()), () -> quota);
+        TempQuotaAttemptExecution.engine(
+            context.engine(request.jobSettings().engine()), () -> quota);
     // Under an unlisted number, the workers do not queue its tasks behind those of jobs.
     AttemptContext attemptContext =
         context.attemptContext(

@@ -125,7 +125,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             this.catalog,
             clusterView,
             Map.copyOf(engines),
-            new MemoryAdmissionController(capacity),
+            new MemoryAdmissionController(capacity, System::nanoTime),
             new ExchangeRequestBudget(),
             new SystemTableReadLimiter(LARGE_READ_PATIENCE, LARGE_READ_ROOM_BYTES),
             new BatchedJobRequests(this.catalog),
@@ -134,12 +134,11 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new WorkloadProfileUpdater(this.catalog),
             activity,
             JobEventLog.toSystemLog(),
-            this::hasUserJobs,
             options.patience(),
             options.planningTime());
     this.spools = options.spools();
     this.tempSpace = new TempSpaceTracker(DiskCapacity.bytesOf(spools));
-    this.queue = new AdmissionQueue(capacity.jobs(), options.maxQueued(), System::nanoTime);
+    this.queue = AdmissionQueue.ofJobs(capacity.jobs(), options.maxQueued(), System::nanoTime);
     this.recovery = new JobRecovery(context, queue);
     this.keys = new CatalogJobKeys(context, recovery);
     CopyInputSpool.deleteLeftovers(spools);

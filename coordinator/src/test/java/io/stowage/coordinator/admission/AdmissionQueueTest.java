@@ -36,33 +36,34 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aFewUsersWhoHaveWaitedLongRunOneJobEachBesideOneWhoHoldsEveryPlace() {
-    AdmissionQueue queue = gate(2, 100);
+  void eachUserRunsOneJobHoweverManyOthersHoldTheirPlacesForEver() {
+    AdmissionQueue queue = AdmissionQueue.ofJobs(2, 100, () -> nanos);
     List<AdmissionQueue.Ticket> tickets =
-        Stream.of("a", "a", "a", "b", "b", "c", "d", "e", "f").map(queue::enter).toList();
+        Stream.of("a", "a", "a", "b", "b", "c", "d", "e", "f", "g", "h").map(queue::enter).toList();
     queue.resize(2, ClusterJobCounts.NONE);
     assertThat(queue.runningJobs()).isEqualTo(2);
-    nanos += 60_000_000_000L;
+    nanos += 2_000_000_000L;
     queue.resize(2, ClusterJobCounts.NONE);
-    queue.resize(2, ClusterJobCounts.NONE);
+    assertThat(queue.runningJobs()).isEqualTo(4);
+    for (int second = 0; second < 60; second++) {
+      nanos += 1_000_000_000L;
+      queue.resize(2, ClusterJobCounts.NONE);
+    }
     assertThat(tickets.stream().map(AdmissionQueue.Ticket::mayRun))
-        .containsExactly(true, true, false, true, false, true, true, true, false);
+        .containsExactly(true, true, false, true, false, true, true, true, true, true, true);
   }
 
   @Test
-  void jobsThatStartedBeforeTheCapacityShrankTakeNoSparePlaces() {
-    AdmissionQueue queue = gate(8, 100);
+  void shortJobsStartAtOnceBesideLongOnes() {
+    AdmissionQueue queue = AdmissionQueue.ofJobs(8, 100, () -> nanos);
     Stream.generate(() -> "a").limit(8).forEach(queue::enter);
-    List<AdmissionQueue.Ticket> tickets =
-        Stream.of("b", "c", "d", "e", "f").map(queue::enter).toList();
     nanos += 60_000_000_000L;
     queue.resize(4, ClusterJobCounts.NONE);
-    queue.resize(4, ClusterJobCounts.NONE);
-    assertThat(tickets.stream().map(AdmissionQueue.Ticket::mayRun))
-        .containsExactly(true, true, true, true, false);
-    tickets.getFirst().close();
-    queue.resize(4, ClusterJobCounts.NONE);
-    assertThat(tickets.getLast().mayRun()).isTrue();
+    for (int job = 0; job < 100; job++) {
+      try (AdmissionQueue.Ticket ticket = queue.enter("b")) {
+        assertThat(ticket.mayRun()).isTrue();
+      }
+    }
   }
 
   @Test

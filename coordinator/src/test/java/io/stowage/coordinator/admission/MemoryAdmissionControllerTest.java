@@ -7,11 +7,27 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryAdmissionControllerTest {
+  private long nanos;
   private final MemoryAdmissionController memoryAdmission =
-      new MemoryAdmissionController(new AdmissionCapacity(10, 1000));
+      new MemoryAdmissionController(new AdmissionCapacity(10, 1000), () -> nanos);
 
   private static List<Boolean> granted(MemoryAdmissionController.MemoryClaim... claims) {
     return Stream.of(claims).map(MemoryAdmissionController.MemoryClaim::isGranted).toList();
+  }
+
+  @Test
+  void anEndlessJobThatClaimsEverythingDelaysOtherUsersOnlyForAWhile() {
+    var _ = memoryAdmission.claim("ann", Long.MAX_VALUE);
+    MemoryAdmissionController.MemoryClaim own = memoryAdmission.claim("ann", 500);
+    MemoryAdmissionController.MemoryClaim bob = memoryAdmission.claim("bob", Long.MAX_VALUE);
+    MemoryAdmissionController.MemoryClaim eve = memoryAdmission.claim("eve", 500);
+    assertThat(granted(own, bob, eve)).containsExactly(false, false, false);
+    nanos += 5_000_000_000L;
+    memoryAdmission.resize(new AdmissionCapacity(10, 1000));
+    assertThat(granted(own, bob, eve)).containsExactly(false, true, false);
+    nanos += 1000_000_000_000L;
+    memoryAdmission.resize(new AdmissionCapacity(10, 1000));
+    assertThat(granted(own, bob, eve)).containsExactly(false, true, true);
   }
 
   @Test

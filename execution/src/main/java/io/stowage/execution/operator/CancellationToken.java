@@ -6,7 +6,7 @@ import io.stowage.model.error.StowageException;
 /**
  * A flag with which any thread can stop the tasks that share it. Tasks check it between batches.
  */
-public final class CancellationToken {
+public final class CancellationToken implements TaskCheckpoint {
   private volatile boolean cancelled;
 
   public void cancel() {
@@ -18,9 +18,14 @@ public final class CancellationToken {
   }
 
   /** Throws if the work is no longer wanted. */
+  @Override
   public void check() {
     if (cancelled) {
-      throw new StowageException(SqlState.QUERY_CANCELED, "the task was cancelled");
+      throw cancelled();
     }
+  }
+
+  public static StowageException cancelled() {
+    return new StowageException(SqlState.QUERY_CANCELED, "the task was cancelled");
   }
 }

@@ -1,10 +1,10 @@
 package io.stowage.execution.operator;
 
 /**
- * Lends a worker's idle execution slots to its running tasks. A task that has far more rows than
- * the others, such as the one with a hot key's window partition, then does not finish on one core
- * while the rest of the worker waits. A busy worker has no idle slots, and its tasks do all their
- * work themselves.
+ * Lends a worker's idle cores to its running tasks. A task that has far more rows than the others,
+ * such as the one with a hot key's window partition, then does not finish on one core while the
+ * rest of the worker waits. A busy worker has no idle cores, and its tasks do all their work
+ * themselves.
  */
 public interface IdleCoreLender {
   /** For tasks that must run on their own thread alone. */
@@ -19,9 +19,9 @@ public interface IdleCoreLender {
         public void offer(Runnable work) {}
       };
 
-  /** How many slots are idle now. Another task may take them at any moment. */
+  /** How many cores are idle now. Another task may take them at any moment. */
   int count();
 
-  /** Offers work to an idle slot. It may start late or never, so see {@link IdleCoreSubtask}. */
+  /** Offers work to an idle core. It may start late or never, so see {@link IdleCoreSubtask}. */
   void offer(Runnable work);
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * A short piece of a task's work that has been offered to an {@linkplain IdleCoreLender idle core}.
  * If none has started it by the time that its result is needed, the task does it itself. So a task
- * never waits for a slot, only for work that is already running.
+ * never waits for a core, only for work that is already running.
  */
 public final class IdleCoreSubtask<T> implements CloseableResource {
   private final Supplier<T> work;

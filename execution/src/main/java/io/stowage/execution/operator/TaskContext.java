@@ -22,7 +22,7 @@ public final class TaskContext implements CloseableResource {
   private final MemoryPool pool;
   private final Path spillFolder;
   private final TempSpaceTracker.UserAllowance tempAccount;
-  private final CancellationToken cancellation;
+  private final TaskCheckpoint checkpoint;
   private final IdleCoreLender idleCores;
   private final List<MemoryReservation> reservations = new ArrayList<>();
   private final Set<CloseableResource> resources =
@@ -35,12 +35,12 @@ public final class TaskContext implements CloseableResource {
       MemoryPool pool,
       Path spillFolder,
       TempSpaceTracker.UserAllowance tempAccount,
-      CancellationToken cancellation,
+      TaskCheckpoint checkpoint,
       IdleCoreLender idleCores) {
     this.tempAccount = tempAccount;
     this.pool = pool;
     this.spillFolder = spillFolder;
-    this.cancellation = cancellation;
+    this.checkpoint = checkpoint;
     this.idleCores = idleCores;
   }
 
@@ -88,12 +88,12 @@ public final class TaskContext implements CloseableResource {
   }
 
   /**
-   * Must be called in every loop that can run for long without pulling from an input. It also
-   * checks the current thread's job, because a context that several tasks share is never cancelled
-   * itself.
+   * Must be called in every loop that can run for long without pulling from an input. It is where
+   * the task is cancelled, or yields its core. It also checks the current thread's task, because a
+   * context that several tasks share has no checkpoint of its own.
    */
   public void checkCancelled() {
-    cancellation.check();
+    checkpoint.check();
     RowSizeAndCancellationGuard.checkCancelled();
   }
 

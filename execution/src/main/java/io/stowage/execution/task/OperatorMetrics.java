@@ -4,8 +4,8 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BatchSizeLimiter;
-import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the rows and bytes that each plan node of one task returns, and times it. The same wrapper
- * also cuts oversized batches and checks for cancellation between operators.
+ * also cuts oversized batches and calls the checkpoint between operators.
  */
 final class OperatorMetrics {
   /** A row is read, computed, copied and encoded, and no operator reserves memory for that. */
@@ -34,7 +34,7 @@ final class OperatorMetrics {
     this.wideRowMemory = wideRowMemory;
     this.measures = new DataSize[nodes];
     this.links = links;
-    this.timer = new OperatorTimer(nodes);
+    this.timer = new OperatorTimer(nodes, links.checkpoint());
     Arrays.fill(measures, DataSize.ZERO);
   }
 
@@ -43,7 +43,7 @@ final class OperatorMetrics {
     return new SingleInputOperator(new BatchSizeLimiter(operator)) {
       @Override
       public @Nullable Batch next() {
-        links.cancellation().check();
+        links.checkpoint().check();
         int caller = timer.switchTo(node.number());
         Batch batch = input.next();
         if (batch != null) {
@@ -69,8 +69,8 @@ final class OperatorMetrics {
     return timer;
   }
 
-  CancellationToken cancellation() {
-    return links.cancellation();
+  TaskCheckpoint checkpoint() {
+    return links.checkpoint();
   }
 
   /** The measures of a node and of all below it. */

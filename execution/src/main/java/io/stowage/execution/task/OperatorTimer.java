@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.stage.OperatorWork;
 import java.util.ArrayList;
@@ -20,11 +21,14 @@ final class OperatorTimer {
   private final long[] spilledBytes;
   private final BitSet entered = new BitSet();
   private final List<TaskContext> contexts = new ArrayList<>();
+  private final TaskCheckpoint checkpoint;
   private int current = ROOT;
-  private long chargedUntil = System.nanoTime();
+  private long chargedUntil;
   private long chargedSpill;
 
-  OperatorTimer(int nodes) {
+  OperatorTimer(int nodes, TaskCheckpoint checkpoint) {
+    this.checkpoint = checkpoint;
+    chargedUntil = now();
     nanos = new long[nodes];
     spilledBytes = new long[nodes];
   }
@@ -36,7 +40,7 @@ final class OperatorTimer {
 
   /** Charges this operator from now on. Returns the one that was running, to switch back to. */
   int switchTo(int node) {
-    long now = System.nanoTime();
+    long now = now();
     long spilled = 0;
     for (int i = 0; i < contexts.size(); i++) {
       spilled += contexts.get(i).spilledBytes();
@@ -49,6 +53,11 @@ final class OperatorTimer {
     current = node;
     entered.set(node);
     return previous;
+  }
+
+  /** This clock stands still while other tasks have their turns. */
+  private long now() {
+    return System.nanoTime() - checkpoint.suspendedNanos();
   }
 
   /** The work so far of each operator that has run. */

@@ -216,7 +216,7 @@ final class OperatorTreeBuilder {
     SharedJoinBuildCache.LoadedBuild shared =
         builds.get(
             build.number(),
-            metrics.cancellation(),
+            metrics.checkpoint(),
             lasting -> {
               try (RuntimeFilterBuilder rows =
                   new RuntimeFilterBuilder(

@@ -4,6 +4,7 @@ import io.stowage.execution.filter.RuntimeJoinFilter;
 import io.stowage.execution.join.SharedJoinBuildSide;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -43,10 +44,9 @@ final class SharedJoinBuildCache implements CloseableResource {
   }
 
   /** Nested builds are locked from the root down, in every task, so waiting cannot deadlock. */
-  LoadedBuild get(
-      int node, CancellationToken cancellation, Function<TaskContext, LoadedBuild> loader) {
+  LoadedBuild get(int node, TaskCheckpoint checkpoint, Function<TaskContext, LoadedBuild> loader) {
     ReentrantLock lock = locks.computeIfAbsent(node, _ -> new ReentrantLock());
-    acquire(lock, cancellation);
+    acquire(lock, checkpoint);
     try {
       LoadedBuild build = builds.get(node);
       if (build == null) {
@@ -97,10 +97,10 @@ final class SharedJoinBuildCache implements CloseableResource {
     unreported = unreported.plus(context.counters());
   }
 
-  private static void acquire(ReentrantLock lock, CancellationToken cancellation) {
+  private static void acquire(ReentrantLock lock, TaskCheckpoint checkpoint) {
     try {
       while (!lock.tryLock(MILLIS_BETWEEN_CANCEL_CHECKS, TimeUnit.MILLISECONDS)) {
-        cancellation.check();
+        checkpoint.check();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,8 +1,8 @@
 package io.stowage.execution.task;
 
 import io.stowage.execution.memory.MemoryPool;
-import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.IdleCoreLender;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.limit.TempSpaceTracker;
@@ -61,11 +61,11 @@ public record SharedWorkerResources(
   }
 
   /** The limits of a task's thread. */
-  public RowSizeAndCancellationGuard limits(CancellationToken cancellation) {
-    return new RowSizeAndCancellationGuard(rowBytes, cancellation::check);
+  public RowSizeAndCancellationGuard limits(TaskCheckpoint checkpoint) {
+    return new RowSizeAndCancellationGuard(rowBytes, checkpoint::check);
   }
 
-  TaskContext newContext(CancellationToken cancellation) {
-    return new TaskContext(memory, spillFolder, tempAccount, cancellation, idleCores);
+  TaskContext newContext(TaskCheckpoint checkpoint) {
+    return new TaskContext(memory, spillFolder, tempAccount, checkpoint, idleCores);
   }
 }

@@ -52,7 +52,7 @@ public final class StageTaskRunner implements CloseableResource {
 
   /** Runs a task to its end. However that comes, its memory and spill files have been released. */
   public TaskResult run(Task task, TaskInputOutput links) {
-    return resources.limits(links.cancellation()).apply(() -> compute(task, links));
+    return resources.limits(links.checkpoint()).apply(() -> compute(task, links));
   }
 
   private TaskResult compute(Task task, TaskInputOutput links) {
@@ -61,7 +61,7 @@ public final class StageTaskRunner implements CloseableResource {
     LeafOperatorFactory leaves =
         new LeafOperatorFactory(stage, task, resources.reader(), links.inputs());
     try (wideRowMemory;
-        TaskContext context = resources.newContext(links.cancellation());
+        TaskContext context = resources.newContext(links.checkpoint());
         BatchOperator rows =
             new CoalesceBatchesOperator(
                 new OperatorTreeBuilder(context, leaves, metrics, builds).build(root))) {
@@ -74,8 +74,14 @@ public final class StageTaskRunner implements CloseableResource {
             case DeletionVectorWrite _ -> delete(task, rows, context);
             case PhysicalOperator _ -> materialize(rows, links.output());
           };
-      leaves.verifyUnreadRows(context, root);
       List<WrittenFile> files = output.written().files();
+      try {
+        leaves.verifyUnreadRows(context, root);
+      } catch (RuntimeException | Error e) {
+        // The task may run again here, and would give its files the same ids.
+        files.forEach(written -> resources.store().delete(written.file().id()));
+        throw e;
+      }
       TaskReport report =
           new TaskReport(
               task.id(),

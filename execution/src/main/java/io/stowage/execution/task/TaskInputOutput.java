@@ -1,12 +1,12 @@
 package io.stowage.execution.task;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.storage.external.ExternalFileWriter;
 import java.util.function.Consumer;
 
 /**
- * The input, output and cancellation of one task.
+ * The input, output and checkpoint of one task.
  *
  * @param output receives, in order and on one thread at a time, the batches of a stage that does
  *     not write a table. They may be views of larger batches, so compact or encode them before
@@ -16,19 +16,19 @@ import java.util.function.Consumer;
 public record TaskInputOutput(
     TaskOutputReader inputs,
     Consumer<Batch> output,
-    CancellationToken cancellation,
+    TaskCheckpoint checkpoint,
     OperatorOutputObserver observer,
     ExternalFileWriter.CsvEncoder csvEncoder) {
   public TaskInputOutput(
-      TaskOutputReader inputs, Consumer<Batch> output, CancellationToken cancellation) {
-    this(inputs, output, cancellation, OperatorOutputObserver.NONE);
+      TaskOutputReader inputs, Consumer<Batch> output, TaskCheckpoint checkpoint) {
+    this(inputs, output, checkpoint, OperatorOutputObserver.NONE);
   }
 
   public TaskInputOutput(
       TaskOutputReader inputs,
       Consumer<Batch> output,
-      CancellationToken cancellation,
+      TaskCheckpoint checkpoint,
       OperatorOutputObserver observer) {
-    this(inputs, output, cancellation, observer, ExternalFileWriter.CsvEncoder.NONE);
+    this(inputs, output, checkpoint, observer, ExternalFileWriter.CsvEncoder.NONE);
   }
 }

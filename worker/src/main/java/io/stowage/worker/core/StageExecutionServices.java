@@ -13,7 +13,7 @@ import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.replica.OutputFileReplicator;
-import io.stowage.worker.slot.TaskSlotPool;
+import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.transfer.TransferScheduler;
 
 /**
@@ -28,7 +28,7 @@ record StageExecutionServices(
     TaskOutputMemoryBudget space,
     TempSpaceTracker tempSpace,
     TransferScheduler transfers,
-    TaskSlotPool slots,
+    TaskScheduler scheduler,
     OutputFileReplicator replicator,
     PendingFutures awaitedTransfers,
     OperatorObserverFactory observers) {
@@ -43,7 +43,7 @@ record StageExecutionServices(
         space.chargedTo(allowance),
         tempSpace,
         transfers,
-        slots,
+        scheduler,
         replicator,
         awaitedTransfers,
         observers);

@@ -1,6 +1,7 @@
 package io.stowage.worker.core;
 
 import io.stowage.execution.memory.MemoryPool;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.SharedWorkerResources;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.error.SqlState;
@@ -33,13 +34,11 @@ import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.protocol.rpc.SentBytesCounter;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
-import io.stowage.worker.output.TaskOutputStore;
 import io.stowage.worker.replica.HungReadGuard;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicaReceiver;
 import io.stowage.worker.replica.ReplicaSender;
-import io.stowage.worker.slot.StalledThreadDetector;
-import io.stowage.worker.slot.TaskSlotPool;
+import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.QueuedCopyChunk;
 import io.stowage.worker.text.ResultRowFormatter;
@@ -50,24 +49,25 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
  * A worker without its sockets: it owns the files, memory and threads, and implements every call of
- * {@link WorkerApi}. Only {@link #run} and {@link #load} wait for an execution slot, so tasks that
- * wait for other workers cannot deadlock.
+ * {@link WorkerApi}. A task is scheduled only once its input has arrived, so tasks that wait for
+ * other workers cannot deadlock.
  */
 public final class Worker implements WorkerApi, AutoCloseable {
   /** New work is declined while so many tasks are unfinished. One message may bring more. */
@@ -83,10 +83,9 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final int cores;
   private final long process = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final LocalDataFileStore store;
-  private final TaskSlotPool partitioningThreads;
 
   /** Reading a large file on a virtual thread would hold up pings and heartbeats on one core. */
-  private final TaskSlotPool verifier;
+  private final ExecutorService verifier;
 
   private final HungReadGuard hungReads;
   private final ReplicaSender sender;
@@ -98,7 +97,6 @@ public final class Worker implements WorkerApi, AutoCloseable {
   private final AtomicInteger unfinishedTasks = new AtomicInteger();
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("sweeper").factory());
-  private volatile int lostSlots;
   private volatile boolean closed;
 
   public Worker(
@@ -113,39 +111,41 @@ public final class Worker implements WorkerApi, AutoCloseable {
     this.clock = clock;
     cores = spec.cores();
     store = LocalDataFileStore.in(spec.folder().resolve("files"));
-    partitioningThreads = new TaskSlotPool(self + "-arrange", spec.cores());
-    verifier = new TaskSlotPool(self + "-verify", 1);
+    verifier =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(self + "-verify").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     hungReads = new HungReadGuard(store);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
-    TaskSlotPool slots = new TaskSlotPool(self + "-task", spec.cores());
+    TaskScheduler scheduler = new TaskScheduler(self + "-task", spec.cores(), memory);
     sender =
         new ReplicaSender(
             store,
             hungReads,
             peers,
             transfers,
-            () -> transfers.compressionPays() && !slots.hasQueue());
+            () -> transfers.compressionPays() && !scheduler.hasBacklog());
     replicaReceiver = new ReplicaReceiver(store, clock);
     attempts =
         new WorkerAttemptRegistry(
             self,
             clock,
-            number ->
-                new WorkerAttemptState(
-                    number,
-                    new TaskOutputStore(self, partitioningThreads.of(number)),
-                    store,
-                    clock.instant()));
+            number -> new WorkerAttemptState(self, number, scheduler, store, clock.instant()));
     services =
         new StageExecutionServices(
             self,
             worker -> worker.equals(self) ? this : peers.link(worker),
             new SharedWorkerResources(memory, scratch, store, spec.cores())
-                .withIdleCores(slots.idleCores()),
+                .withIdleCores(scheduler),
             space,
             new TempSpaceTracker(DiskCapacity.bytesOf(spec.folder())),
             transfers,
-            slots,
+            scheduler,
             new OutputFileReplicator(self, store, sender, clock),
             new PendingFutures(),
             observers);
@@ -162,10 +162,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   public WorkerLoad currentLoad() {
-    int busyCores = services.slots().busyThreads();
-    Map<WorkerStageExecution, Integer> stalled = new LinkedHashMap<>();
-    runningStages.forEach(stage -> stalled.put(stage, stage.countStalledTasks()));
-    boolean allStalled = stalled.values().stream().reduce(lostSlots, Integer::sum) >= cores;
+    int busyCores = services.scheduler().busyCores();
+    TaskScheduler.Stalls stalls = services.scheduler().findStalls();
     return new WorkerLoad(
         services.transfers().load(),
         (double) unfinishedTasks.get() / cores,
@@ -175,8 +173,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
         new WorkerActivity(
             busyCores,
             SentBytesCounter.total(),
-            stalled.entrySet().stream()
-                .map(entry -> entry.getKey().progress(allStalled || entry.getValue() > 0))
+            runningStages.stream()
+                .map(stage -> stage.progress(stalls))
                 .filter(it -> it.stalled() || it.computedTasks() > 0 || it.scannedRows() > 0)
                 .sorted(Comparator.comparing(stage -> !stage.stalled()))
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
@@ -216,32 +214,25 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () -> {
           WorkerAttemptState attempt = attempts.join(number);
           QueuedCopyChunk waiting = new QueuedCopyChunk(chunk, services.space());
-          StalledThreadDetector thread = new StalledThreadDetector();
           CompletableFuture<TaskOutcome> loaded =
-              CompletableFuture.supplyAsync(
-                  () ->
-                      thread.watching(
-                          () -> keep(attempt, parse(attempt, number, task, fields, waiting))),
-                  services.slots().of(number));
-          CompletableFuture<TaskOutcome> outcome =
-              loaded.exceptionally(failure -> new TaskOutcome.Failed(services.faultOf(failure)));
-          var _ = outcome.whenComplete((_, _) -> services.slots().abandon(number, thread, loaded));
-          return outcome;
+              services
+                  .scheduler()
+                  .submit(
+                      attempt.shareOf(WorkerAttemptState.NO_USER),
+                      attempt.cancellation(),
+                      checkpoint ->
+                          keep(attempt, parse(checkpoint, number, task, fields, waiting)));
+          var _ = loaded.whenComplete((_, _) -> waiting.close());
+          return loaded.exceptionally(failure -> new TaskOutcome.Failed(services.faultOf(failure)));
         });
   }
 
   private TaskReport parse(
-      WorkerAttemptState attempt,
-      long number,
-      int task,
-      List<Field> fields,
-      QueuedCopyChunk chunk) {
-    try (chunk) {
-      return services
-          .resources()
-          .limits(attempt.cancellation())
-          .apply(() -> CopyChunkLoader.run(store, number, task, fields, chunk.read()));
-    }
+      TaskCheckpoint checkpoint, long number, int task, List<Field> fields, QueuedCopyChunk chunk) {
+    return services
+        .resources()
+        .limits(checkpoint)
+        .apply(() -> CopyChunkLoader.run(store, number, task, fields, chunk.read()));
   }
 
   private TaskOutcome keep(WorkerAttemptState attempt, TaskReport report) {
@@ -258,7 +249,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   @Override
   public CompletableFuture<List<ByteBuffer>> fetch(ShuffleBlockRange range) {
-    boolean compress = range.compress() && !services.slots().hasQueue();
+    boolean compress = range.compress() && !services.scheduler().hasBacklog();
     return answer(
         () ->
             attempts
@@ -309,7 +300,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
         () ->
             CompletableFuture.supplyAsync(
                 () -> files.stream().filter(hungReads::isDamaged).map(DataFile::id).toList(),
-                verifier.of(0)));
+                verifier));
   }
 
   @Override
@@ -335,14 +326,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
     return answerNow(() -> attempts.end(attempt));
   }
 
-  /**
-   * Frees whatever has outlived its lease, and the slots of tasks that cannot stop because their
-   * disk hangs. Attempts that have got no slot since the last time get a thread. It runs by itself
-   * every few seconds.
-   */
+  /** Frees whatever has outlived its lease. It runs by itself every few seconds. */
   public void sweep() {
-    lostSlots = services.slots().replaceHungThreads();
-    services.slots().relieveStarvedAttempts();
     Instant cutoff = clock.instant().minus(LEASE);
     attempts.expire(cutoff);
     replicaReceiver.expire(cutoff);
@@ -357,9 +342,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
     sweeper.shutdown();
     sender.close();
     attempts.expire(Instant.MAX);
-    services.slots().close();
-    partitioningThreads.close();
-    verifier.close();
+    services.scheduler().close();
+    verifier.shutdown();
     hungReads.close();
     replicaReceiver.close();
   }

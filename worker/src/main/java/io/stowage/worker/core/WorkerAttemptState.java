@@ -6,20 +6,28 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.exchange.PartialDownloadCache;
 import io.stowage.worker.output.TaskOutputStore;
+import io.stowage.worker.scheduler.JobShare;
+import io.stowage.worker.scheduler.TaskScheduler;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Everything that a worker keeps for one attempt of a job: task outputs, partial downloads, running
  * tasks and files loaded by COPY.
  */
 final class WorkerAttemptState implements CloseableResource {
+  /** Stands for the user of work whose message names none. */
+  static final String NO_USER = "";
+
   private final long number;
   private final TaskOutputStore outputs;
   private final LocalDataFileStore store;
@@ -29,9 +37,17 @@ final class WorkerAttemptState implements CloseableResource {
   private volatile Instant lastRenewed;
   private final CancellationToken cancellation = new CancellationToken();
 
-  WorkerAttemptState(long number, TaskOutputStore outputs, LocalDataFileStore store, Instant now) {
+  private final Map<String, JobShare> shares = new ConcurrentHashMap<>();
+
+  /** Partitioning has a share of its own, so that readers do not wait for the job's other tasks. */
+  private volatile JobShare partitioningShare;
+
+  WorkerAttemptState(
+      WorkerId self, long number, TaskScheduler scheduler, LocalDataFileStore store, Instant now) {
     this.number = number;
-    this.outputs = outputs;
+    this.partitioningShare = new JobShare(NO_USER, number, true);
+    this.outputs =
+        new TaskOutputStore(self, work -> scheduler.submit(partitioningShare, cancellation, work));
     this.store = store;
     this.lastRenewed = now;
   }
@@ -42,6 +58,18 @@ final class WorkerAttemptState implements CloseableResource {
 
   TaskOutputStore outputs() {
     return outputs;
+  }
+
+  /** What the scheduler charges for the attempt's tasks. */
+  JobShare shareOf(String user) {
+    return shares.computeIfAbsent(
+        user,
+        _ -> {
+          if (!user.equals(NO_USER)) {
+            partitioningShare = new JobShare(user, number, true);
+          }
+          return new JobShare(user, number, false);
+        });
   }
 
   /** Is cancelled when the attempt ends. */

@@ -3,6 +3,7 @@ package io.stowage.worker.core;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.OperatorOutputObserver;
 import io.stowage.execution.task.StageTaskRunner;
 import io.stowage.execution.task.TaskInputOutput;
@@ -18,7 +19,8 @@ import io.stowage.worker.exchange.StageShuffleInputs;
 import io.stowage.worker.output.TaskOutputBuffer;
 import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicationBatcher;
-import io.stowage.worker.slot.StalledThreadDetector;
+import io.stowage.worker.scheduler.JobShare;
+import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.ResultRowFormatter;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +29,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the tasks of one stage that arrived in one request. A task occupies an execution slot only
- * while it computes: its input is downloaded before that, and its files are synced and replicated
+ * Runs the tasks of one stage that arrived in one request. A task is with the scheduler only while
+ * it computes: its input is downloaded before that, and its files are synced and replicated
  * afterwards.
  */
 final class WorkerStageExecution {
@@ -41,7 +43,6 @@ final class WorkerStageExecution {
   private final StageTaskRunner runner;
   private final ReplicationBatcher replicationBatcher;
   private final AtomicInteger computedTasks = new AtomicInteger();
-  private final StalledThreadDetector threads = new StalledThreadDetector();
   private volatile @Nullable TaskFault jobError;
 
   /** A task that has finished computing, and whose files are being replicated. */
@@ -77,6 +78,7 @@ final class WorkerStageExecution {
 
   /** The tasks stop if the result is cancelled, or failed from outside. */
   CompletableFuture<List<TaskOutcome>> start() {
+    JobShare share = attempt.shareOf(stage.tempQuota().user());
     inputs.startDownloads();
     List<CompletableFuture<Computed>> computed =
         tasks.stream()
@@ -85,9 +87,15 @@ final class WorkerStageExecution {
                     services
                         .awaitedTransfers()
                         .add(inputs.arrival(task))
-                        .thenApplyAsync(
-                            _ -> threads.watching(() -> replicate(compute(task))),
-                            services.slots().of(stage.attempt(), stage.tempQuota().user())))
+                        .thenCompose(
+                            _ ->
+                                services
+                                    .scheduler()
+                                    .submit(
+                                        share,
+                                        cancellation,
+                                        checkpoint -> compute(task, checkpoint)))
+                        .thenApply(this::replicate))
             .toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
@@ -103,23 +111,20 @@ final class WorkerStageExecution {
             (_, _) -> {
               cancellation.cancel();
               inputs.stopDownloads();
-              services.slots().abandon(stage.attempt(), threads, freed);
             });
     return attempt.watch(result);
   }
 
-  /** How many of its tasks have held a slot since the previous call without computing. */
-  int countStalledTasks() {
-    return threads.countStalled();
-  }
-
-  WorkerActivity.StageProgress progress(boolean stalled) {
+  WorkerActivity.StageProgress progress(TaskScheduler.Stalls stalls) {
     return new WorkerActivity.StageProgress(
-        stage.attempt(), stage.id(), computedTasks.get(), runner.scannedRows(), stalled);
+        stage.attempt(),
+        stage.id(),
+        computedTasks.get(),
+        runner.scannedRows(),
+        stalls.affect(cancellation));
   }
 
-  private TaskResult compute(Task task) {
-    cancellation.check();
+  private TaskResult compute(Task task, TaskCheckpoint checkpoint) {
     TaskOutputBuffer output =
         new TaskOutputBuffer(ColumnPositions.types(stage.plan().columns()), services.space());
     boolean held = false;
@@ -131,7 +136,7 @@ final class WorkerStageExecution {
               new TaskInputOutput(
                   inputs.of(task),
                   output::append,
-                  cancellation,
+                  checkpoint,
                   observer,
                   ResultRowFormatter::writeCsv));
       if (!stage.plan().operator().writesFiles()) {

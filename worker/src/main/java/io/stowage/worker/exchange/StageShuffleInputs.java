@@ -21,9 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Everything that the tasks of one request read from earlier stages. A task's input is downloaded
- * completely before the task takes an execution slot. So a core never waits for the network, and
- * the network does not wait for a core: while one task computes, the input of the next ones
- * arrives.
+ * completely before the task is scheduled. So a core never waits for the network, and the network
+ * does not wait for a core: while one task computes, the input of the next ones arrives.
  */
 public final class StageShuffleInputs implements CloseableResource {
   private final ExchangeContext exchangeContext;

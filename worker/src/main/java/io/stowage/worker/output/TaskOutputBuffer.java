@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /**
@@ -128,18 +127,18 @@ public final class TaskOutputBuffer implements CloseableResource {
 
   /**
    * Returns the output split into shuffle partitions. The first request for a given partitioning
-   * computes it on {@code threads}, and later ones share the result.
+   * computes it on {@code executor}, and later ones share the result.
    */
   public synchronized CompletableFuture<PartitionedTaskOutput> partitioned(
-      ShuffleReadSpec readSpec, Executor threads) {
+      ShuffleReadSpec readSpec, PartitioningExecutor executor) {
     CompletableFuture<PartitionedTaskOutput> known = partitionings.get(readSpec);
     if (known == null || known.isCompletedExceptionally()) {
       if (closed) {
         throw SpillableBlockStore.released();
       }
       known =
-          CompletableFuture.supplyAsync(
-              () -> TaskOutputPartitioner.partition(this, readSpec, space), threads);
+          executor.run(
+              checkpoint -> TaskOutputPartitioner.partition(this, readSpec, space, checkpoint));
       partitionings.put(readSpec, known);
     }
     return known;

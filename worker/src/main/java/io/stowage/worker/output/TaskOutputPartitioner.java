@@ -9,6 +9,7 @@ import io.stowage.columns.vector.BatchSplitter;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.model.expr.Column;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
@@ -45,12 +46,16 @@ final class TaskOutputPartitioner {
   }
 
   static PartitionedTaskOutput partition(
-      TaskOutputBuffer output, ShuffleReadSpec readSpec, TaskOutputMemoryBudget space) {
+      TaskOutputBuffer output,
+      ShuffleReadSpec readSpec,
+      TaskOutputMemoryBudget space,
+      TaskCheckpoint checkpoint) {
     PartitionedTaskOutput result = new PartitionedTaskOutput(space);
     boolean filled = false;
     try (BatchOperator rows = new TaskOutputScanOperator(output, readSpec.scan())) {
       long byteLimit = Math.min(MOST_UNFINISHED_BYTES, space.largestItem() / 2);
-      new TaskOutputPartitioner(readSpec, result).fill(rows, output.measure(), byteLimit);
+      new TaskOutputPartitioner(readSpec, result)
+          .fill(rows, output.measure(), byteLimit, checkpoint);
       filled = true;
       return result;
     } finally {
@@ -60,9 +65,10 @@ final class TaskOutputPartitioner {
     }
   }
 
-  private void fill(BatchOperator rows, DataSize all, long byteLimit) {
+  private void fill(BatchOperator rows, DataSize all, long byteLimit, TaskCheckpoint checkpoint) {
     if (readSpec.partitions() == 1) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        checkpoint.check();
         emit(0, batch);
       }
       return;
@@ -77,6 +83,7 @@ final class TaskOutputPartitioner {
     int capacity = (int) Math.min(share + share / 8 + 1, blockRows);
     int fullRows = Math.max(blockRows, FEWEST_BLOCK_ROWS);
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+      checkpoint.check();
       if (distribute(batch, split(batch, route, router), capacity, fullRows, byteLimit)
           > byteLimit) {
         finishAll();

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 
 /**
  * Keeps the task outputs that one attempt has on this worker, and serves the requests of the tasks
@@ -27,17 +26,13 @@ import java.util.concurrent.Executor;
  */
 public final class TaskOutputStore implements CloseableResource {
   private final WorkerId self;
-  private final Executor partitioningThreads;
+  private final PartitioningExecutor executor;
   private final Map<Integer, TaskOutputBuffer> outputs = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  /**
-   * Outputs are partitioned on threads of their own, so that a reader never waits for an execution
-   * slot.
-   */
-  public TaskOutputStore(WorkerId self, Executor partitioningThreads) {
+  public TaskOutputStore(WorkerId self, PartitioningExecutor executor) {
     this.self = self;
-    this.partitioningThreads = partitioningThreads;
+    this.executor = executor;
   }
 
   /**
@@ -98,7 +93,7 @@ public final class TaskOutputStore implements CloseableResource {
 
   /** The result is shared by all readers, so none may cancel it. */
   public CompletableFuture<PartitionedTaskOutput> partitioned(int task, ShuffleReadSpec readSpec) {
-    return output(task).partitioned(readSpec, partitioningThreads);
+    return output(task).partitioned(readSpec, executor);
   }
 
   public void release(int task) {

@@ -8,8 +8,7 @@ import io.stowage.worker.output.SpillableBlockStore;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 
 /**
- * A chunk of a COPY's input that waits for a task slot: in memory if there is room, or else on
- * disk.
+ * A chunk of a COPY's input that waits for its turn: in memory if there is room, or else on disk.
  */
 public final class QueuedCopyChunk implements CloseableResource {
   private final SpillableBlockStore bytes;

@@ -28,7 +28,6 @@ import io.stowage.protocol.link.ShufflePartitionData;
 import io.stowage.protocol.link.TaskFaultException;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.core.TestStageRunner.Ran;
-import io.stowage.worker.slot.TaskSlotPool;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -215,17 +213,5 @@ class WorkerTest {
     assertThat(worker(A).store().inventory()).isEmpty();
     assertThat(EngineContractSuite.faultOf(stages.generate(1, 1)))
         .isInstanceOf(TaskFault.Declined.class);
-  }
-
-  @Test
-  void theOldestAttemptGoesFirst() {
-    List<Long> order = new CopyOnWriteArrayList<>();
-    CompletableFuture<Void> gate = new CompletableFuture<>();
-    try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
-      slots.of(0).execute(gate::join);
-      List.of(9L, 3L, 5L).forEach(attempt -> slots.of(attempt).execute(() -> order.add(attempt)));
-      gate.complete(null);
-    }
-    assertThat(order).containsExactly(3L, 5L, 9L);
   }
 }

@@ -63,7 +63,7 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
   public FuzzJobOutcome run(
       JobPlan plan, JobRunConditions conditions, OperatorObserverFactory observers)
       throws InterruptedException {
-    testbed.engine().observe(observers);
+    testbed.engine().observe(new EvictingObservers(observers));
     FuzzJobOutcome outcome = attempt(plan, conditions, 1);
     testbed.engine().observe(OperatorObserverFactory.NONE);
     awaitRelease();

@@ -1,0 +1,33 @@
+package io.stowage.worker.scheduler;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The tasks of one job on one worker, and the service that they have had there. Only the scheduler
+ * uses its fields, under its lock.
+ */
+public final class JobShare {
+  final String user;
+  final long attempt;
+  final boolean isAwaited;
+  final Deque<ScheduledTask> queued = new ArrayDeque<>();
+
+  /** How many of its tasks have a place. */
+  int started;
+
+  long serviceNanos;
+
+  /** Zero for a short job, and one more each time that its service has grown eightfold. */
+  int level;
+
+  /**
+   * Of two jobs that are otherwise equal, one whose work other workers are waiting for goes first,
+   * and then that with the lower {@code attempt}.
+   */
+  public JobShare(String user, long attempt, boolean isAwaited) {
+    this.isAwaited = isAwaited;
+    this.user = user;
+    this.attempt = attempt;
+  }
+}

@@ -1,0 +1,330 @@
+package io.stowage.worker.scheduler;
+
+import io.stowage.execution.memory.MemoryPool;
+import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.IdleCoreLender;
+import io.stowage.execution.operator.TaskCheckpoint;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs all of a worker's tasks. Each started task has a thread, and only as many of them compute as
+ * there are cores. A task gives its core up at a checkpoint when it is another's turn, and loses it
+ * while it waits for a disk, a link or a lock. {@link CoreAllocator} makes the decisions. The queue
+ * is unbounded, so whoever submits work must limit it.
+ *
+ * <p>The threads are never interrupted, because that would close files that other tasks are
+ * reading.
+ */
+public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(TaskScheduler.class.getName());
+  private static final long CLOSING_SECONDS = 10;
+
+  /**
+   * Enough for the deepest plan and the largest regular expression. Only what is used takes memory.
+   */
+  private static final long STACK_BYTES = 16 << 20;
+
+  /** Beyond this share of the pool, no more tasks start than the cores need. */
+  private static final double SHORT_OF_MEMORY = 0.95;
+
+  private final int cores;
+  private final ExecutorService threads;
+  private final CoreAllocator allocator;
+  private final Set<Task<?>> onThreads = new LinkedHashSet<>();
+  private final AtomicInteger lentCores = new AtomicInteger();
+  private List<Task<?>> toStart = new ArrayList<>();
+  private boolean ticking;
+  private boolean closed;
+  private volatile int runningTasks;
+  private volatile boolean hasBacklog;
+
+  public TaskScheduler(String name, int cores, MemoryPool memory) {
+    this.cores = cores;
+    threads =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name(name + "-", 0).stackSize(STACK_BYTES).daemon().factory());
+    allocator =
+        new CoreAllocator(
+            cores,
+            () -> memory.used() > SHORT_OF_MEMORY * memory.capacity(),
+            new Decisions(),
+            System.nanoTime());
+  }
+
+  /**
+   * Queues work, which must call its checkpoint often. If it is evicted there, it is later run
+   * again from its start, so it must leave nothing behind when it throws.
+   */
+  public <T> CompletableFuture<T> submit(
+      JobShare job, CancellationToken cancellation, Function<TaskCheckpoint, T> work) {
+    Task<T> task = new Task<>(job, cancellation, work);
+    startAll(
+        decide(
+            () -> {
+              if (closed) {
+                throw new StowageException(SqlState.CONNECTION_FAILURE, "the worker is stopping");
+              }
+              allocator.submitted(task);
+            }));
+    return task.result;
+  }
+
+  /** Whether a task is waiting for a core. */
+  public boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  /** The tasks that compute or wait for their disks, up to the number of cores. */
+  public synchronized int busyCores() {
+    return Math.min(cores, allocator.activeTasks() + lentCores.get());
+  }
+
+  /**
+   * The tokens of tasks that have not computed since the previous call although it was their turn,
+   * as when their disk hangs.
+   *
+   * @param holdUpAll whether those tasks keep the others from starting
+   */
+  public record Stalls(Set<CancellationToken> tokens, boolean holdUpAll) {
+    public boolean affect(CancellationToken token) {
+      return holdUpAll || tokens.contains(token);
+    }
+  }
+
+  /** While one task computes, others with its token may just be waiting for it. */
+  public synchronized Stalls findStalls() {
+    Set<CancellationToken> stalled = new HashSet<>();
+    Set<CancellationToken> computing = new HashSet<>();
+    int started = 0;
+    for (Task<?> task : onThreads) {
+      if (task.state != ScheduledTask.State.STOPPING) {
+        (task.hasStalled() ? stalled : computing).add(task.cancellation);
+        started++;
+      }
+    }
+    stalled.removeAll(computing);
+    return new Stalls(stalled, allocator.isClogged() || (computing.isEmpty() && started >= cores));
+  }
+
+  @Override
+  public int count() {
+    return Math.max(0, cores - runningTasks - lentCores.get());
+  }
+
+  /** Such work is brief, so a task that comes meanwhile starts beside it. */
+  @Override
+  public void offer(Runnable work) {
+    if (count() > 0) {
+      lentCores.incrementAndGet();
+      threads.execute(
+          () -> {
+            try {
+              work.run();
+            } finally {
+              lentCores.decrementAndGet();
+            }
+          });
+    }
+  }
+
+  /** Takes no more work, and waits a little for what it has. */
+  @Override
+  public void close() {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(CLOSING_SECONDS);
+    while (!closeIfIdle() && System.nanoTime() < deadline) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+    }
+  }
+
+  /** Threads stay available until then, since a queued task may still have to clean up. */
+  private synchronized boolean closeIfIdle() {
+    closed = true;
+    boolean idle = !ticking && allocator.activeTasks() == 0 && onThreads.isEmpty();
+    if (idle) {
+      threads.shutdown();
+    }
+    return idle;
+  }
+
+  /** Tells the allocator of an event, and returns the tasks that the caller must start. */
+  private synchronized List<Task<?>> decide(Runnable event) {
+    try {
+      allocator.advanceTo(System.nanoTime());
+      event.run();
+    } catch (Error e) {
+      // A decision that was cut short could strand a task, so this must end the worker.
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), e);
+      throw e;
+    }
+    runningTasks = allocator.runningTasks();
+    hasBacklog = allocator.hasBacklog();
+    if (!ticking && allocator.needsTicks()) {
+      ticking = true;
+      threads.execute(this::tickWhileNeeded);
+    }
+    List<Task<?>> decided = toStart;
+    toStart = new ArrayList<>();
+    return decided;
+  }
+
+  private void tickWhileNeeded() {
+    do {
+      LockSupport.parkNanos(FairShareOrder.MARGIN_NANOS);
+      long now = System.nanoTime();
+      startAll(decide(() -> allocator.tick(task -> ((Task<?>) task).isBlocked(now))));
+    } while (keepsTicking());
+  }
+
+  private synchronized boolean keepsTicking() {
+    ticking = allocator.needsTicks();
+    return ticking;
+  }
+
+  private void startAll(List<Task<?>> tasks) {
+    tasks.forEach(task -> threads.execute(() -> runFrom(task)));
+  }
+
+  /** A thread whose task has ended takes the next itself, which spares waking another. */
+  private void runFrom(Task<?> first) {
+    List<Task<?>> next = first.run();
+    while (!next.isEmpty()) {
+      startAll(next.subList(1, next.size()));
+      next = next.getFirst().run();
+    }
+  }
+
+  private final class Decisions implements CoreAllocator.Actions {
+    @Override
+    public void start(ScheduledTask task) {
+      toStart.add((Task<?>) task);
+    }
+
+    @Override
+    public void wake(ScheduledTask task) {
+      ((Task<?>) task).turn.release();
+    }
+
+    @Override
+    public void drop(ScheduledTask task) {
+      threads.execute(
+          () -> ((Task<?>) task).result.completeExceptionally(CancellationToken.cancelled()));
+    }
+  }
+
+  private final class Task<T> extends ScheduledTask implements TaskCheckpoint {
+    private final Function<TaskCheckpoint, T> work;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final Semaphore turn = new Semaphore(0);
+    private volatile @Nullable Thread thread;
+    private Optional<ThreadActivity> activity = Optional.empty();
+    private boolean evicted;
+    private long suspendedNanos;
+
+    Task(JobShare job, CancellationToken cancellation, Function<TaskCheckpoint, T> work) {
+      super(job, cancellation);
+      this.work = work;
+    }
+
+    /** Returns the tasks that start now that this one has ended. */
+    List<Task<?>> run() {
+      boolean again = false;
+      try {
+        attach();
+        cancellation.check();
+        result.complete(work.apply(this));
+      } catch (RuntimeException | Error e) {
+        evicted |= e instanceof TaskEvictedException;
+        // A task that could not clean up must not run again.
+        again = evicted && e.getSuppressed().length == 0;
+        if (!again) {
+          result.completeExceptionally(evicted ? e.getSuppressed()[0] : e);
+        }
+      }
+      return detach(again);
+    }
+
+    private void attach() {
+      synchronized (TaskScheduler.this) {
+        thread = Thread.currentThread();
+        activity = Optional.of(new ThreadActivity(Thread.currentThread()));
+        evicted = false;
+        onThreads.add(this);
+      }
+    }
+
+    private List<Task<?>> detach(boolean again) {
+      return decide(
+          () -> {
+            thread = null;
+            activity = Optional.empty();
+            onThreads.remove(this);
+            allocator.ended(this, again);
+          });
+    }
+
+    /** Work that the task has lent to an idle core comes here too, and only obeys cancellation. */
+    @Override
+    public void check() {
+      cancellation.check();
+      if (mustYield && thread == Thread.currentThread()) {
+        giveWay();
+      }
+    }
+
+    private void giveWay() {
+      long start = System.nanoTime();
+      startAll(
+          decide(
+              () -> {
+                if (state == State.STOPPING) {
+                  turn.release();
+                }
+                allocator.yielded(this);
+              }));
+      turn.acquireUninterruptibly();
+      suspendedNanos += System.nanoTime() - start;
+      cancellation.check();
+      synchronized (TaskScheduler.this) {
+        evicted = state == State.STOPPING;
+      }
+      if (evicted) {
+        LOGGER.log(
+            System.Logger.Level.INFO,
+            "a task of attempt %d makes room for others, and runs again later"
+                .formatted(job.attempt));
+        throw new TaskEvictedException();
+      }
+    }
+
+    @Override
+    public long suspendedNanos() {
+      return suspendedNanos;
+    }
+
+    boolean isBlocked(long now) {
+      return activity.filter(it -> it.isBlocked(now)).isPresent();
+    }
+
+    boolean hasStalled() {
+      return activity.filter(ThreadActivity::hasStalled).isPresent() && state != State.SUSPENDED;
+    }
+  }
+}

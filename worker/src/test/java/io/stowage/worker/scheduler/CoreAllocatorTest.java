@@ -1,0 +1,246 @@
+package io.stowage.worker.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.stowage.execution.operator.CancellationToken;
+import io.stowage.model.access.BuiltInUsers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the scheduler's decisions in simulated milliseconds, with a checkpoint in each. */
+class CoreAllocatorTest {
+  private static final long ENDLESS = Long.MAX_VALUE;
+
+  private static final class SimulatedTask extends ScheduledTask {
+    final long millis;
+    long left;
+    long computed;
+    long endedAt = -1;
+    boolean hangs;
+
+    SimulatedTask(JobShare job, long millis) {
+      super(job, new CancellationToken());
+      this.millis = millis;
+    }
+  }
+
+  private static final class SimulatedWorker implements CoreAllocator.Actions {
+    final List<SimulatedTask> started = new ArrayList<>();
+    final CoreAllocator allocator;
+    final int cores;
+    boolean memoryIsShort;
+    long now;
+    long attempts;
+    long wasted;
+    int mostStarted;
+
+    SimulatedWorker(int cores) {
+      this.cores = cores;
+      allocator = new CoreAllocator(cores, () -> memoryIsShort, this, 0);
+    }
+
+    List<SimulatedTask> job(String user, int tasks, long millis) {
+      JobShare job = new JobShare(user, attempts++, false);
+      List<SimulatedTask> all =
+          IntStream.range(0, tasks).mapToObj(_ -> new SimulatedTask(job, millis)).toList();
+      all.forEach(allocator::submitted);
+      return all;
+    }
+
+    SimulatedTask task(String user, long millis) {
+      return job(user, 1, millis).getFirst();
+    }
+
+    void pass(long millis) {
+      for (long end = now + millis; now < end; ) {
+        allocator.advanceTo(++now * 1_000_000);
+        List<SimulatedTask> computing =
+            started.stream()
+                .filter(task -> task.state != ScheduledTask.State.SUSPENDED && !task.hangs)
+                .toList();
+        computing.forEach(this::step);
+        if (now % 25 == 0 && allocator.needsTicks()) {
+          allocator.tick(task -> ((SimulatedTask) task).hangs);
+        }
+        assertThat(allocator.runningTasks()).isLessThanOrEqualTo(cores);
+        mostStarted = Math.max(mostStarted, started.size());
+      }
+    }
+
+    private void step(SimulatedTask task) {
+      task.computed++;
+      if (--task.left == 0 || task.cancellation.isCancelled()) {
+        task.endedAt = now;
+        started.remove(task);
+        allocator.ended(task, false);
+      } else if (task.state == ScheduledTask.State.STOPPING) {
+        wasted += task.millis - task.left;
+        started.remove(task);
+        allocator.ended(task, true);
+      } else if (task.mustYield) {
+        allocator.yielded(task);
+      }
+    }
+
+    long timeOf(SimulatedTask task) {
+      long start = now;
+      while (task.endedAt < 0 && now < start + 600_000) {
+        pass(1);
+      }
+      return now - start;
+    }
+
+    @Override
+    public void start(ScheduledTask task) {
+      SimulatedTask simulated = (SimulatedTask) task;
+      simulated.left = simulated.millis;
+      started.add(simulated);
+    }
+
+    @Override
+    public void wake(ScheduledTask task) {}
+
+    @Override
+    public void drop(ScheduledTask task) {
+      ((SimulatedTask) task).endedAt = now;
+    }
+  }
+
+  private static long computed(List<SimulatedTask> tasks) {
+    return tasks.stream().mapToLong(task -> task.computed).sum();
+  }
+
+  @Test
+  void theOldestAttemptGoesFirst() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    var _ = worker.task("ann", 5);
+    List<SimulatedTask> tasks =
+        IntStream.of(9, 3, 5)
+            .mapToObj(attempt -> new SimulatedTask(new JobShare("ann", attempt, false), 5))
+            .toList();
+    tasks.forEach(worker.allocator::submitted);
+    worker.pass(20);
+    assertThat(tasks).extracting(task -> task.endedAt).containsExactly(20L, 10L, 15L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aSmallJobPassesTheEndlessJobsOfAnyNumberOfUsers(int cores) {
+    SimulatedWorker worker = new SimulatedWorker(cores);
+    IntStream.range(0, 20).forEach(user -> worker.job("ann" + user, cores, ENDLESS));
+    worker.pass(60_000);
+    assertThat(worker.timeOf(worker.task("bob", 100))).isLessThan(1500);
+    assertThat(worker.timeOf(worker.task("eve", 100))).isLessThan(110);
+    assertThat(worker.mostStarted).isLessThanOrEqualTo(3 * cores + 5);
+  }
+
+  @Test
+  void aSmallJobPassesItsOwnUsersEndlessJobs() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    IntStream.range(0, 12).forEach(_ -> worker.task("ann", ENDLESS));
+    worker.pass(60_000);
+    assertThat(worker.timeOf(worker.task("ann", 100))).isLessThan(1500);
+  }
+
+  @Test
+  void aJobOfSomeSecondsEndsAlthoughEndlessOnesHoldEveryPlace() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    IntStream.range(0, 4).forEach(user -> worker.task("ann" + user, ENDLESS));
+    worker.pass(60_000);
+    assertThat(worker.timeOf(worker.task("bob", 5000))).isLessThan(60_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void usersGetEqualSharesHoweverManyJobsEachHas(int cores) {
+    SimulatedWorker worker = new SimulatedWorker(cores);
+    List<SimulatedTask> ann = new ArrayList<>();
+    IntStream.range(0, 6).forEach(_ -> ann.addAll(worker.job("ann", 200, 700)));
+    List<SimulatedTask> bob = worker.job("bob", cores, ENDLESS);
+    worker.pass(60_000);
+    assertThat((double) computed(ann) / computed(bob)).isCloseTo(1, within(0.1));
+    assertThat(computed(ann) + computed(bob)).isGreaterThan(59_000L * cores);
+  }
+
+  @Test
+  void oneUsersLargeJobsEndOneAfterAnother() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    List<SimulatedTask> lasts =
+        IntStream.range(0, 6).mapToObj(_ -> worker.job("ann", 60, 1000).getLast()).toList();
+    worker.pass(361_000);
+    assertThat(lasts.stream().map(task -> task.endedAt).toList()).doesNotContain(-1L).isSorted();
+    assertThat(lasts.getFirst().endedAt).isLessThan(180_000);
+  }
+
+  @Test
+  void aLargeJobDoesNotStarveBehindEndlesslyManySmallOnes() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    SimulatedTask large = worker.task("ann", 3000);
+    for (int job = 0; job < 500 && large.endedAt < 0; job++) {
+      var _ = worker.task("ann", 50);
+      worker.pass(40);
+    }
+    assertThat(large.endedAt).isPositive();
+  }
+
+  @Test
+  void theSystemYieldsToUsersAndStillGetsOn() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    SimulatedTask system = worker.task(BuiltInUsers.SYSTEM, ENDLESS);
+    SimulatedTask user = worker.task("ann", ENDLESS);
+    worker.pass(60_000);
+    assertThat((double) system.computed / user.computed).isBetween(0.02, 0.1);
+  }
+
+  @Test
+  void aTaskThatHangsCostsNoCoreAndLosesItsPlace() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    IntStream.range(0, 10).forEach(_ -> worker.task("ann", ENDLESS).hangs = true);
+    assertThat(worker.timeOf(worker.task("ann", 100))).isLessThan(10_000);
+  }
+
+  @Test
+  void fewerTasksStartWhileMemoryIsShort() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    worker.memoryIsShort = true;
+    IntStream.range(0, 6).forEach(user -> worker.task("ann" + user, ENDLESS));
+    worker.pass(30_000);
+    assertThat(worker.timeOf(worker.task("bob", 100))).isLessThan(1500);
+    assertThat(worker.mostStarted).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void cancelledTasksEndWithoutWaitingForTheirTurn() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    List<SimulatedTask> tasks =
+        IntStream.range(0, 12).mapToObj(user -> worker.task("ann" + user, ENDLESS)).toList();
+    worker.pass(3000);
+    tasks.stream().skip(1).forEach(task -> task.cancellation.cancel());
+    worker.pass(30);
+    assertThat(tasks.stream().skip(1)).allMatch(task -> task.endedAt > 0);
+  }
+
+  /** Sizes are heavy-tailed, and more jobs are under way than there are places. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void evictionsWasteLittleUnderOverload(int cores) {
+    SimulatedWorker worker = new SimulatedWorker(cores);
+    Random random = new Random(cores);
+    List<List<SimulatedTask>> running = new ArrayList<>();
+    while (worker.now < 600_000) {
+      running.removeIf(job -> job.stream().allMatch(task -> task.endedAt >= 0));
+      while (running.size() < 16) {
+        long millis = (long) (20 * Math.pow(1000, random.nextDouble()));
+        running.add(worker.job("user" + random.nextInt(30), cores, millis));
+      }
+      worker.pass(10);
+    }
+    assertThat(worker.wasted).isLessThan(worker.now * cores / 20);
+  }
+}

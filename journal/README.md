@@ -138,6 +138,13 @@ terms. The entries also use these:
 - [Measuring whole nights](whole-nights.md). Rounds are checked by checksum and dropped one at a time, so that background jobs are counted and outputs do not inflate the disk budget.
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 
+### Designed, and not yet built
+- [Placement that follows the data](placement-groups.md). Tables that are used together share a placement as wide as their bytes, on copysets that are scattered just enough for repair.
+- [Splits](splits.md). Stages are cut by sort key or row groups into about a second's work, which any holder can take and a takeover can keep.
+- [Packed rows and narrow vectors](packed-rows.md). Values stay narrow codes, and a row that must move is packed once, into a fine bucket.
+- [One encoding, and computed copies](page-encoding.md). Tables, spills and the wire share one page format, and holders of the inputs compute their copies when links are full.
+- [Plans for untuned jobs](untuned-plans.md). General rules and one join on sorted bounds remove the cliffs, and recurring jobs replay their search.
+
 ## Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 [The promise check](promise-check.md) records the runs that look for more.

@@ -1,5 +1,6 @@
 package io.stowage.columns.codec;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -41,6 +42,7 @@ final class ColumnCodec {
         writeNumbers(wide.high(), nulls, rows, out);
         writeNumbers(wide.low(), nulls, rows, out);
       }
+      case NumericVector _ -> throw new IllegalArgumentException("NUMERIC");
       case DoubleVector doubles ->
           writeNumbers(bitsOf(doubles.values(), rows, out.numbers(rows)), nulls, rows, out);
       case TextVector text ->

@@ -1,5 +1,6 @@
 package io.stowage.columns.compare;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -41,6 +42,7 @@ public record SortKeyPrefixes(DataType type, SortDirection direction) {
           prefixes[at + i] = saturate(wide.high()[i], wide.low()[i]);
         }
       }
+      case NumericVector _ -> throw new IllegalArgumentException("NUMERIC");
       case TextVector text -> {
         for (int i = 0; i < size; i++) {
           prefixes[at + i] = abbreviate(text.bytes(), text.start(i), text.end(i));

@@ -1,5 +1,6 @@
 package io.stowage.columns.function;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -86,6 +87,7 @@ public final class PackedArguments {
       case Int128Vector wide when type.width() > Long.BYTES ->
           key.putLong(wide.high()[row] ^ Long.MIN_VALUE).putLong(wide.low()[row]);
       case Int128Vector wide -> key.putLong(wide.low()[row] ^ Long.MIN_VALUE);
+      case NumericVector numbers -> ascendingKey(numbers.unscaled(), row, type);
       case DoubleVector doubles -> {
         long bits = KeyHash.word(doubles.values()[row]);
         yield key.putLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);

@@ -1,5 +1,6 @@
 package io.stowage.columns.hash;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
@@ -55,6 +56,7 @@ public final class RowHashes {
       case LongVector longs -> longs.values();
       case DoubleVector doubles -> words(doubles.values(), key.size());
       case Int128Vector wide -> words(wide.high(), wide.low(), key.size());
+      case NumericVector numbers -> words(numbers.unscaled());
       case TextVector text -> textWords(text);
     };
   }

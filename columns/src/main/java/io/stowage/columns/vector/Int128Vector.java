@@ -56,9 +56,13 @@ public final class Int128Vector extends Vector {
   }
 
   public BigInteger unscaled(int row) {
-    return high[row] == low[row] >> 63
-        ? BigInteger.valueOf(low[row])
-        : new BigInteger(ByteBuffer.allocate(16).putLong(high[row]).putLong(low[row]).array());
+    return toBigInteger(high[row], low[row]);
+  }
+
+  public static BigInteger toBigInteger(long high, long low) {
+    return high == low >> 63
+        ? BigInteger.valueOf(low)
+        : new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array());
   }
 
   @Override

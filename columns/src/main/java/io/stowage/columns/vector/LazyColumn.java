@@ -102,7 +102,9 @@ final class LazyColumn {
       case LongVector longs -> ValueChangeMarker.mark(longs.values(), changes);
       case TextVector text when text.codes() != null ->
           ValueChangeMarker.mark(Objects.requireNonNull(text.codes()), changes);
-      case TextVector _, DoubleVector _, Int128Vector _ -> Arrays.fill(changes, true);
+      case NumericVector numbers when numbers.hasOneScale() && numbers.high() == null ->
+          ValueChangeMarker.mark(numbers.low(), changes);
+      case TextVector _, DoubleVector _, Int128Vector _, NumericVector _ -> Arrays.fill(changes, true);
     }
     ValueChangeMarker.mark(source.nulls(), changes);
   }
@@ -120,6 +122,7 @@ final class LazyColumn {
     return switch (source) {
       case LongVector _, DoubleVector _ -> Long.BYTES;
       case Int128Vector _ -> 2 * Long.BYTES;
+      case NumericVector numbers -> (numbers.high() == null ? 1 : 2) * Long.BYTES;
       case TextVector _ -> Integer.BYTES;
     };
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * nobody may write to those. An array may be longer than the vector. Its content at a NULL row is
  * arbitrary, but safe to read.
  */
-public abstract sealed class Vector permits LongVector, DoubleVector, Int128Vector, TextVector {
+public abstract sealed class Vector 
+    permits LongVector, DoubleVector, Int128Vector, NumericVector, TextVector {
   private final int size;
   private final boolean @Nullable [] nulls;
 
@@ -50,6 +51,7 @@ public abstract sealed class Vector permits LongVector, DoubleVector, Int128Vect
               parts.stream().anyMatch(Int128Vector.class::isInstance)
                   ? new Int128VectorBuilder(size)
                   : new LongVectorBuilder(size));
+      case NumericVector _ -> copy(parts, new NumericVectorBuilder(size));
       case DoubleVector _ -> copy(parts, new DoubleVectorBuilder(size));
       case TextVector _ ->
           TextVectorConcatenator.of(parts.stream().map(TextVector.class::cast).toList(), size);

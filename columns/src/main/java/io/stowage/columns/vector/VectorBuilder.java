@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects rows into a vector, growing as needed. Sources must be of the builder's type. */
 public abstract sealed class VectorBuilder
-    permits LongVectorBuilder, DoubleVectorBuilder, Int128VectorBuilder, TextVectorBuilder {
+    permits LongVectorBuilder, DoubleVectorBuilder, Int128VectorBuilder, NumericVectorBuilder, TextVectorBuilder {
   static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
   int size;

@@ -63,12 +63,10 @@ final class ColumnCodec {
       nulls = BitmapCodec.toFlags(in.bytes(), bitmap, rows);
       count -= BitmapCodec.countSet(in.bytes(), bitmap, rows);
     }
-    return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, DECIMAL ->
-          readWhole(type, nulls, rows, count, in);
-      case DOUBLE, REAL ->
-          new DoubleVector(doublesOf(readNumbers(nulls, rows, count, in)), nulls, rows);
-      case TEXT, UUID, BYTEA, BYTES -> {
+    return switch (type.form()) {
+      case LONG, NUMERIC -> readWhole(type, nulls, rows, count, in);
+      case DOUBLE -> new DoubleVector(doublesOf(readNumbers(nulls, rows, count, in)), nulls, rows);
+      case BYTES -> {
         TextVector present = TextColumnCodec.read(count, in);
         yield nulls == null ? present : present.gatherOrNull(positionsOf(nulls), rows);
       }

@@ -65,12 +65,11 @@ public record SortKeyPrefixes(DataType type, SortDirection direction) {
 
   /** Whether all keys with this prefix are equal. */
   public boolean isConclusive(long prefix) {
-    return switch (type.kind()) {
-      case TEXT, UUID, BYTEA, BYTES ->
-          ((direction.descending() ? ~prefix : prefix) & 0xFF) != TRUNCATED;
-      case BOOLEAN, SMALLINT, INTEGER, DATE, DOUBLE, REAL -> true;
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ, DECIMAL ->
-          prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
+    return switch (type.form()) {
+      case BYTES -> ((direction.descending() ? ~prefix : prefix) & 0xFF) != TRUNCATED;
+      case DOUBLE -> true;
+      case LONG, NUMERIC ->
+          type.width() < Long.BYTES || (prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE);
     };
   }
 

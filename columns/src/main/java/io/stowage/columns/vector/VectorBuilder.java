@@ -22,15 +22,14 @@ public abstract sealed class VectorBuilder
 
   /** A builder with room for {@code capacity} rows to begin with. */
   public static VectorBuilder of(DataType type, int capacity) {
-    return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
-          new LongVectorBuilder(capacity);
-      case DECIMAL ->
+    return switch (type.form()) {
+      case LONG -> new LongVectorBuilder(capacity);
+      case NUMERIC ->
           type.width() == Long.BYTES
               ? new LongVectorBuilder(capacity)
               : new Int128VectorBuilder(capacity);
-      case DOUBLE, REAL -> new DoubleVectorBuilder(capacity);
-      case TEXT, UUID, BYTEA, BYTES -> new TextVectorBuilder(capacity);
+      case DOUBLE -> new DoubleVectorBuilder(capacity);
+      case BYTES -> new TextVectorBuilder(capacity);
     };
   }
 

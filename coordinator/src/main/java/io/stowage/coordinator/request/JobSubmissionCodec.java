@@ -325,7 +325,7 @@ public final class JobSubmissionCodec {
     }
     String[] parts = declared.split(",", 3);
     DataType type =
-        new DataType(
+        DataType.of(
             DataType.Kind.valueOf(parts[0]),
             Integer.parseInt(parts[1]),
             Integer.parseInt(parts[2]));

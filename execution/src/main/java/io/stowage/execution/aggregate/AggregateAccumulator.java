@@ -36,18 +36,9 @@ public abstract sealed class AggregateAccumulator
   }
 
   private static AggregateAccumulator extremum(DataType type, boolean greatest) {
-    return switch (type.kind()) {
-      case TEXT, UUID, BYTEA, BYTES -> new TextMinMaxAccumulator(greatest);
-      case BOOLEAN,
-          SMALLINT,
-          INTEGER,
-          BIGINT,
-          DATE,
-          TIMESTAMP,
-          TIMESTAMPTZ,
-          DOUBLE,
-          REAL,
-          DECIMAL ->
+    return switch (type.form()) {
+      case BYTES -> new TextMinMaxAccumulator(greatest);
+      case LONG, DOUBLE, NUMERIC ->
           type.width() > Long.BYTES
               ? new WideDecimalMinMaxAccumulator(greatest)
               : new MinMaxAccumulator(type, greatest);

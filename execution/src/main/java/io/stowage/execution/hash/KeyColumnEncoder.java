@@ -8,11 +8,10 @@ import java.util.List;
 /** Encodes one key column as lanes of longs, and decodes it again: see {@link HashKeyEncoder}. */
 sealed interface KeyColumnEncoder permits NumericKeyEncoder, TextKeyEncoder {
   static KeyColumnEncoder of(DataType type) {
-    return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, DECIMAL ->
-          new NumericKeyEncoder(false);
-      case DOUBLE, REAL -> new NumericKeyEncoder(true);
-      case TEXT, UUID, BYTEA, BYTES -> new TextKeyEncoder(new StringInternTable(), true);
+    return switch (type.form()) {
+      case LONG, NUMERIC -> new NumericKeyEncoder(false);
+      case DOUBLE -> new NumericKeyEncoder(true);
+      case BYTES -> new TextKeyEncoder(new StringInternTable(), true);
     };
   }
 

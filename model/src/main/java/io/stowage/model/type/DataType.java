@@ -1,118 +1,170 @@
 package io.stowage.model.type;
 
-/** A SQL type. Precision and scale are zero for every kind but DECIMAL. */
-public record DataType(Kind kind, int precision, int scale) {
-  public static final int MAX_PRECISION = 38;
+/**
+ * A SQL type. The cases are the types that have no parameter, and one for each sort of parameter. A
+ * parameter may itself be a type. {@link #kind} says what the values mean, and {@link #form} how
+ * they are held.
+ */
+public sealed interface DataType permits DataType.Simple, NumericType {
+  int MAX_PRECISION = 38;
 
   /** A product or quotient is rounded to fewer places than this only if the query asks for it. */
-  public static final int FEWEST_ROUNDED_PLACES = 10;
+  int FEWEST_ROUNDED_PLACES = 10;
 
-  public static final DataType BOOLEAN = of(Kind.BOOLEAN);
-  public static final DataType SMALLINT = of(Kind.SMALLINT);
-  public static final DataType INTEGER = of(Kind.INTEGER);
-  public static final DataType BIGINT = of(Kind.BIGINT);
-  public static final DataType DOUBLE = of(Kind.DOUBLE);
-  public static final DataType TEXT = of(Kind.TEXT);
-  public static final DataType DATE = of(Kind.DATE);
-  public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
-  public static final DataType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
-  public static final DataType REAL = of(Kind.REAL);
-  public static final DataType UUID = of(Kind.UUID);
-  public static final DataType BYTEA = of(Kind.BYTEA);
-  public static final DataType BYTES = of(Kind.BYTES);
+  DataType BOOLEAN = new Simple(Kind.BOOLEAN);
+  DataType SMALLINT = new Simple(Kind.SMALLINT);
+  DataType INTEGER = new Simple(Kind.INTEGER);
+  DataType BIGINT = new Simple(Kind.BIGINT);
+  DataType DOUBLE = new Simple(Kind.DOUBLE);
+  DataType TEXT = new Simple(Kind.TEXT);
+  DataType DATE = new Simple(Kind.DATE);
+  DataType TIMESTAMP = new Simple(Kind.TIMESTAMP);
+  DataType TIMESTAMPTZ = new Simple(Kind.TIMESTAMPTZ);
+  DataType REAL = new Simple(Kind.REAL);
+  DataType UUID = new Simple(Kind.UUID);
+  DataType BYTEA = new Simple(Kind.BYTEA);
+  DataType BYTES = new Simple(Kind.BYTES);
 
   /** The length of every UUID. */
-  public static final int UUID_BYTES = 16;
+  int UUID_BYTES = 16;
 
   /** The families of types. */
-  public enum Kind {
-    BOOLEAN,
-    SMALLINT,
-    INTEGER,
-    BIGINT,
-    DOUBLE,
-    DECIMAL,
-    TEXT,
+  enum Kind {
+    BOOLEAN(PhysicalForm.LONG, 1),
+    SMALLINT(PhysicalForm.LONG, 2),
+    INTEGER(PhysicalForm.LONG, 4),
+    BIGINT(PhysicalForm.LONG, 8),
+    DOUBLE(PhysicalForm.DOUBLE, 8),
+    /** See {@link NumericType}. */
+    DECIMAL(PhysicalForm.NUMERIC, 16),
+    TEXT(PhysicalForm.BYTES, 4),
     /** Days since 1970-01-01. */
-    DATE,
+    DATE(PhysicalForm.LONG, 4),
     /** Microseconds since 1970-01-01 00:00. */
-    TIMESTAMP,
+    TIMESTAMP(PhysicalForm.LONG, 8),
     /** An instant, in microseconds since 1970-01-01 00:00 UTC. */
-    TIMESTAMPTZ,
+    TIMESTAMPTZ(PhysicalForm.LONG, 8),
     /** A number of single precision, held as the DOUBLE that equals it. */
-    REAL,
-    /** Sixteen bytes, held and compared as a BYTEA is. */
-    UUID,
-    /** Any bytes, held and compared as those of a TEXT are. */
-    BYTEA,
+    REAL(PhysicalForm.DOUBLE, 4),
+    /** Sixteen bytes. */
+    UUID(PhysicalForm.BYTES, 4),
+    /** Any bytes. */
+    BYTEA(PhysicalForm.BYTES, 4),
     /** The opaque state of a partial aggregate. No table or query result has this type. */
-    BYTES
-  }
+    BYTES(PhysicalForm.BYTES, 4);
 
-  public DataType {
-    boolean valid =
-        kind == Kind.DECIMAL
-            ? 1 <= precision && precision <= MAX_PRECISION && 0 <= scale && scale <= precision
-            : precision == 0 && scale == 0;
-    if (!valid) {
-      throw new IllegalArgumentException("no type %s(%d,%d)".formatted(kind, precision, scale));
+    private final PhysicalForm form;
+    private final int width;
+
+    Kind(PhysicalForm form, int width) {
+      this.form = form;
+      this.width = width;
     }
   }
 
-  public static DataType of(Kind kind) {
-    return new DataType(kind, 0, 0);
+  /**
+   * A type without parameters. Only the constants above make one, so this class is never
+   * initialized before the interface, which could deadlock.
+   */
+  final class Simple implements DataType {
+    private final Kind kind;
+
+    private Simple(Kind kind) {
+      this.kind = kind;
+    }
+
+    @Override
+    public Kind kind() {
+      return kind;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Simple simple && simple.kind == kind;
+    }
+
+    @Override
+    public int hashCode() {
+      return kind.ordinal();
+    }
+
+    @Override
+    public String toString() {
+      return kind.name();
+    }
   }
 
-  public static DataType decimal(int precision, int scale) {
-    return new DataType(Kind.DECIMAL, precision, scale);
+  /** The type of this kind for which nothing is declared. */
+  static DataType of(Kind kind) {
+    return of(kind, 0, 0);
   }
 
-  public boolean isInteger() {
-    return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+  /** The type whose {@link #precision} and {@link #scale} these are, as formats store them. */
+  static DataType of(Kind kind, int precision, int scale) {
+    if (kind == Kind.DECIMAL) {
+      return precision == 0 && scale == 0 ? NumericType.PLAIN : NumericType.of(precision, scale);
+    }
+    if (precision != 0 || scale != 0) {
+      throw new IllegalArgumentException("no type %s(%d,%d)".formatted(kind, precision, scale));
+    }
+    return new Simple(kind);
+  }
+
+  /** A NUMERIC(p,s) whose values fit in 128 bits. */
+  static DataType decimal(int precision, int scale) {
+    if (precision > MAX_PRECISION || scale < 0 || scale > precision) {
+      throw new IllegalArgumentException("no type DECIMAL(%d,%d)".formatted(precision, scale));
+    }
+    return NumericType.of(precision, scale);
+  }
+
+  Kind kind();
+
+  default PhysicalForm form() {
+    return kind().form;
+  }
+
+  /** The declared precision of a NUMERIC, or else zero. */
+  default int precision() {
+    return 0;
+  }
+
+  /** The declared scale of a NUMERIC, or else zero. */
+  default int scale() {
+    return 0;
+  }
+
+  default boolean isInteger() {
+    return kind() == Kind.SMALLINT || kind() == Kind.INTEGER || kind() == Kind.BIGINT;
   }
 
   /** Whether it has a negative zero, which equals zero and yet can be told from it. */
-  public boolean isFloatingPoint() {
-    return kind == Kind.DOUBLE || kind == Kind.REAL;
+  default boolean isFloatingPoint() {
+    return form() == PhysicalForm.DOUBLE;
   }
 
-  public boolean isDateOrTime() {
-    return kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+  default boolean isDateOrTime() {
+    return kind() == Kind.DATE || kind() == Kind.TIMESTAMP || kind() == Kind.TIMESTAMPTZ;
   }
 
   /** Whether its values are strings of bytes, whose lengths are added to the {@link #width}. */
-  public boolean isByteString() {
-    return kind == Kind.TEXT || kind == Kind.BYTEA || kind == Kind.UUID || kind == Kind.BYTES;
+  default boolean isByteString() {
+    return form() == PhysicalForm.BYTES;
   }
 
   /**
    * The widest type whose values hash and sort exactly as this type's do. Columns of one key type
    * join, and share a scheme, without a cast.
    */
-  public DataType keyType() {
-    return switch (kind) {
-      case SMALLINT, INTEGER, BIGINT -> BIGINT;
-      case DECIMAL -> decimal(MAX_PRECISION, scale);
-      case BOOLEAN, DOUBLE, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, REAL, UUID, BYTEA, BYTES -> this;
-    };
+  default DataType keyType() {
+    return isInteger() ? BIGINT : this;
   }
 
   /**
    * The bytes that one value counts for in a {@link DataSize}. Strings of bytes add their length to
    * this, a NULL counts as zero, and each row adds {@link DataSize#ROW_BYTES}.
    */
-  public int width() {
-    return switch (kind) {
-      case BOOLEAN -> 1;
-      case SMALLINT -> 2;
-      case INTEGER, DATE, REAL, TEXT, UUID, BYTEA, BYTES -> 4;
-      case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
-      case DECIMAL -> precision <= 18 ? 8 : 16;
-    };
-  }
-
-  @Override
-  public String toString() {
-    return kind == Kind.DECIMAL ? "DECIMAL(%d,%d)".formatted(precision, scale) : kind.name();
+  default int width() {
+    return kind().width;
   }
 }

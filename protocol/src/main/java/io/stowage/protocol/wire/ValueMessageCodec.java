@@ -74,7 +74,7 @@ public final class ValueMessageCodec {
   }
 
   public static DataType decode(ModelProto.DataType message) {
-    return new DataType(
+    return DataType.of(
         DataType.Kind.valueOf(message.getKind().name()),
         message.getPrecision(),
         message.getScale());

@@ -173,7 +173,7 @@ public record VerifiedFileLayout(
 
   static VerifiedFileLayout read(ByteSource in, boolean hasFieldIds) {
     DataType[] types = new DataType[in.takeCount()];
-    Arrays.setAll(types, _ -> new DataType(KINDS.get(in.takeByte()), in.takeByte(), in.takeByte()));
+    Arrays.setAll(types, _ -> DataType.of(KINDS.get(in.takeByte()), in.takeByte(), in.takeByte()));
     String file = text(in);
     String routing = text(in);
     String interval = text(in);

@@ -8,9 +8,11 @@ import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.NumericHash;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -112,7 +114,14 @@ record PruningFilterTranslator(
       return alwaysTrue();
     }
     Type compared = type.isInteger() ? Types.LongType.get() : field.get().type();
-    Object bound = IcebergTypes.toIceberg(compared, value);
+    // Iceberg's transforms take a decimal for one of the column's scale.
+    Object bound =
+        compared instanceof Types.DecimalType decimal
+            ? NumericHash.unscaledFor(value, operand.type())
+                .map(unscaled -> new BigDecimal(unscaled, decimal.scale()))
+                .filter(number -> number.precision() <= DataType.MAX_PRECISION)
+                .orElse(null)
+            : IcebergTypes.toIceberg(compared, value);
     return bound == null
             || partitionsBy(field.get()).anyMatch(it -> overflows(it, field.get().type(), value))
         ? alwaysTrue()

@@ -115,7 +115,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
       case Routing.Hash _ ->
           indexOfHash(slice == 0 ? Long.MIN_VALUE : bounds.get(slice - 1).hash());
       case Routing.Range _ when tableSlices.startsAtAddedBound(slice) ->
-          indexOfHash(KeyHash.of(bounds.get(slice - 1).values()));
+          indexOfHash(KeyHash.ofWritten(bounds.get(slice - 1).values()));
       case Routing.Range _ ->
           indexOfOriginalSlice(
               tableSlices.original(),
@@ -129,7 +129,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
   private int indexOfOriginalSlice(Scheme original, int slice) {
     List<RoutingPoint> bounds = original.bounds();
     return spread(
-        KeyHash.of(bounds.isEmpty() ? List.of() : bounds.get(bounds.size() / 2).values()),
+        KeyHash.ofWritten(bounds.isEmpty() ? List.of() : bounds.get(bounds.size() / 2).values()),
         slice,
         original.partitions());
   }

@@ -127,7 +127,7 @@ public final class MetadataSize {
     return switch (value) {
       case Value.Null _ -> 0;
       case Value.Whole _, Value.Real _ -> NUMBER;
-      case Value.Exact _ -> ENTRY;
+      case Value.Exact _ -> ENTRY + Value.characters(value);
       case Value.Text _, Value.Binary _ -> STRING + 2L * Value.characters(value);
     };
   }

@@ -1,10 +1,10 @@
 package io.stowage.columns.codec;
 
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
@@ -33,16 +33,9 @@ final class ColumnCodec {
       BitmapCodec.write(nulls, rows, out);
     }
     switch (column) {
-      case LongVector longs -> {
-        out.writeFlag(false);
-        writeNumbers(longs.values(), nulls, rows, out);
-      }
-      case Int128Vector wide -> {
-        out.writeFlag(true);
-        writeNumbers(wide.high(), nulls, rows, out);
-        writeNumbers(wide.low(), nulls, rows, out);
-      }
-      case NumericVector _ -> throw new IllegalArgumentException("NUMERIC");
+      case LongVector longs -> writeNumbers(longs.values(), nulls, rows, out);
+      case NumericVector numbers -> NumericColumnCodec.write(numbers, nulls, out);
+      case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
       case DoubleVector doubles ->
           writeNumbers(bitsOf(doubles.values(), rows, out.numbers(rows)), nulls, rows, out);
       case TextVector text ->
@@ -64,7 +57,8 @@ final class ColumnCodec {
       count -= BitmapCodec.countSet(in.bytes(), bitmap, rows);
     }
     return switch (type.form()) {
-      case LONG, NUMERIC -> readWhole(type, nulls, rows, count, in);
+      case LONG -> new LongVector(readNumbers(nulls, rows, count, in), nulls, rows);
+      case NUMERIC -> NumericColumnCodec.read(type, nulls, rows, count, in);
       case DOUBLE -> new DoubleVector(doublesOf(readNumbers(nulls, rows, count, in)), nulls, rows);
       case BYTES -> {
         TextVector present = TextColumnCodec.read(count, in);
@@ -73,19 +67,7 @@ final class ColumnCodec {
     };
   }
 
-  private static Vector readWhole(
-      DataType type, boolean @Nullable [] nulls, int rows, int count, BlockByteCursor in) {
-    if (!in.readFlag()) {
-      return new LongVector(readNumbers(nulls, rows, count, in), nulls, rows);
-    }
-    if (type.width() <= Long.BYTES) {
-      throw BlockByteCursor.corrupt("it has 128-bit values for a " + type);
-    }
-    long[] high = readNumbers(nulls, rows, count, in);
-    return new Int128Vector(high, readNumbers(nulls, rows, count, in), nulls, rows).narrow();
-  }
-
-  private static void writeNumbers(
+  static void writeNumbers(
       long[] values, boolean @Nullable [] nulls, int rows, BlockEncodeBuffer out) {
     if (nulls == null) {
       NumberColumnCodec.write(values, rows, out);
@@ -104,8 +86,7 @@ final class ColumnCodec {
    * Reads {@code count} values into the front of an array, and then moves them to their rows,
    * starting from the back.
    */
-  private static long[] readNumbers(
-      boolean @Nullable [] nulls, int rows, int count, BlockByteCursor in) {
+  static long[] readNumbers(boolean @Nullable [] nulls, int rows, int count, BlockByteCursor in) {
     long[] values = new long[rows];
     NumberColumnCodec.read(values, count, in);
     if (nulls != null) {

@@ -31,7 +31,7 @@ public final class EqualKeyRuns {
     boolean[] changes = new boolean[keys.rows()];
     if (changes.length > 0) {
       changes[0] = true;
-      keys.columns().forEach(key -> markChanges(key, changes));
+      keys.columns().forEach(key -> markChanges(NumericOrder.withoutCommonScale(key), changes));
     }
     return changes;
   }

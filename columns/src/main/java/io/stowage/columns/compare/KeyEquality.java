@@ -1,10 +1,10 @@
 package io.stowage.columns.compare;
 
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 
@@ -36,7 +36,8 @@ public final class KeyEquality {
       case DoubleVector a ->
           ValueComparators.rank(a.values()[i])
               == ValueComparators.rank(((DoubleVector) right).values()[j]);
-      case LongVector _, Int128Vector _, NumericVector _ -> ValueComparators.between(left, right).compare(i, j) == 0;
+      case NumericVector a -> NumericOrder.compare(a, i, (NumericVector) right, j) == 0;
+      case LongVector _, Int128Vector _ -> ValueComparators.between(left, right).compare(i, j) == 0;
     };
   }
 

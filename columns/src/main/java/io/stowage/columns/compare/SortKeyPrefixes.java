@@ -1,12 +1,11 @@
 package io.stowage.columns.compare;
 
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 
 /**
@@ -14,7 +13,7 @@ import io.stowage.model.type.SortDirection;
  * differ, they order as their keys do; if they are equal, the keys may still differ. Prefixes are
  * comparable across batches, so sorting and merging read the keys themselves only on a tie.
  */
-public record SortKeyPrefixes(DataType type, SortDirection direction) {
+public record SortKeyPrefixes(SortDirection direction) {
   /**
    * A text's prefix holds its first seven bytes. The eighth byte is the text's length plus one,
    * capped at this value.
@@ -37,12 +36,12 @@ public record SortKeyPrefixes(DataType type, SortDirection direction) {
           prefixes[at + i] = ValueComparators.rank(doubles.values()[i]);
         }
       }
-      case Int128Vector wide -> {
+      case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no key");
+      case NumericVector numbers -> {
         for (int i = 0; i < size; i++) {
-          prefixes[at + i] = saturate(wide.high()[i], wide.low()[i]);
+          prefixes[at + i] = NumericOrder.prefix(numbers, i);
         }
       }
-      case NumericVector _ -> throw new IllegalArgumentException("NUMERIC");
       case TextVector text -> {
         for (int i = 0; i < size; i++) {
           prefixes[at + i] = abbreviate(text.bytes(), text.start(i), text.end(i));
@@ -61,20 +60,6 @@ public record SortKeyPrefixes(DataType type, SortDirection direction) {
         prefixes[at + i] = nulls[i] ? end : prefixes[at + i];
       }
     }
-  }
-
-  /** Whether all keys with this prefix are equal. */
-  public boolean isConclusive(long prefix) {
-    return switch (type.form()) {
-      case BYTES -> ((direction.descending() ? ~prefix : prefix) & 0xFF) != TRUNCATED;
-      case DOUBLE -> true;
-      case LONG, NUMERIC ->
-          type.width() < Long.BYTES || (prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE);
-    };
-  }
-
-  private static long saturate(long high, long low) {
-    return high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
   }
 
   private static long abbreviate(byte[] bytes, int from, int to) {

@@ -51,7 +51,7 @@ public final class SortOrderVerifier {
       tied[i] = i + 1;
     }
     for (int c = 0; c < order.directions().size() && count > 0; c++) {
-      Vector key = keys.column(c);
+      Vector key = NumericOrder.withoutCommonScale(keys.column(c));
       SortDirection direction = order.directions().get(c);
       count =
           key.nulls() == null && key instanceof LongVector longs

@@ -1,9 +1,9 @@
 package io.stowage.columns.compare;
 
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import java.lang.invoke.MethodHandles;
@@ -22,7 +22,8 @@ public final class ValueComparators {
   public static RowComparator between(Vector left, Vector right) {
     return switch (left) {
       case LongVector a when right instanceof LongVector b -> longs(a.values(), b.values());
-      case LongVector _, Int128Vector _, NumericVector _ -> wides(left, right);
+      case LongVector _, Int128Vector _ -> wides(left, right);
+      case NumericVector a -> NumericOrder.between(a, (NumericVector) right);
       case DoubleVector a -> doubles(a.values(), ((DoubleVector) right).values());
       case TextVector a -> texts(a, (TextVector) right);
     };

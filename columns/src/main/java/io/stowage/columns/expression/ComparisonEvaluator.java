@@ -1,12 +1,18 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.compare.KeyEquality;
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Optional;
 
 /**
@@ -39,7 +45,7 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     EvaluationContext.SelectedValues a = context.values(left, all, size);
     Optional<BranchlessRangePredicate> range = acceptedRange(context, a);
     if (range.isPresent()) {
-      return range.get().test((LongVector) a.vector);
+      return range.get().test(longs(a.vector));
     }
     EvaluationContext.SelectedValues b = context.values(right, all, size);
     int[] kept = new int[size];
@@ -52,25 +58,52 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     EvaluationContext.SelectedValues a = context.values(left, rows, count);
     Optional<BranchlessRangePredicate> range = acceptedRange(context, a);
     return range.isPresent()
-        ? range.get().select((LongVector) a.vector, a.positions, rows, count, kept)
+        ? range.get().select(longs(a.vector), a.positions, rows, count, kept)
         : select(a, context.values(right, rows, count), rows, count, kept);
   }
 
   /** The values of the left side that pass, if it has longs and the right side is a constant. */
   private Optional<BranchlessRangePredicate> acceptedRange(
       EvaluationContext context, EvaluationContext.SelectedValues a) {
-    if (!(a.vector instanceof LongVector
-        && right instanceof ConstantEvaluator constant
-        && constant.single(context) instanceof LongVector scalar
-        && !scalar.isNull(0))) {
+    if (!(hasLongs(a.vector) && right instanceof ConstantEvaluator constant)) {
       return Optional.empty();
     }
+    Vector single = constant.single(context);
+    if (single.isNull(0)) {
+      return Optional.empty();
+    }
+    if (!(a.vector instanceof NumericVector numbers)) {
+      long bound = ((LongVector) single).values()[0];
+      return Optional.of(acceptedRange(bound, bound));
+    }
+    if (!(((NumericVector) single).number(0) instanceof Value.Exact(BigDecimal bound))) {
+      return Optional.empty();
+    }
+    BigInteger floor = bound.setScale(numbers.scale(), RoundingMode.FLOOR).unscaledValue();
+    BigInteger ceiling = bound.setScale(numbers.scale(), RoundingMode.CEILING).unscaledValue();
+    return Math.max(floor.bitLength(), ceiling.bitLength()) < Long.SIZE
+        ? Optional.of(acceptedRange(floor.longValue(), ceiling.longValue()))
+        : Optional.empty();
+  }
+
+  /** For a constant that is equal to both of these, or lies between two neighbours. */
+  private BranchlessRangePredicate acceptedRange(long floor, long ceiling) {
     // The operators =, <= and >= accept a range, and the others accept everything outside one.
     boolean outside = (accepted & EQUAL) == 0;
     int inside = outside ? ~accepted : accepted;
-    long least = (inside & LESS) == 0 ? scalar.values()[0] : Long.MIN_VALUE;
-    long most = (inside & GREATER) == 0 ? scalar.values()[0] : Long.MAX_VALUE;
-    return Optional.of(BranchlessRangePredicate.of(least, most, outside));
+    long least = (inside & LESS) == 0 ? ceiling : Long.MIN_VALUE;
+    long most = (inside & GREATER) == 0 ? floor : Long.MAX_VALUE;
+    return least > most
+        ? BranchlessRangePredicate.of(Long.MIN_VALUE, Long.MAX_VALUE, !outside)
+        : BranchlessRangePredicate.of(least, most, outside);
+  }
+
+  private static boolean hasLongs(Vector vector) {
+    return NumericOrder.withoutCommonScale(vector) instanceof LongVector;
+  }
+
+  private static LongVector longs(Vector vector) {
+    return (LongVector) NumericOrder.withoutCommonScale(vector);
   }
 
   private int select(
@@ -79,7 +112,7 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       int[] rows,
       int count,
       int[] kept) {
-    if (a.vector instanceof LongVector && b.vector instanceof LongVector) {
+    if (NumericOrder.compareAsLongs(a.vector, b.vector)) {
       return betweenLongs(a, b, rows, count, kept);
     }
     RowComparator order = comparator(a.vector, b.vector);
@@ -102,8 +135,8 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       int[] rows,
       int count,
       int[] kept) {
-    long[] aValues = ((LongVector) a.vector).values();
-    long[] bValues = ((LongVector) b.vector).values();
+    long[] aValues = longs(a.vector).values();
+    long[] bValues = longs(b.vector).values();
     boolean[] aNulls = a.vector.nulls();
     boolean[] bNulls = b.vector.nulls();
     int[] aPositions = a.positions;

@@ -4,9 +4,7 @@ import static io.stowage.columns.expression.ComparisonEvaluator.EQUAL;
 import static io.stowage.columns.expression.ComparisonEvaluator.GREATER;
 import static io.stowage.columns.expression.ComparisonEvaluator.LESS;
 
-import io.stowage.columns.function.ScalarKernel;
 import io.stowage.columns.function.ScalarKernelRegistry;
-import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -152,7 +150,8 @@ final class ExpressionCompiler {
       case GREATER -> comparison(call, GREATER);
       case GREATER_OR_EQUAL -> comparison(call, GREATER | EQUAL);
       case NOT_DISTINCT ->
-          NonStrictFunctionEvaluators.notDistinct(comparand(call, 0), comparand(call, 1));
+          NonStrictFunctionEvaluators.notDistinct(
+              compile(call.argument(0)), compile(call.argument(1)));
       case IN -> inList(call);
       case CASE -> caseOf(call.arguments());
       case COALESCE -> ConditionalExpressionEvaluators.firstPresent(arguments(call));
@@ -177,22 +176,7 @@ final class ExpressionCompiler {
   }
 
   private ExpressionEvaluator comparison(FunctionCall call, int accepted) {
-    return ComparisonEvaluator.of(comparand(call, 0), comparand(call, 1), accepted);
-  }
-
-  /** Compiles one side of a comparison, rescaled to the greater of the two sides' scales. */
-  private ExpressionEvaluator comparand(FunctionCall call, int side) {
-    ExpressionEvaluator evaluator = compile(call.argument(side));
-    int scale = call.argument(side).type().scale();
-    int other = call.argument(1 - side).type().scale();
-    if (scale >= other) {
-      return evaluator;
-    }
-    ScalarKernel rescale = in -> new DecimalArithmetic(in.vector(0), scale).comparableAt(other);
-    DataType type = DataType.decimal(DataType.MAX_PRECISION, other);
-    ExpressionEvaluator rescaled =
-        new StrictFunctionEvaluator(rescale, List.of(evaluator), type, true);
-    return evaluator instanceof ConstantEvaluator ? new ConstantEvaluator(rescaled) : rescaled;
+    return ComparisonEvaluator.of(compile(call.argument(0)), compile(call.argument(1)), accepted);
   }
 
   private PredicateEvaluator nullTest(FunctionCall call, boolean wanted) {

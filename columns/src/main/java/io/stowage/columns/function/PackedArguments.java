@@ -1,14 +1,14 @@
 package io.stowage.columns.function;
 
-import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.KeyHash;
-import io.stowage.model.type.DataType;
 import java.nio.ByteBuffer;
 
 /**
@@ -65,10 +65,10 @@ public final class PackedArguments {
         out);
   }
 
-  static ScalarKernel sortKey(DataType type) {
+  static ScalarKernel sortKey() {
     return TextKernels.writingText(
         (in, row, out) -> {
-          ByteBuffer key = ascendingKey(in.vector(0), row, type);
+          ByteBuffer key = ascendingKey(in.vector(0), row);
           for (int at = 1; at < key.position() && in.longs(1)[row] != 0; at++) {
             key.put(at, (byte) ~key.get(at));
           }
@@ -76,18 +76,16 @@ public final class PackedArguments {
         });
   }
 
-  /** A DECIMAL may come in a vector of 64 bits or of 128, and must get the same key in both. */
-  private static ByteBuffer ascendingKey(Vector values, int row, DataType type) {
-    int room = values instanceof TextVector text ? 2 * text.length(row) + 2 : 2 * Long.BYTES;
+  private static ByteBuffer ascendingKey(Vector values, int row) {
+    if (values instanceof NumericVector numbers) {
+      byte[] number = NumericOrder.key(numbers, row);
+      return ByteBuffer.allocate(1 + number.length).put((byte) 1).put(number);
+    }
+    int room = values instanceof TextVector text ? 2 * text.length(row) + 2 : Long.BYTES;
     ByteBuffer key = ByteBuffer.allocate(1 + room).put((byte) 1);
     return switch (values) {
-      case LongVector longs when type.width() > Long.BYTES ->
-          key.putLong((longs.values()[row] >> 63) ^ Long.MIN_VALUE).putLong(longs.values()[row]);
       case LongVector longs -> key.putLong(longs.values()[row] ^ Long.MIN_VALUE);
-      case Int128Vector wide when type.width() > Long.BYTES ->
-          key.putLong(wide.high()[row] ^ Long.MIN_VALUE).putLong(wide.low()[row]);
-      case Int128Vector wide -> key.putLong(wide.low()[row] ^ Long.MIN_VALUE);
-      case NumericVector numbers -> ascendingKey(numbers.unscaled(), row, type);
+      case NumericVector _, Int128Vector _ -> throw new IllegalArgumentException("a NUMERIC");
       case DoubleVector doubles -> {
         long bits = KeyHash.word(doubles.values()[row]);
         yield key.putLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);

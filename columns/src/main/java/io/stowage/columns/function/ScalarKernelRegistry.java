@@ -22,9 +22,12 @@ import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.time.DateTimeFields;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -35,6 +38,20 @@ public final class ScalarKernelRegistry {
 
   /** Creates the kernel for a call that is strict and is not a comparison. */
   public static ScalarKernel of(FunctionCall call) {
+    ScalarKernel kernel = overUnscaledValues(call);
+    if (call.function() == ScalarFunction.SORT_KEY) {
+      return kernel;
+    }
+    return in -> {
+      Vector result = kernel.apply(in.unscaled());
+      return call.type().kind() == DataType.Kind.DECIMAL && !(result instanceof NumericVector)
+          ? NumericVector.of(result, call.type().scale())
+          : result;
+    };
+  }
+
+  /** These kernels take and give the unscaled values of DECIMALs, at the scales of their types. */
+  private static ScalarKernel overUnscaledValues(FunctionCall call) {
     return switch (call.function()) {
       case NOT -> whole(truth -> truth ^ 1);
       case CAST -> CastKernels.between(call.argument(0).type(), call.type());
@@ -187,7 +204,7 @@ public final class ScalarKernelRegistry {
           in -> {
             throw new StowageException(SqlState.INVALID_PARAMETER_VALUE, in.string(0, 0));
           };
-      case SORT_KEY -> PackedArguments.sortKey(call.argument(0).type());
+      case SORT_KEY -> PackedArguments.sortKey();
       case STRING_AGG_ENTRY -> writingText(PackedArguments::stringEntry);
       case DOUBLE_PAIR -> writingText(PackedArguments::pair);
 

@@ -1,12 +1,14 @@
 package io.stowage.columns.hash;
 
-import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Murmur3;
 import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
 
 /** Computes {@link IcebergBucketHash} for whole vectors. */
 public final class IcebergBucketPoints {
@@ -18,11 +20,9 @@ public final class IcebergBucketPoints {
       for (int i = 0; i < points.length; i++) {
         points[i] = function.pointOf(Murmur3.of(text.bytes(), text.start(i), text.end(i)));
       }
-    } else if (type.kind() == DataType.Kind.DECIMAL) {
-      Int128Vector decimals = Int128Vector.widen(key);
-      for (int i = 0; i < points.length; i++) {
-        points[i] = function.pointOf(Murmur3.of(decimals.unscaled(i).toByteArray()));
-      }
+    } else if (key instanceof NumericVector numbers) {
+      List<DataType> types = List.of(type);
+      Arrays.setAll(points, i -> function.hash(List.of(numbers.number(i)), types));
     } else {
       long[] values = ((LongVector) key).values();
       for (int i = 0; i < points.length; i++) {

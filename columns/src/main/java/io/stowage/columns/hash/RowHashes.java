@@ -1,14 +1,16 @@
 package io.stowage.columns.hash;
 
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.KeyHash;
+import io.stowage.model.type.DataType;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Computes {@link KeyHash} for whole vectors. The results are identical to hashing each row by
@@ -24,17 +26,26 @@ public final class RowHashes {
     return hashes;
   }
 
-  /** As {@link #of}, into the start of an array that the caller reuses. */
+  /** The hash of each row under a routing's key types. */
+  public static long[] of(Batch keys, List<DataType> keyTypes) {
+    long[] hashes = new long[keys.rows()];
+    Arrays.fill(hashes, KeyHash.SEED);
+    for (int c = 0; c < keys.width(); c++) {
+      combine(keys.column(c), words(keys.column(c), keyTypes.get(c)), hashes);
+    }
+    return hashes;
+  }
+
+  /** As {@link #of(Batch)}, into the start of an array that the caller reuses. */
   public static void fill(Batch keys, long[] hashes) {
     Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
     for (int c = 0; c < keys.width(); c++) {
-      combine(keys.column(c), hashes);
+      combine(keys.column(c), words(keys.column(c)), hashes);
     }
   }
 
-  private static void combine(Vector key, long[] hashes) {
+  private static void combine(Vector key, long[] words, long[] hashes) {
     int size = key.size();
-    long[] words = words(key);
     boolean[] nulls = key.nulls();
     if (nulls == null) {
       for (int i = 0; i < size; i++) {
@@ -56,9 +67,14 @@ public final class RowHashes {
       case LongVector longs -> longs.values();
       case DoubleVector doubles -> words(doubles.values(), key.size());
       case Int128Vector wide -> words(wide.high(), wide.low(), key.size());
-      case NumericVector numbers -> words(numbers.unscaled());
+      case NumericVector numbers -> NumericWords.of(numbers);
       case TextVector text -> textWords(text);
     };
+  }
+
+  /** As {@link #words(Vector)}, under a routing's key type. */
+  public static long[] words(Vector key, DataType keyType) {
+    return key instanceof NumericVector numbers ? NumericWords.of(numbers, keyType) : words(key);
   }
 
   private static long[] words(double[] values, int size) {

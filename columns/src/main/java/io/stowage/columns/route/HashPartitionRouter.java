@@ -32,7 +32,7 @@ final class HashPartitionRouter implements PartitionRouter {
   public int[] partitions(Batch keys) {
     return bounds.countUpTo(
         switch (routing.function()) {
-          case HashFunction.Native _ -> RowHashes.of(keys);
+          case HashFunction.Native _ -> RowHashes.of(keys, routing.keyTypes());
           case IcebergBucketHash buckets ->
               IcebergBucketPoints.of(buckets, routing.keyTypes().getFirst(), keys.column(0));
         });

@@ -31,7 +31,7 @@ final class RangePartitionRouter implements PartitionRouter {
   RangePartitionRouter(Routing.Range routing, List<RoutingPoint> points) {
     List<DataType> types = routing.keyTypes();
     directions = routing.directions();
-    firstKey = new SortKeyPrefixes(types.getFirst(), directions.getFirst());
+    firstKey = new SortKeyPrefixes(directions.getFirst());
     bounds = Batch.ofRows(types, points.stream().map(p -> padded(p, types.size())).toList());
     lengths = points.stream().mapToInt(point -> point.values().size()).toArray();
     prefixes = firstKey.of(bounds.column(0));

@@ -52,12 +52,18 @@ public final class SubpartitionRouter {
     for (int row = 0; row < positionOfRow.length; row++) {
       positionOfRow[row] =
           changes[row]
-              ? positions.computeIfAbsent(values.value(row, type), _ -> positions.size())
+              ? positions.computeIfAbsent(subpartitionOf(values, row), _ -> positions.size())
               : positionOfRow[row - 1];
     }
     return new RoutedRows(
         values,
         List.copyOf(positions.keySet()),
         RowsByPartition.of(positionOfRow, positions.size()));
+  }
+
+  /** Equal values are one subpartition, so 1.50 goes with 1.5. */
+  private Value subpartitionOf(Vector values, int row) {
+    Value value = values.value(row, type);
+    return type.equalValuesMayDiffer() ? Value.canonical(value) : value;
   }
 }

@@ -10,8 +10,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Unscaled DECIMALs of 128 bits, in two's complement. A column of more than 18 digits may come in
- * this form or as a {@link LongVector}, batch by batch; one of fewer digits never comes in this.
+ * Whole numbers of 128 bits, in two's complement: the unscaled values of a {@link NumericVector}
+ * that do not fit a {@link LongVector}. No column of a batch has this form by itself.
  */
 public final class Int128Vector extends Vector {
   private final long[] high;

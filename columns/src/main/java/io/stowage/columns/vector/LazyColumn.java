@@ -102,16 +102,20 @@ final class LazyColumn {
       case LongVector longs -> ValueChangeMarker.mark(longs.values(), changes);
       case TextVector text when text.codes() != null ->
           ValueChangeMarker.mark(Objects.requireNonNull(text.codes()), changes);
-      case NumericVector numbers when numbers.hasOneScale() && numbers.high() == null ->
+      case NumericVector numbers when numbers.isNarrow() ->
           ValueChangeMarker.mark(numbers.low(), changes);
-      case TextVector _, DoubleVector _, Int128Vector _, NumericVector _ -> Arrays.fill(changes, true);
+      case TextVector _, DoubleVector _, Int128Vector _, NumericVector _ ->
+          Arrays.fill(changes, true);
     }
     ValueChangeMarker.mark(source.nulls(), changes);
   }
 
   /** Returns the column's measured size. Values of a fixed width are not gathered for that. */
   long weight(DataType type) {
-    if (rows == null || padded || source instanceof TextVector) {
+    if (rows == null
+        || padded
+        || source instanceof TextVector
+        || (source instanceof NumericVector numbers && !numbers.weighsWidth(type))) {
       return vector().weight(type);
     }
     return (long) (rows.length - NullMasks.count(source.nulls(), rows)) * type.width();
@@ -129,18 +133,28 @@ final class LazyColumn {
 
   /** An upper bound on the total length of its text, found without gathering it. */
   long textBound() {
+    if (source instanceof NumericVector numbers && numbers.mayHaveExceptions()) {
+      long[] lengths = new long[rows == null ? source.size() : rows.length];
+      addTextLengths(lengths);
+      return Arrays.stream(lengths).sum();
+    }
     if (!(source instanceof TextVector text)) {
       return 0;
     }
     return rows == null ? text.lengthBound() : (long) rows.length * text.longestBound();
   }
 
-  /** Adds the length of each row's text to its total, without gathering it. */
+  /** Adds the length of each row's text or very long NUMERIC to its total, without gathering it. */
   void addTextLengths(long[] totals) {
     if (source instanceof TextVector text) {
       for (int i = 0; i < totals.length; i++) {
         int row = rows == null ? i : rows[i];
         totals[i] += row < 0 || text.isNull(row) ? 0 : text.length(row);
+      }
+    } else if (source instanceof NumericVector numbers && numbers.mayHaveExceptions()) {
+      for (int i = 0; i < totals.length; i++) {
+        int row = rows == null ? i : rows[i];
+        totals[i] += row < 0 ? 0 : numbers.exceptionBytes(row);
       }
     }
   }

@@ -1,10 +1,14 @@
 package io.stowage.columns.vector;
 
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,8 @@ public final class NumericVector extends Vector {
 
   /** Stands in for the scale of an exceptional row, whose unscaled value is zero. */
   public static final byte EXCEPTIONAL = -1;
+
+  private static final int PLACES_PER_WORD = 19;
 
   private final Vector unscaled;
   private final int scale;
@@ -65,7 +71,48 @@ public final class NumericVector extends Vector {
     return simplest(unscaled, scales, null);
   }
 
-  /** The unscaled values, as a {@link LongVector} or an {@link Int128Vector} with the same NULLs. */
+  /**
+   * As {@link #of(Vector, byte[])}, with exceptional rows.
+   *
+   * @param texts the {@link #exceptionTexts} of the rows whose scale is {@link #EXCEPTIONAL}
+   * @throws NumberFormatException if one is not a number
+   */
+  public static NumericVector of(Vector unscaled, byte[] scales, TextVector texts) {
+    NumericVectorBuilder numbers = new NumericVectorBuilder(unscaled.size());
+    NumericVector inline = new NumericVector(unscaled, 0, scales, null);
+    for (int row = 0, next = 0; row < unscaled.size(); row++) {
+      if (inline.isExceptional(row) && !inline.isNull(row)) {
+        numbers.append(parseException(texts.string(next++)));
+      } else {
+        numbers.appendRow(inline, row);
+      }
+    }
+    return numbers.build();
+  }
+
+  /** A number as text that keeps its scale. Stored files hold it. */
+  public static String formatException(Value number) {
+    return number instanceof Value.Exact(BigDecimal exact)
+        ? exact.toPlainString()
+        : Double.toString(((Value.Real) number).value());
+  }
+
+  /** The inverse of {@link #formatException}. */
+  public static Value parseException(String text) {
+    return switch (text) {
+      case "NaN", "Infinity", "-Infinity" -> new Value.Real(Double.parseDouble(text));
+      default -> {
+        if (text.contains("e") || text.contains("E")) {
+          throw new NumberFormatException("an exponent could stand for any number of digits");
+        }
+        yield new Value.Exact(new BigDecimal(text));
+      }
+    };
+  }
+
+  /**
+   * The unscaled values, as a {@link LongVector} or an {@link Int128Vector} with the same NULLs.
+   */
   public Vector unscaled() {
     return unscaled;
   }
@@ -73,6 +120,11 @@ public final class NumericVector extends Vector {
   /** Whether all rows are known to share one {@link #scale()}. Then none is exceptional. */
   public boolean hasOneScale() {
     return scales == null;
+  }
+
+  /** Whether it has the cheapest form: one scale, and 64 bits. */
+  public boolean isNarrow() {
+    return scales == null && unscaled instanceof LongVector;
   }
 
   /** The scale of all rows, if the vector {@link #hasOneScale}. */
@@ -138,6 +190,137 @@ public final class NumericVector extends Vector {
    */
   public Value number(int row) {
     return isExceptional(row) ? exception(row) : new Value.Exact(decimal(row));
+  }
+
+  /** The exceptional rows that are not NULL, in their order, as text. */
+  public TextVector exceptionTexts() {
+    TextVectorBuilder texts = new TextVectorBuilder(0);
+    for (int row = 0; exceptions != null && row < size(); row++) {
+      if (isExceptional(row) && !isNull(row)) {
+        texts.append(formatException(exception(row)));
+      }
+    }
+    return texts.build();
+  }
+
+  /** The places that a row shows, also if it is exceptional. NaN and the infinities show none. */
+  public int places(int row) {
+    if (!isExceptional(row)) {
+      return scale(row);
+    }
+    return exception(row) instanceof Value.Exact(BigDecimal exact) ? exact.scale() : 0;
+  }
+
+  /** The most {@link #places} of any row that is not NULL. */
+  public int largestScale() {
+    int largest = scale;
+    for (int row = 0; scales != null && row < size(); row++) {
+      largest = isNull(row) ? largest : Math.max(largest, places(row));
+    }
+    return largest;
+  }
+
+  /**
+   * The unscaled values that the rows have at one scale, as {@link #unscaled} gives them. Empty if
+   * a row that is not NULL would lose digits or need more than 128 bits, or is not finite.
+   */
+  public Optional<Vector> unscaledAt(int wanted) {
+    if (scales == null && scale == wanted) {
+      return Optional.of(unscaled);
+    }
+    long[] high = new long[size()];
+    long[] low = new long[size()];
+    UnscaledRegister value = new UnscaledRegister();
+    for (int row = 0; row < low.length; row++) {
+      if (!isNull(row)) {
+        if (!loadAt(row, wanted, value)) {
+          return Optional.empty();
+        }
+        high[row] = value.high();
+        low[row] = value.low();
+      }
+    }
+    return Optional.of(new Int128Vector(high, low, nulls(), low.length).narrow());
+  }
+
+  /** Loads a row's unscaled value at a scale. False if it has none that fits the register. */
+  public boolean loadAt(int row, int wanted, UnscaledRegister into) {
+    if (!isExceptional(row)) {
+      return into.load(this, row).tryShift(wanted - scale(row));
+    }
+    if (!isFinite(row)) {
+      return false;
+    }
+    BigDecimal scaled = decimal(row).setScale(wanted, RoundingMode.DOWN);
+    BigInteger digits = scaled.unscaledValue();
+    into.load(digits.shiftRight(Long.SIZE).longValue(), digits.longValue());
+    return digits.bitLength() < 2 * Long.SIZE && scaled.compareTo(decimal(row)) == 0;
+  }
+
+  /** Whether no unscaled value has more digits than this. NaN and the infinities have none. */
+  public boolean hasAtMostDigits(int digits) {
+    if (isNarrow() && digits > UnscaledRegister.LONG_DIGITS) {
+      return true;
+    }
+    BigInteger beyond = BigInteger.TEN.pow(Math.min(digits, DataType.MAX_PRECISION));
+    long high = digits > DataType.MAX_PRECISION ? -1 : beyond.shiftRight(Long.SIZE).longValue();
+    long low = beyond.longValue();
+    UnscaledRegister value = new UnscaledRegister();
+    for (int row = 0; row < size(); row++) {
+      boolean fits =
+          isExceptional(row)
+              ? !isFinite(row) || decimal(row).precision() <= digits
+              : value.load(this, row).isBelow(high, low);
+      if (!fits && !isNull(row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * The longs that a row counts for: enough for its unscaled value, and one for every 19 places. It
+   * depends on the value alone, and not on the form of its vector.
+   */
+  public int words(int row) {
+    int forDigits;
+    if (!isExceptional(row)) {
+      forDigits = high(row) == low()[row] >> 63 ? 1 : 2;
+    } else {
+      forDigits = isFinite(row) ? decimal(row).unscaledValue().bitLength() / Long.SIZE + 1 : 1;
+    }
+    return Math.max(forDigits, Math.ceilDiv(places(row), PLACES_PER_WORD));
+  }
+
+  /** An upper bound on the {@link #words} of any row. */
+  public int wordsBound() {
+    int most = Math.max(high() == null ? 1 : 2, Math.ceilDiv(scale, PLACES_PER_WORD));
+    for (int row = 0; scales != null && row < size(); row++) {
+      most = Math.max(most, words(row));
+    }
+    return most;
+  }
+
+  /** Whether each row that is not NULL is known to weigh just its type's width. */
+  boolean weighsWidth(DataType type) {
+    return (isNarrow() && scale <= PLACES_PER_WORD) || ((NumericType) type).isFixedWidth();
+  }
+
+  @Override
+  public long weight(DataType type) {
+    if (weighsWidth(type)) {
+      return super.weight(type);
+    }
+    long words = 0;
+    for (int row = 0; row < size(); row++) {
+      words += isNull(row) ? 0 : words(row);
+    }
+    return words * Long.BYTES;
+  }
+
+  /** The bytes of a row beyond those that every row takes in the arrays. */
+  int exceptionBytes(int row) {
+    return isExceptional(row) && !isNull(row) ? words(row) * Long.BYTES : 0;
   }
 
   @Override
@@ -216,8 +399,8 @@ public final class NumericVector extends Vector {
   }
 
   /** The heap of an exceptional row's objects. */
-  static long heapBytes(@Nullable Value exception) {
-    if (exception == null) {
+  public static long heapBytes(@Nullable Value exception) {
+    if (exception == null || exception instanceof Value.Null) {
       return 0;
     }
     return exception instanceof Value.Exact(BigDecimal exact)

@@ -3,6 +3,7 @@ package io.stowage.columns.vector;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,16 @@ public final class NumericVectorBuilder extends VectorBuilder {
   private @Nullable Value @Nullable [] exceptions;
   private long exceptionBytes;
 
+  /** The scale of a result that has only NULLs. */
+  private final int expectedScale;
+
   public NumericVectorBuilder(int capacity) {
+    this(capacity, 0);
+  }
+
+  NumericVectorBuilder(int capacity, int expectedScale) {
     super(capacity);
+    this.expectedScale = Math.clamp(expectedScale, 0, NumericVector.MAX_INLINE_SCALE);
     low = new long[capacity];
   }
 
@@ -58,6 +67,20 @@ public final class NumericVectorBuilder extends VectorBuilder {
     }
   }
 
+  /** Appends a row with another scale, which must hold all its digits. */
+  public void appendRowAt(NumericVector source, int row, int scale) {
+    if (source.isNull(row) || !source.isFinite(row) || source.scale(row) == scale) {
+      appendRow(source, row);
+      return;
+    }
+    UnscaledRegister value = new UnscaledRegister();
+    if (source.loadAt(row, scale, value)) {
+      append(value.high(), value.low(), scale);
+    } else {
+      append(source.decimal(row).setScale(scale, RoundingMode.UNNECESSARY));
+    }
+  }
+
   @Override
   public void appendRow(Vector source, int row) {
     if (source.isNull(row)) {
@@ -73,7 +96,9 @@ public final class NumericVectorBuilder extends VectorBuilder {
   public NumericVector build() {
     Vector unscaled =
         high == null ? new LongVector(low, nulls, size) : new Int128Vector(high, low, nulls, size);
-    return new NumericVector(unscaled, Math.max(commonScale, 0), scales, exceptions);
+    return scales == null
+        ? NumericVector.of(unscaled, commonScale == UNSET ? expectedScale : commonScale)
+        : new NumericVector(unscaled, 0, scales, exceptions);
   }
 
   @Override
@@ -110,6 +135,13 @@ public final class NumericVectorBuilder extends VectorBuilder {
   @Override
   void copyRange(Vector source, int from, int count) {
     NumericVector numbers = (NumericVector) source;
+    int present = from;
+    while (present < from + count && numbers.isNull(present)) {
+      present++;
+    }
+    if (present == from + count) {
+      return;
+    }
     if (takesLowWordsOnly(numbers)) {
       System.arraycopy(numbers.low(), from, low, size, count);
       return;
@@ -122,6 +154,13 @@ public final class NumericVectorBuilder extends VectorBuilder {
   @Override
   void copyRows(Vector source, int[] rows, int from, int count) {
     NumericVector numbers = (NumericVector) source;
+    int present = from;
+    while (present < from + count && numbers.isNull(rows[present])) {
+      present++;
+    }
+    if (present == from + count) {
+      return;
+    }
     if (takesLowWordsOnly(numbers)) {
       long[] values = numbers.low();
       for (int i = 0; i < count; i++) {
@@ -142,15 +181,12 @@ public final class NumericVectorBuilder extends VectorBuilder {
     exceptions = exceptions == null ? null : Arrays.copyOf(exceptions, newCapacity);
   }
 
-  /**
-   * Whether both sides have 64 bits and the same scale. The first rows go one by one, because a
-   * source's scale means nothing if the rows taken from it are all NULL.
-   */
+  /** Whether both sides have 64 bits and one scale, given that a row that is not NULL is taken. */
   private boolean takesLowWordsOnly(NumericVector source) {
-    if (high != null || scales != null || !source.hasOneScale() || source.high() != null) {
+    if (high != null || scales != null || !source.isNarrow()) {
       return false;
     }
-    if (commonScale == UNSET && source.nulls() == null && source.size() > 0) {
+    if (commonScale == UNSET) {
       commonScale = source.scale();
     }
     return commonScale == source.scale();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * nobody may write to those. An array may be longer than the vector. Its content at a NULL row is
  * arbitrary, but safe to read.
  */
-public abstract sealed class Vector 
+public abstract sealed class Vector
     permits LongVector, DoubleVector, Int128Vector, NumericVector, TextVector {
   private final int size;
   private final boolean @Nullable [] nulls;

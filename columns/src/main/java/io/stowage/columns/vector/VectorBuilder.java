@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects rows into a vector, growing as needed. Sources must be of the builder's type. */
 public abstract sealed class VectorBuilder
-    permits LongVectorBuilder, DoubleVectorBuilder, Int128VectorBuilder, NumericVectorBuilder, TextVectorBuilder {
+    permits LongVectorBuilder,
+        DoubleVectorBuilder,
+        Int128VectorBuilder,
+        NumericVectorBuilder,
+        TextVectorBuilder {
   static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
   int size;
@@ -24,10 +28,7 @@ public abstract sealed class VectorBuilder
   public static VectorBuilder of(DataType type, int capacity) {
     return switch (type.form()) {
       case LONG -> new LongVectorBuilder(capacity);
-      case NUMERIC ->
-          type.width() == Long.BYTES
-              ? new LongVectorBuilder(capacity)
-              : new Int128VectorBuilder(capacity);
+      case NUMERIC -> new NumericVectorBuilder(capacity, type.scale());
       case DOUBLE -> new DoubleVectorBuilder(capacity);
       case BYTES -> new TextVectorBuilder(capacity);
     };
@@ -69,7 +70,7 @@ public abstract sealed class VectorBuilder
   public final void appendRows(Vector source, int[] rows, int from, int to) {
     int count = to - from;
     reserve(count);
-    if (source instanceof LongVector && source.isAllNull()) {
+    if ((source instanceof LongVector || source instanceof NumericVector) && source.isAllNull()) {
       Arrays.fill(nullFlags(), size, size + count, true);
       size += count;
       return;

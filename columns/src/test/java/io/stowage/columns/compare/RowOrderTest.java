@@ -30,7 +30,7 @@ class RowOrderTest {
     Batch left = samples.batch(types, a);
     Batch right = samples.batch(types, b);
     RowComparator comparator = new RowOrder(directions).between(left, right);
-    SortKeyPrefixes prefixes = new SortKeyPrefixes(types.getFirst(), directions.getFirst());
+    SortKeyPrefixes prefixes = new SortKeyPrefixes(directions.getFirst());
     long[] leftPrefixes = prefixes.of(left.column(0));
     long[] rightPrefixes = prefixes.of(right.column(0));
 
@@ -39,7 +39,7 @@ class RowOrderTest {
         int expected = Integer.signum(reference(types, directions).compare(a.get(i), b.get(j)));
         assertThat(Integer.signum(comparator.compare(i, j))).isEqualTo(expected);
         assertThat(KeyEquality.equal(left, i, right, j)).isEqualTo(expected == 0);
-        if (leftPrefixes[i] != rightPrefixes[j] || prefixes.isConclusive(leftPrefixes[i])) {
+        if (leftPrefixes[i] != rightPrefixes[j]) {
           int byFirst = directions.getFirst().compare(a.get(i).getFirst(), b.get(j).getFirst());
           assertThat(Long.compare(leftPrefixes[i], rightPrefixes[j]))
               .isEqualTo(Integer.signum(byFirst));

@@ -101,9 +101,7 @@ class RandomExpressionTest {
       assertThat(result.toRows(List.of(expr.type())).stream().map(List::getFirst).toList())
           .as("%s", expr)
           .isEqualTo(expected);
-      if (expr.type().width() <= Long.BYTES) {
-        assertThat(result.column(0)).isNotInstanceOf(Int128Vector.class);
-      }
+      assertThat(result.column(0)).isNotInstanceOf(Int128Vector.class);
       if (predicate) {
         int[] rows = new int[valid.size()];
         int count = CompiledFilter.compile(expr, expressions.columns).select(batch, rows);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -123,15 +122,5 @@ class BatchTest {
     Batch one = Batch.of(10_000, Vector.of(DataType.TEXT, values)).select(new int[] {5}, 1);
     assertThat(one.retainedBytes()).isGreaterThan(190_000);
     assertThat(one.compact().retainedBytes()).isLessThan(300);
-  }
-
-  @Test
-  void wideDecimalsStayNarrowWhileTheyFit() {
-    Int128VectorBuilder builder = new Int128VectorBuilder(0);
-    builder.append(BigInteger.valueOf(Long.MIN_VALUE));
-    assertThat(builder.build()).isInstanceOf(LongVector.class);
-    builder.append(BigInteger.ONE.shiftLeft(63));
-    assertThat(builder.build()).isInstanceOf(Int128Vector.class);
-    assertThat(builder.build().slice(0, 1).compact()).isInstanceOf(LongVector.class);
   }
 }

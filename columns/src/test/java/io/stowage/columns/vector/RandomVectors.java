@@ -1,6 +1,7 @@
 package io.stowage.columns.vector;
 
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -58,7 +59,9 @@ public final class RandomVectors {
   }
 
   public List<DataType> types(int most) {
-    return Stream.generate(() -> pick(TYPES)).limit(1L + below(most)).toList();
+    return Stream.generate(() -> below(6) == 0 ? NumericType.PLAIN : pick(TYPES))
+        .limit(1L + below(most))
+        .toList();
   }
 
   public List<SortDirection> directions(int count) {
@@ -81,6 +84,9 @@ public final class RandomVectors {
                   ? pick(DOUBLES)
                   : signed(Math.min(bits, 70)).doubleValue() / 8);
       case DECIMAL -> {
+        if (type.equals(NumericType.PLAIN)) {
+          yield new Value.Exact(new BigDecimal(signed(bits), 2));
+        }
         BigInteger unscaled = signed(bits).remainder(BigInteger.TEN.pow(type.precision()));
         yield new Value.Exact(new BigDecimal(unscaled, type.scale()));
       }
@@ -99,6 +105,7 @@ public final class RandomVectors {
     List<Value> few = Stream.generate(() -> value(type, bits)).limit(1L + below(5)).toList();
     Supplier<Value> present = below(3) == 0 ? () -> pick(few) : () -> value(type, bits);
     return Stream.generate(() -> below(100) < nullPercent ? Value.NULL : present.get())
+        .map(type.equals(NumericType.PLAIN) ? RandomNumerics.variation(random) : value -> value)
         .limit(count)
         .toList();
   }

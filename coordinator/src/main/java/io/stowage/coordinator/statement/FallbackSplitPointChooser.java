@@ -44,7 +44,7 @@ final class FallbackSplitPointChooser {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> new Value.Whole(0);
       case UUID, BYTEA -> new Value.Binary("80" + "00".repeat(DataType.UUID_BYTES - 1));
       case DOUBLE, REAL -> new Value.Real(0);
-      case DECIMAL -> new Value.Exact(BigDecimal.valueOf(0, type.scale()));
+      case DECIMAL -> new Value.Exact(BigDecimal.ZERO);
       case TEXT, BYTES -> new Value.Text(" ");
     };
   }
@@ -53,8 +53,6 @@ final class FallbackSplitPointChooser {
     if (value instanceof Value.Real(double real) && type.equals(DataType.REAL)) {
       return (float) real == real;
     }
-    return value instanceof Value.Exact(BigDecimal exact)
-        ? exact.precision() <= type.precision()
-        : type.kind() != DataType.Kind.BOOLEAN || value.equals(Value.TRUE);
+    return type.kind() != DataType.Kind.BOOLEAN || value.equals(Value.TRUE);
   }
 }

@@ -155,7 +155,7 @@ public final class SubpartitionPruning {
     List<Expr> tests = new ArrayList<>(List.of(Literal.FALSE));
     for (Expr listed : call.arguments().subList(1, call.arguments().size())) {
       if (!(listed instanceof Literal literal)
-          || !literal.type().keyType().equals(column.type().keyType())) {
+          || !literal.type().isInterchangeableWith(column.type())) {
         return Optional.empty();
       }
       // No row equals a constant that its column cannot hold.

@@ -3,6 +3,7 @@ package io.stowage.execution.aggregate;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 
 /**
  * Holds the state of one aggregate call, such as {@code sum(x)}, for each of many groups. Groups
@@ -12,6 +13,8 @@ import io.stowage.model.type.DataType;
  */
 public abstract sealed class AggregateAccumulator
     permits FixedWidthAccumulator,
+        NumericSumAccumulator,
+        NumericMinMaxAccumulator,
         TextMinMaxAccumulator,
         ExactDoubleAccumulator,
         StringAggAccumulator {
@@ -22,7 +25,9 @@ public abstract sealed class AggregateAccumulator
       case SUM ->
           type.equals(DataType.DOUBLE)
               ? new DoubleSumAccumulator()
-              : new IntegerSumAccumulator(type);
+              : type instanceof NumericType numeric
+                  ? new NumericSumAccumulator(numeric)
+                  : new IntegerSumAccumulator(type);
       case MIN, BOOL_AND -> extremum(type, false);
       case MAX, BOOL_OR -> extremum(type, true);
       case BIT_AND -> BitwiseAccumulator.and(type);
@@ -38,10 +43,8 @@ public abstract sealed class AggregateAccumulator
   private static AggregateAccumulator extremum(DataType type, boolean greatest) {
     return switch (type.form()) {
       case BYTES -> new TextMinMaxAccumulator(greatest);
-      case LONG, DOUBLE, NUMERIC ->
-          type.width() > Long.BYTES
-              ? new WideDecimalMinMaxAccumulator(greatest)
-              : new MinMaxAccumulator(type, greatest);
+      case NUMERIC -> new NumericMinMaxAccumulator((NumericType) type, greatest);
+      case LONG, DOUBLE -> new MinMaxAccumulator(type, greatest);
     };
   }
 
@@ -65,6 +68,16 @@ public abstract sealed class AggregateAccumulator
 
   public final void reset(int group) {
     reset(group, group + 1);
+  }
+
+  /**
+   * Empties the first {@code groups} groups, and moves the state of the next one, which must exist,
+   * to group 0.
+   */
+  final void dropFirst(int groups) {
+    reset(0, groups);
+    combine(0, groups);
+    reset(groups);
   }
 
   /** The results so far of the groups from {@code from} up to {@code to}. */

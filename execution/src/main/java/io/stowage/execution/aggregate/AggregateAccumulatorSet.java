@@ -114,16 +114,9 @@ final class AggregateAccumulatorSet {
     accumulators.forEach(accumulator -> accumulator.reset(0, groups));
   }
 
-  /**
-   * Empties the first {@code groups} groups, and moves the state of the next one, which must exist,
-   * to group 0.
-   */
+  /** See {@link AggregateAccumulator#dropFirst}. */
   void dropFirst(int groups) {
-    for (AggregateAccumulator accumulator : accumulators) {
-      accumulator.reset(0, groups);
-      accumulator.combine(0, groups);
-      accumulator.reset(groups);
-    }
+    accumulators.forEach(accumulator -> accumulator.dropFirst(groups));
   }
 
   Batch results(int from, int to) {

@@ -10,11 +10,7 @@ import org.jspecify.annotations.Nullable;
  * empty group are zero.
  */
 abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
-    permits BitwiseAccumulator,
-        CountAccumulator,
-        IntegerSumAccumulator,
-        MinMaxAccumulator,
-        WideDecimalMinMaxAccumulator {
+    permits BitwiseAccumulator, CountAccumulator, IntegerSumAccumulator, MinMaxAccumulator {
   private final int cellsPerGroup;
   private final int stateWidth;
   long[] cells = new long[0];

@@ -3,11 +3,17 @@ package io.stowage.execution.aggregate;
 import io.stowage.columns.compare.EqualKeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchBuilder;
+import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.execution.hash.GroupIdHashTable;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.type.NumericType;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +42,9 @@ final class GroupByKeyTable {
   private final BatchBuilder firstRows;
   private int[] groups = new int[0];
 
+  /** By the position of each NUMERIC key, unless it is stored and its type declares the scale. */
+  private final Map<Integer, GroupKeyScales> scales = new HashMap<>();
+
   GroupByKeyTable(Aggregate aggregate) {
     List<Column> keys = aggregate.keys();
     determinant = ColumnPositions.positions(aggregate.distinguishingKeys(), keys);
@@ -47,10 +56,23 @@ final class GroupByKeyTable {
                 .toList());
     table = new GroupIdHashTable(ColumnPositions.types(aggregate.distinguishingKeys()));
     firstRows = new BatchBuilder(ColumnPositions.types(aggregate.dependent()), 0);
+    for (int k = 0; k < keys.size(); k++) {
+      if (keys.get(k).type() instanceof NumericType type
+          && (restored[k] < determinant.length || type.equalValuesMayDiffer())) {
+        scales.put(k, new GroupKeyScales());
+      }
+    }
   }
 
   /** As {@link GroupIdHashTable#insert}, for a batch of all the keys. */
   int[] insert(Batch keys) {
+    int known = size();
+    int[] ids = insertRuns(keys);
+    scales.forEach((k, shown) -> shown.add((NumericVector) keys.column(k), ids, known, size()));
+    return ids;
+  }
+
+  private int[] insertRuns(Batch keys) {
     int rows = keys.rows();
     Batch determinants = keys.project(determinant);
     int sampled = Math.min(rows, SAMPLED_ROWS);
@@ -104,6 +126,7 @@ final class GroupByKeyTable {
   void clear() {
     table.clear();
     firstRows.take();
+    scales.values().forEach(GroupKeyScales::clear);
   }
 
   int size() {
@@ -112,13 +135,27 @@ final class GroupByKeyTable {
 
   Batch keys(int from, int to) {
     Batch determinants = table.keys(from, to);
-    return dependent.length == 0
-        ? determinants
-        : determinants.beside(firstRows.build().slice(from, to)).project(restored);
+    Batch keys =
+        dependent.length == 0
+            ? determinants
+            : determinants.beside(firstRows.build().slice(from, to)).project(restored);
+    if (scales.isEmpty()) {
+      return keys;
+    }
+    List<Vector> columns = new ArrayList<>(keys.columns());
+    scales.forEach((k, shown) -> columns.set(k, shown.show((NumericVector) columns.get(k), from)));
+    return Batch.of(to - from, columns);
+  }
+
+  /** See {@link GroupKeyScales#widenedBytes}. */
+  long widenedBytes() {
+    return scales.values().stream().mapToLong(GroupKeyScales::widenedBytes).sum();
   }
 
   long bytesWith(int rows) {
     // A builder doubles when it is full.
-    return table.bytesWith(rows) + 2 * firstRows.retainedBytes();
+    return table.bytesWith(rows)
+        + 2 * firstRows.retainedBytes()
+        + 2 * scales.values().stream().mapToLong(GroupKeyScales::bytes).sum();
   }
 }

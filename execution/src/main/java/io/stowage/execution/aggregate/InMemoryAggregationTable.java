@@ -64,6 +64,11 @@ final class InMemoryAggregationTable {
     return table.keys(from, to);
   }
 
+  /** See {@link GroupKeyScales#widenedBytes}. */
+  long widenedKeyBytes() {
+    return table.widenedBytes();
+  }
+
   Batch states(int from, int to) {
     return accumulators.states(from, to);
   }

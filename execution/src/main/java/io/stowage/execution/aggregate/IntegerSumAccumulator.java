@@ -1,19 +1,22 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.Int128Vector;
-import io.stowage.columns.vector.Int128VectorBuilder;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * SUM of integers and DECIMALs. Each group has a long that may wrap around and a count of how often
- * it did. So a sum that fits its type never fails on an intermediate overflow, whatever the order
- * of the rows.
+ * SUM of whole numbers, which may be NUMERICs without places. Each group has a long that may wrap
+ * around and a count of how often it did. So a sum that fits its type never fails on an
+ * intermediate overflow, whatever the order of the rows.
  */
 final class IntegerSumAccumulator extends FixedWidthAccumulator {
   /** The second cell's lowest bit says that the group has a value. The rest of it counts wraps. */
@@ -38,7 +41,8 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   }
 
   @Override
-  void addRows(Vector values, int[] groups) {
+  void addRows(Vector terms, int[] groups) {
+    Vector values = NumericOrder.withoutCommonScale(terms);
     if (values instanceof Int128Vector wide) {
       for (int row = 0; row < wide.size(); row++) {
         addWide(wide, row, groups[row]);
@@ -57,7 +61,8 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   }
 
   @Override
-  public void addRange(Vector values, int from, int to, int group) {
+  public void addRange(Vector terms, int from, int to, int group) {
+    Vector values = NumericOrder.withoutCommonScale(terms);
     if (values instanceof Int128Vector wide) {
       for (int row = from; row < to; row++) {
         addWide(wide, row, group);
@@ -96,18 +101,20 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   }
 
   private void addWide(Int128Vector values, int row, int group) {
-    if (values.isNull(row)) {
-      return;
+    if (!values.isNull(row)) {
+      addValue(values.high()[row], values.low()[row], group);
     }
-    long low = values.low()[row];
-    long multiples = values.high()[row] - (low >> 63);
+  }
+
+  void addValue(long high, long low, int group) {
     addTo(cells, group, low);
-    if (multiples != 0) {
+    if (high != low >> 63) {
       if (upper == null) {
         upper = new IntegerSumAccumulator(type);
         upper.grow(cells.length / 2);
       }
-      addTo(upper.cells, group, multiples);
+      addTo(upper.cells, group, high);
+      addTo(upper.cells, group, low >>> 63);
     }
   }
 
@@ -130,57 +137,68 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
     }
   }
 
+  /** A sum, and also a state, must fit the type. */
   @Override
   public Vector results(int from, int to) {
-    return sums(
-        from,
-        to,
-        type.isInteger() ? limitOfBits(8 * type.width()) : BigInteger.TEN.pow(type.precision()));
-  }
-
-  /**
-   * A state may have more digits than its type, since later rows may bring the sum back. Only one
-   * that does not fit its bits is an error.
-   */
-  @Override
-  Vector states(int from, int to) {
-    return sums(from, to, limitOfBits(8 * type.width()));
-  }
-
-  private static BigInteger limitOfBits(int bits) {
-    return BigInteger.ONE.shiftLeft(bits - 1);
-  }
-
-  private Vector sums(int from, int to, BigInteger limit) {
-    long largest = limit.bitLength() < Long.SIZE ? limit.longValue() - 1 : Long.MAX_VALUE;
-    long[] sums = new long[to - from];
-    boolean plain = upper == null;
-    for (int group = from; group < to; group++) {
-      long sum = cells[2 * group];
-      sums[group - from] = sum;
-      plain &= cells[2 * group + 1] >> 1 == 0 && sum <= largest && sum >= -largest;
+    if (!(sumsOf128Bits(from, to).orElse(null) instanceof LongVector sums)) {
+      throw outOfRange(type);
     }
-    return (plain ? LongVector.of(sums) : wideSums(from, to, limit))
-        .withNulls(emptyGroups(from, to));
-  }
-
-  private Vector wideSums(int from, int to, BigInteger limit) {
-    BigInteger least = type.isInteger() ? limit.negate() : BigInteger.ONE.subtract(limit);
-    Int128VectorBuilder sums = new Int128VectorBuilder(to - from);
-    for (int group = from; group < to; group++) {
-      BigInteger sum = exact(group);
-      if (sum.compareTo(limit) >= 0 || sum.compareTo(least) < 0) {
-        throw new StowageException(
-            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-            "a SUM is out of range for " + type + "; cast its argument to a wider type");
+    int bits = Byte.SIZE * type.width();
+    for (int row = 0; bits < Long.SIZE && row < sums.size(); row++) {
+      if (sums.values()[row] >> (bits - 1) != sums.values()[row] >> 63) {
+        throw outOfRange(type);
       }
-      sums.append(sum);
     }
-    return sums.build();
+    return sums;
+  }
+
+  static StowageException outOfRange(DataType type) {
+    return new StowageException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "a SUM is out of range for " + type + "; cast its argument to a wider type");
+  }
+
+  /** The sums, as longs if they all fit. Empty if one may need more than 128 bits. */
+  Optional<Vector> sumsOf128Bits(int from, int to) {
+    long[] low = new long[to - from];
+    boolean narrow = upper == null;
+    for (int group = from; group < to; group++) {
+      low[group - from] = cells[2 * group];
+      narrow &= wraps(group) == 0;
+    }
+    if (narrow) {
+      return Optional.of(new LongVector(low, emptyGroups(from, to), low.length));
+    }
+    long[] high = new long[low.length];
+    for (int group = from; group < to; group++) {
+      long carried = wraps(group) + (cells[2 * group] >> 63);
+      long multiples = upper == null ? 0 : upper.cells[2 * group];
+      long sum = multiples + carried;
+      if ((upper != null && upper.wraps(group) != 0) || ((multiples ^ sum) & (carried ^ sum)) < 0) {
+        return Optional.empty();
+      }
+      high[group - from] = sum;
+    }
+    return Optional.of(new Int128Vector(high, low, emptyGroups(from, to), low.length).narrow());
+  }
+
+  /** A group's sum, as the unscaled value of a NUMERIC. */
+  Value sumAt(int group, int scale) {
+    if (cells[2 * group + 1] == 0) {
+      return Value.NULL;
+    }
+    return new Value.Exact(
+        upper == null && wraps(group) == 0
+            ? BigDecimal.valueOf(cells[2 * group], scale)
+            : new BigDecimal(exact(group), scale));
+  }
+
+  private long wraps(int group) {
+    return cells[2 * group + 1] >> 1;
   }
 
   private BigInteger exact(int group) {
-    BigInteger multiples = BigInteger.valueOf(cells[2 * group + 1] >> 1);
+    BigInteger multiples = BigInteger.valueOf(wraps(group));
     if (upper != null) {
       multiples = multiples.add(upper.exact(group));
     }

@@ -75,6 +75,7 @@ final class PartialAggregationTrial {
   private long weightBoundWith(Batch batch) {
     Batch newKeys = keys.length == 0 ? Batch.of(1) : batch.project(keys);
     return keyWeight
+        + groups.widenedKeyBytes()
         + weightOfKeys(newKeys)
         + groups.accumulators().weightBound(groups.size() + newKeys.rows())
         + groups.accumulators().growthBound(batch);
@@ -89,7 +90,7 @@ final class PartialAggregationTrial {
     if (committed) {
       return true;
     }
-    long weight = keyWeight;
+    long weight = keyWeight + groups.widenedKeyBytes();
     for (int from = 0;
         from < groups.size() && weight < input.bytes();
         from = groups.endOfBatch(from)) {

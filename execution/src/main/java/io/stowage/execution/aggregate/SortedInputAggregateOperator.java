@@ -8,7 +8,10 @@ import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.type.NumericType;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,13 @@ final class SortedInputAggregateOperator extends SingleInputOperator {
   private final List<Column> columns;
   private final int[] keys;
   private final int[] determinant;
+
+  /** The positions among the keys of those whose equal values may differ in scale. */
+  private final int[] plainKeys;
+
+  /** For each of those, what its groups show: the greatest value, which has the most places. */
+  private final List<AggregateAccumulator> shownKeys;
+
   private final AggregateAccumulatorSet accumulators;
   private final MemoryReservation memory;
   private @Nullable Batch ahead;
@@ -38,6 +48,15 @@ final class SortedInputAggregateOperator extends SingleInputOperator {
     keys = input.positionsOf(aggregate.keys());
     determinant = input.positionsOf(aggregate.distinguishingKeys());
     accumulators = new AggregateAccumulatorSet(aggregate, input.columns());
+    plainKeys =
+        IntStream.range(0, keys.length)
+            .filter(k -> aggregate.keys().get(k).type().equals(NumericType.PLAIN))
+            .toArray();
+    shownKeys =
+        Stream.<AggregateAccumulator>generate(
+                () -> new NumericMinMaxAccumulator(NumericType.PLAIN, true))
+            .limit(plainKeys.length)
+            .toList();
     memory = context.reserve();
   }
 
@@ -56,13 +75,23 @@ final class SortedInputAggregateOperator extends SingleInputOperator {
           ahead != null && EqualKeyRuns.continues(keyValues, ahead.project(determinant));
       int closed = continues ? runs - 1 : runs;
       if (closed > 0) {
-        Batch results =
-            batch.project(keys).select(starts, closed).beside(accumulators.results(0, closed));
+        Batch results = keysOfClosedGroups(batch, closed).beside(accumulators.results(0, closed));
         accumulators.dropFirst(closed);
         return results;
       }
     }
     return null;
+  }
+
+  private Batch keysOfClosedGroups(Batch batch, int closed) {
+    Batch first = batch.project(keys).select(starts, closed);
+    int[] positions = IntStream.range(0, keys.length).toArray();
+    for (int p = 0; p < plainKeys.length; p++) {
+      positions[plainKeys[p]] = first.width();
+      first = first.beside(Batch.of(closed, shownKeys.get(p).results(0, closed)));
+      shownKeys.get(p).dropFirst(closed);
+    }
+    return plainKeys.length == 0 ? first : first.project(positions);
   }
 
   private int add(Batch batch, boolean[] changes) {
@@ -78,6 +107,10 @@ final class SortedInputAggregateOperator extends SingleInputOperator {
       accumulators.addRuns(batch, starts, runs);
     } else {
       accumulators.add(batch, groups);
+    }
+    for (int p = 0; p < plainKeys.length; p++) {
+      shownKeys.get(p).grow(runs + 1);
+      shownKeys.get(p).addRows(batch.column(keys[plainKeys[p]]), groups);
     }
     memory.resize(accumulators.bytes());
     return runs;

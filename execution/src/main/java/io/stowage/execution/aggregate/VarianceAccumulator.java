@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -46,7 +47,8 @@ sealed class VarianceAccumulator extends ExactDoubleAccumulator
     }
   }
 
-  private void addRow(Vector values, int row, int at) {
+  private void addRow(Vector column, int row, int at) {
+    Vector values = NumericOrder.withoutCommonScale(column);
     if (values.isNull(row)) {
       return;
     }

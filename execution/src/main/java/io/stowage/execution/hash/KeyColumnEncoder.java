@@ -6,10 +6,11 @@ import java.util.Iterator;
 import java.util.List;
 
 /** Encodes one key column as lanes of longs, and decodes it again: see {@link HashKeyEncoder}. */
-sealed interface KeyColumnEncoder permits NumericKeyEncoder, TextKeyEncoder {
+sealed interface KeyColumnEncoder permits NumericKeyEncoder, ScaledKeyEncoder, TextKeyEncoder {
   static KeyColumnEncoder of(DataType type) {
     return switch (type.form()) {
-      case LONG, NUMERIC -> new NumericKeyEncoder(false);
+      case LONG -> new NumericKeyEncoder(false);
+      case NUMERIC -> new ScaledKeyEncoder();
       case DOUBLE -> new NumericKeyEncoder(true);
       case BYTES -> new TextKeyEncoder(new StringInternTable(), true);
     };

@@ -5,7 +5,7 @@ import io.stowage.columns.route.RowsByPartition;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchBuilder;
 import io.stowage.columns.vector.BatchSplitter;
-import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.memory.MemoryPool;
@@ -67,7 +67,9 @@ public final class RowHashPartitioner {
     long bytes = 1;
     for (Vector column : batch.columns()) {
       bytes +=
-          (long) Long.BYTES * column.size() * (column instanceof Int128Vector ? 2 : 1)
+          (long) Long.BYTES
+                  * column.size()
+                  * (column instanceof NumericVector numbers ? numbers.wordsBound() : 1)
               + (column instanceof TextVector text ? text.totalLength() : 0);
     }
     return bytes;

@@ -1,5 +1,6 @@
 package io.stowage.execution.join;
 
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.vector.Batch;
@@ -39,9 +40,10 @@ final class MergeJoinKeyMatcher {
     ofRuns.reserve(probe.count);
     JoinMatchCandidates found = probe.areSingleRows() ? candidates : ofRuns;
     if (probe.keys.width() == 1
-        && probe.keys.column(0) instanceof LongVector probeKeys
+        && NumericOrder.compareAsLongs(probe.keys.column(0), build.keys.column(0))
+        && NumericOrder.withoutCommonScale(probe.keys.column(0)) instanceof LongVector probeKeys
         && probeKeys.nulls() == null
-        && build.keys.column(0) instanceof LongVector buildKeys
+        && NumericOrder.withoutCommonScale(build.keys.column(0)) instanceof LongVector buildKeys
         && buildKeys.nulls() == null) {
       walkLongs(probe, probeKeys.values(), build, buildKeys.values(), buildEnd, found);
     } else {

@@ -1,9 +1,11 @@
 package io.stowage.execution.sort;
 
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.compare.SortKeyPrefixes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.model.expr.Column;
@@ -43,10 +45,15 @@ final class BatchSortOrder {
       return batch.slice(0, 0);
     }
     // The first key's prefixes rule out most rows, and then no other column is gathered for them.
-    SortKeyPrefixes first =
-        new SortKeyPrefixes(keys.getFirst().column().type(), keys.getFirst().direction());
-    long[] prefixes = first.of(batch.column(positions[0]));
-    long limit = first.of(bound.column(positions[0]))[0];
+    SortKeyPrefixes first = new SortKeyPrefixes(keys.getFirst().direction());
+    Vector key = batch.column(positions[0]);
+    Vector last = bound.column(positions[0]);
+    if (NumericOrder.compareAsLongs(key, last)) {
+      key = NumericOrder.withoutCommonScale(key);
+      last = NumericOrder.withoutCommonScale(last);
+    }
+    long[] prefixes = first.of(key);
+    long limit = first.of(last)[0];
     int[] rows = new int[prefixes.length];
     int count = 0;
     for (int row = 0; row < prefixes.length; row++) {

@@ -1,9 +1,11 @@
 package io.stowage.execution.sort;
 
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.SortDirection;
@@ -24,6 +26,10 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
    * capped at eight.
    */
   private static final int TEXT_BYTES = 7;
+
+  SortKeyDigits {
+    vector = vector instanceof NumericVector numbers ? NumericOrder.sortable(numbers) : vector;
+  }
 
   /** The first digit that can tell rows apart. */
   int firstDepth() {
@@ -55,6 +61,7 @@ record SortKeyDigits(Vector vector, SortDirection direction) {
             loadLongs(high ? wide.high() : wide.low(), flip, rows, from, to, digits);
             yield high;
           }
+          case NumericVector _ -> throw new IllegalStateException("it was made sortable");
           case TextVector text -> loadText(text, (depth - 1) * TEXT_BYTES, rows, from, to, digits);
         };
     if (direction.descending()) {

@@ -2,8 +2,10 @@ package io.stowage.execution.task;
 
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.KeyHash;
+import io.stowage.model.layout.NumericHash;
 import java.util.Arrays;
 
 /**
@@ -43,18 +45,42 @@ final class OutputChecksum {
       }
       return;
     }
-    long[] words = RowHashes.words(column);
+    long[] words =
+        column instanceof NumericVector numbers ? wordsAsWritten(numbers) : RowHashes.words(column);
+    long scale =
+        column instanceof NumericVector numbers && numbers.hasOneScale()
+            ? wordOfScale(numbers.scale())
+            : 0;
     boolean[] nulls = column.nulls();
     if (nulls == null) {
       for (int row = 0; row < rows; row++) {
-        hashes[row] = fold(hashes[row], words[row]);
+        hashes[row] = fold(hashes[row], words[row] + scale);
       }
     } else {
       for (int row = 0; row < rows; row++) {
-        long word = words[row];
+        long word = words[row] + scale;
         hashes[row] = fold(hashes[row], nulls[row] ? KeyHash.NULL_WORD : word);
       }
     }
+  }
+
+  /** Tells 1.5 from 1.50. A scale that all rows share is left for the caller to add. */
+  private static long[] wordsAsWritten(NumericVector numbers) {
+    long[] unscaled = RowHashes.words(numbers.unscaled());
+    if (numbers.hasOneScale()) {
+      return unscaled;
+    }
+    long[] words = new long[numbers.size()];
+    for (int row = 0; row < words.length; row++) {
+      long digits =
+          numbers.isExceptional(row) ? NumericHash.word(numbers.number(row)) : unscaled[row];
+      words[row] = digits + wordOfScale(numbers.places(row));
+    }
+    return words;
+  }
+
+  private static long wordOfScale(int scale) {
+    return scale * MULTIPLIER;
   }
 
   private static long fold(long hash, long word) {

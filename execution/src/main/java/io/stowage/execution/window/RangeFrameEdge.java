@@ -1,9 +1,10 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.vector.DoubleVector;
-import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
@@ -12,7 +13,7 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
-import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -27,12 +28,14 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
   private final WindowColumnCursor keys;
 
   /** What to add to a row's key to reach the edge, in the key's own form. */
-  private final BigInteger step;
+  private final BigDecimal step;
 
   private final double realStep;
 
-  /** The step if it fits a long, and otherwise zero. */
-  private final long shortStep;
+  /** The step at the scale of the last keys if it is a long there, and otherwise zero. */
+  private long shortStep;
+
+  private int shortStepScale = -1;
 
   /** The days of the zone's calendar that are in the step, as 24 hours each. */
   private final long days;
@@ -53,11 +56,11 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
     this.direction = key.direction();
     this.isEnd = isEnd;
     this.keys = new WindowColumnCursor(pages, batch -> batch.column(position));
-    BigInteger units =
+    BigDecimal units =
         switch (distance) {
-          case Value.Whole(long value) -> BigInteger.valueOf(value);
-          case Value.Exact(BigDecimal value) -> value.unscaledValue();
-          case Value.Real _, Value.Null _, Value.Text _, Value.Binary _ -> BigInteger.ZERO;
+          case Value.Whole(long value) -> BigDecimal.valueOf(value);
+          case Value.Exact(BigDecimal value) -> value;
+          case Value.Real _, Value.Null _, Value.Text _, Value.Binary _ -> BigDecimal.ZERO;
         };
     double real = distance instanceof Value.Real(double value) ? value : 0;
     // With days of uneven length, '1 day -23:30' can lead either way.
@@ -66,7 +69,6 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
     this.days = direction.descending() ? -days : days;
     this.zone = zone;
     this.step = direction.descending() ? units.negate() : units;
-    this.shortStep = step.bitLength() < Long.SIZE ? step.longValue() : 0;
     this.realStep = direction.descending() ? -real : real;
   }
 
@@ -111,16 +113,38 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
     if (days != 0) {
       long local = zone.toLocal(((LongVector) base).values()[at]);
       long sameTime = zone.fromLocal(DateTimeArithmetic.addDaysToTimestamp(local, days));
-      BigInteger time = step.subtract(BigInteger.valueOf(days * DAY));
-      return unscaled(key, index).compareTo(BigInteger.valueOf(sameTime).add(time));
+      BigDecimal time = step.subtract(BigDecimal.valueOf(days * DAY));
+      return exact(key, index).compareTo(BigDecimal.valueOf(sameTime).add(time));
     }
-    if (key instanceof LongVector a && base instanceof LongVector b && shortStep != 0) {
-      long from = b.values()[at];
+    if (key instanceof NumericVector a
+        && base instanceof NumericVector b
+        && (realStep != 0 || !a.isFinite(index) || !b.isFinite(at))) {
+      return compareReals(zeroIfFinite(a, index), zeroIfFinite(b, at));
+    }
+    if (NumericOrder.compareAsLongs(key, base) && hasShortStep(key)) {
+      LongVector a = (LongVector) NumericOrder.withoutCommonScale(key);
+      long from = ((LongVector) NumericOrder.withoutCommonScale(base)).values()[at];
       long target = from + shortStep;
       boolean overflows = ((from ^ target) & (shortStep ^ target)) < 0;
       return overflows ? -step.signum() : Long.compare(a.values()[index], target);
     }
-    return unscaled(key, index).compareTo(unscaled(base, at).add(step));
+    return exact(key, index).compareTo(exact(base, at).add(step));
+  }
+
+  private boolean hasShortStep(Vector key) {
+    int scale = key instanceof NumericVector numbers ? numbers.scale() : 0;
+    if (scale != shortStepScale) {
+      BigDecimal scaled = step.setScale(scale, RoundingMode.DOWN);
+      boolean fits = scaled.compareTo(step) == 0 && scaled.unscaledValue().bitLength() < Long.SIZE;
+      shortStep = fits ? scaled.unscaledValue().longValue() : 0;
+      shortStepScale = scale;
+    }
+    return shortStep != 0;
+  }
+
+  /** Beside NaN or an infinity, all finite numbers are alike. */
+  private static double zeroIfFinite(NumericVector numbers, int row) {
+    return numbers.number(row) instanceof Value.Real(double special) ? special : 0;
   }
 
   /** As in PostgreSQL, every number is within an infinite distance of an infinity. */
@@ -132,9 +156,9 @@ final class RangeFrameEdge implements WindowFrameBounds.Edge {
         : Double.compare(key + 0.0, undefined ? 0 : target + 0.0);
   }
 
-  private static BigInteger unscaled(Vector vector, int row) {
-    return vector instanceof Int128Vector wide
-        ? wide.unscaled(row)
-        : BigInteger.valueOf(((LongVector) vector).values()[row]);
+  private static BigDecimal exact(Vector vector, int row) {
+    return vector instanceof NumericVector numbers
+        ? numbers.decimal(row)
+        : BigDecimal.valueOf(((LongVector) vector).values()[row]);
   }
 }

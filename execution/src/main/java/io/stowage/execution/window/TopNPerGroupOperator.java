@@ -136,7 +136,7 @@ public final class TopNPerGroupOperator extends SingleInputOperator {
           : new long[batch.rows()];
     }
     SortKey first = plan.order().getFirst();
-    return new SortKeyPrefixes(first.column().type(), first.direction())
+    return new SortKeyPrefixes(first.direction())
         .of(ColumnPositions.vector(first.column(), columns(), batch));
   }
 

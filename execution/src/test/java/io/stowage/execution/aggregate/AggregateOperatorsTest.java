@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.RandomVectors;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CoalesceBatchesOperator;
@@ -153,7 +154,7 @@ class AggregateOperatorsTest {
             batch -> {
               for (int row = 0; row < batch.rows(); row++) {
                 int group = (int) (((LongVector) batch.column(1)).values()[row] / 1001);
-                assertThat(((LongVector) batch.column(2)).values()[row])
+                assertThat(((NumericVector) batch.column(2)).low()[row])
                     .isEqualTo(2L * group + groups);
                 seen.flip(group);
               }
@@ -299,7 +300,9 @@ class AggregateOperatorsTest {
         .map(
             row ->
                 Stream.concat(
-                        TestOperatorStreams.key(row.subList(0, keys)).stream(),
+                        row.stream()
+                            .limit(keys)
+                            .map(key -> key instanceof Value.Real ? Value.canonical(key) : key),
                         row.stream().skip(keys))
                     .toList())
         .toList();

@@ -7,8 +7,8 @@ import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +52,13 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
               last,
               firsts.computeIfAbsent(
                   TestOperatorStreams.key(row.subList(0, last)),
-                  _ -> TestOperatorStreams.key(row).get(last)));
+                  _ ->
+                      row.get(last) instanceof Value.Real
+                          ? Value.canonical(row.get(last))
+                          : row.get(last)));
+      if (columns.get(last).type().equals(NumericType.PLAIN) && changed.size() % 3 == 0) {
+        changed.getLast().set(last, Value.canonical(changed.getLast().get(last)));
+      }
     }
     return new RandomAggregateCase(
         aggregate.withDistinguishingKeys(aggregate.keys().subList(0, last)), columns, changed);
@@ -61,9 +67,8 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
   private static Value tamed(Value value) {
     return switch (value) {
       case Value.Real(double x) when x == 1e300 -> new Value.Real(1e140);
-      case Value.Exact(BigDecimal x) ->
-          new Value.Exact(x.remainder(BigDecimal.TEN.pow(29)).setScale(x.scale()));
-      case Value.Real _, Value.Whole _, Value.Text _, Value.Binary _, Value.Null _ -> value;
+      case Value.Exact _, Value.Real _, Value.Whole _, Value.Text _, Value.Binary _, Value.Null _ ->
+          value;
     };
   }
 
@@ -92,7 +97,7 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
     if (function == AggregateFunction.COUNT) {
       result = DataType.BIGINT;
     } else if (function == AggregateFunction.SUM && !type.equals(DataType.DOUBLE)) {
-      result = type.width() < Long.BYTES ? DataType.BIGINT : DataType.decimal(38, type.scale());
+      result = type.width() < Long.BYTES ? DataType.BIGINT : NumericType.PLAIN;
     }
     boolean star = function == AggregateFunction.COUNT && samples.below(2) == 0;
     return new AggregateCall(

@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.vector.RandomNumerics;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
@@ -33,11 +34,18 @@ final class ReferenceAggregation {
         .map(
             group ->
                 Stream.concat(
-                        group.getKey().stream(),
+                        shownKeys(aggregate.keys(), columns, group.getValue()),
                         aggregate.calls().stream()
                             .map(call -> result(call, counted(call, columns, group.getValue()))))
                     .toList())
         .toList();
+  }
+
+  private static Stream<Value> shownKeys(
+      List<Column> keys, List<Column> columns, List<List<Value>> rows) {
+    return keys.stream()
+        .map(key -> rows.stream().map(row -> row.get(columns.indexOf(key))).toList())
+        .map(values -> RandomNumerics.withMostPlaces(Value.canonical(values.getFirst()), values));
   }
 
   private static List<Value> counted(
@@ -54,13 +62,15 @@ final class ReferenceAggregation {
   static Value result(AggregateCall call, List<Value> values) {
     Comparator<Value> order =
         (a, b) ->
-            a instanceof Value.Real(double x)
-                ? Double.compare(x, ((Value.Real) b).value())
+            a instanceof Value.Real(double x) && b instanceof Value.Real(double y)
+                ? Double.compare(x, y)
                 : Value.compare(a, b);
     return switch (call.function()) {
       case COUNT -> new Value.Whole(values.size());
-      case MIN, BOOL_AND -> values.stream().min(order).orElse(Value.NULL);
-      case MAX, BOOL_OR -> values.stream().max(order).orElse(Value.NULL);
+      case MIN, BOOL_AND ->
+          RandomNumerics.withMostPlaces(values.stream().min(order).orElse(Value.NULL), values);
+      case MAX, BOOL_OR ->
+          RandomNumerics.withMostPlaces(values.stream().max(order).orElse(Value.NULL), values);
       case SUM -> values.isEmpty() ? Value.NULL : sum(call.output().type(), values);
       case BIT_AND -> bitwise(values, (a, b) -> a & b);
       case BIT_OR -> bitwise(values, (a, b) -> a | b);

@@ -31,7 +31,8 @@ class KeyTablesTest {
       int[] ids = table.insert(samples.batch(types, rows));
       assertThat(Arrays.copyOf(ids, rows.size())).isEqualTo(number(rows, expected));
     }
-    assertThat(table.keys(0, table.size()).toRows(types)).isEqualTo(List.copyOf(expected.keySet()));
+    assertThat(table.keys(0, table.size()).toRows(types).stream().map(TestOperatorStreams::key))
+        .isEqualTo(List.copyOf(expected.keySet()));
   }
 
   @Property(tries = 600)

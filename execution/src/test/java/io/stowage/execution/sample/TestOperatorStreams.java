@@ -74,8 +74,6 @@ public final class TestOperatorStreams {
 
   /** Values that are equal as lists exactly when they are as keys. */
   public static List<Value> key(List<Value> values) {
-    return values.stream()
-        .map(v -> v instanceof Value.Real(double x) ? new Value.Real(x + 0.0) : v)
-        .toList();
+    return values.stream().map(Value::canonical).toList();
   }
 }

@@ -3,11 +3,13 @@ package io.stowage.execution.sample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.RandomNumerics;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +34,8 @@ public record TestRowSet(List<Column> columns, List<List<Value>> rows) {
           DataType.DOUBLE,
           DataType.TEXT,
           DataType.decimal(12, 2),
-          DataType.decimal(38, 2));
+          DataType.decimal(38, 2),
+          NumericType.PLAIN);
 
   private static final double[] ODD_REALS = {
     Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, -0.0, 0.0, Double.MIN_VALUE
@@ -119,6 +123,8 @@ public record TestRowSet(List<Column> columns, List<List<Value>> rows) {
     int nullPercent = pick(random, List.of(0, 0, 5, 60));
     int oddPercent = pick(random, List.of(0, 0, 10));
     int spread = pick(random, List.of(1, 3, 40, 1000, 1 << 30));
+    UnaryOperator<Value> variation =
+        type.equals(NumericType.PLAIN) ? RandomNumerics.variation(random) : value -> value;
     return () -> {
       if (random.nextInt(100) < nullPercent) {
         return Value.NULL;
@@ -131,7 +137,8 @@ public record TestRowSet(List<Column> columns, List<List<Value>> rows) {
         case DOUBLE -> new Value.Real(odd ? ODD_REALS[random.nextInt(6)] : number / 10.0);
         case DECIMAL -> {
           int shift = odd && type.precision() > 30 ? 62 : 0;
-          yield new Value.Exact(new BigDecimal(BigInteger.valueOf(number).shiftLeft(shift), 2));
+          yield variation.apply(
+              new Value.Exact(new BigDecimal(BigInteger.valueOf(number).shiftLeft(shift), 2)));
         }
         case TEXT -> new Value.Text(text(Math.abs(number), odd));
         default -> new Value.Whole(number);

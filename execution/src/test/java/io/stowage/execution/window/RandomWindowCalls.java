@@ -9,6 +9,7 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ record RandomWindowCalls(Random random, List<Column> columns, List<SortKey> orde
     if (function == AggregateFunction.COUNT) {
       type = DataType.BIGINT;
     } else if (function == AggregateFunction.SUM && !type.equals(DataType.DOUBLE)) {
-      type = DataType.decimal(38, type.scale());
+      type = NumericType.PLAIN;
     }
     boolean star = function == AggregateFunction.COUNT && random.nextBoolean();
     return new AggregateCall(

@@ -1,5 +1,6 @@
 package io.stowage.execution.window;
 
+import io.stowage.columns.vector.RandomNumerics;
 import io.stowage.execution.sample.TestRowSet;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
@@ -105,14 +106,20 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
     return base instanceof Value.Real(double real)
         ? key.direction().compare(mine, new Value.Real(real + step.doubleValue()))
         : key.direction()
-            .compare(new Value.Exact(exact(mine)), new Value.Exact(exact(base).add(step)));
+            .compare(
+                mine instanceof Value.Real ? mine : new Value.Exact(exact(mine)),
+                new Value.Exact(exact(base).add(step)));
   }
 
   private static Value aggregate(AggregateCall call, List<Value> values) {
     return switch (call.function()) {
       case COUNT -> new Value.Whole(values.size());
-      case MIN, BOOL_AND -> values.stream().min(Value::compare).orElse(Value.NULL);
-      case MAX, BOOL_OR -> values.stream().max(Value::compare).orElse(Value.NULL);
+      case MIN, BOOL_AND ->
+          RandomNumerics.withMostPlaces(
+              values.stream().min(Value::compare).orElse(Value.NULL), values);
+      case MAX, BOOL_OR ->
+          RandomNumerics.withMostPlaces(
+              values.stream().max(Value::compare).orElse(Value.NULL), values);
       case SUM -> values.isEmpty() ? Value.NULL : sum(values, call.output().type());
       case BIT_AND ->
           values.stream().reduce((a, b) -> new Value.Whole(whole(a) & whole(b))).orElse(Value.NULL);
@@ -133,9 +140,9 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
         total = total.add(exact(value));
       }
     }
-    return type.equals(DataType.DOUBLE)
-        ? new Value.Real(nonFinite + total.doubleValue())
-        : new Value.Exact(total.setScale(type.scale()));
+    return type.equals(DataType.DOUBLE) || nonFinite != 0
+        ? new Value.Real(nonFinite != 0 ? nonFinite : total.doubleValue())
+        : new Value.Exact(total);
   }
 
   private static long whole(Value integer) {

@@ -11,7 +11,6 @@ import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.pgtype.PgArrayText;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -41,17 +40,16 @@ public final class PgBinaryFormat {
       return text;
     }
     String written = new String(text, UTF_8);
-    // A number keeps the trailing zeros that its text has, which may be fewer than its type's.
-    return switch (type.is(PgBaseType.NUMERIC)
-        ? new Value.Exact(new BigDecimal(written))
-        : ValueTextFormat.parse(type.dataType(), written)) {
-      case Value.Exact(BigDecimal exact) -> PgNumericCodec.encode(exact);
+    if (type.is(PgBaseType.NUMERIC)) {
+      return PgNumericCodec.encode(written);
+    }
+    return switch (ValueTextFormat.parse(type.dataType(), written)) {
       case Value.Real(double real) when type.is(PgBaseType.FLOAT4) ->
           bigEndian(Float.floatToIntBits((float) real), type.size());
       case Value.Binary binary -> binary.bytes();
       case Value.Real(double real) -> bigEndian(Double.doubleToRawLongBits(real), type.size());
       case Value.Whole(long whole) -> bigEndian(whole - epoch(type), type.size());
-      case Value.Text _, Value.Null _ -> text;
+      case Value.Text _, Value.Null _, Value.Exact _ -> text;
     };
   }
 
@@ -76,9 +74,7 @@ public final class PgBinaryFormat {
           text(type, new Value.Whole(Integer.toUnsignedLong(bytes.getInt())));
       case FLOAT4 -> text(type, new Value.Real(bytes.getFloat()));
       case FLOAT8 -> text(type, new Value.Real(bytes.getDouble()));
-      case NUMERIC ->
-          UTF_8.encode(
-              PgNumericCodec.decode(bytes).orElseThrow(() -> malformed(type)).toPlainString());
+      case NUMERIC -> UTF_8.encode(PgNumericCodec.decode(bytes).orElseThrow(() -> malformed(type)));
       case RECORD -> throw malformed(type);
     };
   }

@@ -6,6 +6,7 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -17,14 +18,30 @@ final class PgNumericCodec {
   private static final int DECIMALS_PER_DIGIT = 4;
   private static final BigInteger BASE = BigInteger.valueOf(10_000);
   private static final int HEADER_BYTES = 8;
+  private static final int SIGN_POSITION = 4;
   private static final int NEGATIVE = 0x4000;
 
-  /** Far more than any DECIMAL needs, and few enough to be cheap. */
-  private static final int MAX_DIGITS = 256;
+  /** The signs that stand for a value by themselves, with its text. */
+  private static final Map<Integer, String> SPECIAL =
+      Map.of(0xC000, "NaN", 0xD000, "Infinity", 0xF000, "-Infinity");
+
+  /** More than any NUMERIC may have, and few enough to be cheap. */
+  private static final int MAX_DIGITS = 2048;
 
   private PgNumericCodec() {}
 
-  static byte[] encode(BigDecimal value) {
+  static byte[] encode(String text) {
+    for (Map.Entry<Integer, String> special : SPECIAL.entrySet()) {
+      if (special.getValue().equals(text)) {
+        return ByteBuffer.allocate(HEADER_BYTES)
+            .putShort(SIGN_POSITION, special.getKey().shortValue())
+            .array();
+      }
+    }
+    return encode(new BigDecimal(text));
+  }
+
+  private static byte[] encode(BigDecimal value) {
     int fractionDigits = Math.ceilDiv(value.scale(), DECIMALS_PER_DIGIT);
     Deque<Short> digits = new ArrayDeque<>();
     BigInteger rest =
@@ -49,8 +66,8 @@ final class PgNumericCodec {
     return bytes.array();
   }
 
-  /** Nothing for NaN, the infinities and what is no number at all. */
-  static Optional<BigDecimal> decode(ByteBuffer bytes) {
+  /** The number's text, or nothing if the bytes are no number. */
+  static Optional<String> decode(ByteBuffer bytes) {
     if (bytes.remaining() < HEADER_BYTES) {
       return Optional.empty();
     }
@@ -58,6 +75,9 @@ final class PgNumericCodec {
     int weight = bytes.getShort();
     int sign = bytes.getChar();
     int scale = bytes.getChar();
+    if (count == 0 && !bytes.hasRemaining() && SPECIAL.containsKey(sign)) {
+      return Optional.of(SPECIAL.get(sign));
+    }
     if (bytes.remaining() != Short.BYTES * count
         || (sign != 0 && sign != NEGATIVE)
         || IntStream.of(count, Math.abs(weight), scale / DECIMALS_PER_DIGIT)
@@ -71,6 +91,6 @@ final class PgNumericCodec {
     BigDecimal magnitude =
         new BigDecimal(whole, (count - weight - 1) * DECIMALS_PER_DIGIT)
             .setScale(scale, RoundingMode.DOWN);
-    return Optional.of(sign == NEGATIVE ? magnitude.negate() : magnitude);
+    return Optional.of((sign == NEGATIVE ? magnitude.negate() : magnitude).toPlainString());
   }
 }

@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.ByteConverter;
 
 final class PgNumericCodecTest {
@@ -15,10 +17,20 @@ final class PgNumericCodecTest {
   void agreesWithTheDriver(
       @ForAll BigInteger digits,
       @ForAll @IntRange(max = 12) int zeros,
-      @ForAll @IntRange(max = 38) int scale) {
+      @ForAll @IntRange(max = 2000) int scale) {
     BigDecimal value = new BigDecimal(digits.multiply(BigInteger.TEN.pow(zeros)), scale);
-    assertThat(ByteConverter.numeric(PgNumericCodec.encode(value))).isEqualTo(value);
+    assertThat(ByteConverter.numeric(PgNumericCodec.encode(value.toPlainString())))
+        .isEqualTo(value);
     assertThat(PgNumericCodec.decode(ByteBuffer.wrap(ByteConverter.numeric(value))))
-        .contains(value);
+        .contains(value.toPlainString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NaN", "Infinity", "-Infinity"})
+  void carriesWhatIsNotFinite(String text) {
+    byte[] bytes = PgNumericCodec.encode(text);
+
+    assertThat(ByteConverter.numeric(bytes)).isEqualTo(Double.valueOf(text));
+    assertThat(PgNumericCodec.decode(ByteBuffer.wrap(bytes))).contains(text);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.model.layout;
 
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
 
@@ -7,7 +8,7 @@ import java.util.List;
 public sealed interface HashFunction permits HashFunction.Native, IcebergBucketHash {
   HashFunction NATIVE = new Native(KeyHash.VERSION);
 
-  long hash(List<Value> keys);
+  long hash(List<Value> keys, List<DataType> keyTypes);
 
   /** The word for it in plans and in PARTITIONED BY. */
   String name();
@@ -15,8 +16,8 @@ public sealed interface HashFunction permits HashFunction.Native, IcebergBucketH
   /** Our own {@link KeyHash}, which every new exchange uses. */
   record Native(int version) implements HashFunction {
     @Override
-    public long hash(List<Value> keys) {
-      return KeyHash.of(keys);
+    public long hash(List<Value> keys, List<DataType> keyTypes) {
+      return KeyHash.of(keys, keyTypes);
     }
 
     @Override

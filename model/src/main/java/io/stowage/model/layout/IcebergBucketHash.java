@@ -1,8 +1,8 @@
 package io.stowage.model.layout;
 
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -41,8 +41,8 @@ public record IcebergBucketHash(int modulus) implements HashFunction {
   /** Whether Iceberg defines buckets for keys of this type. */
   public static boolean accepts(DataType type) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT, DECIMAL, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UUID, BYTEA ->
-          true;
+      case SMALLINT, INTEGER, BIGINT, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UUID, BYTEA -> true;
+      case DECIMAL -> ((NumericType) type).isFixedWidth();
       case BOOLEAN, DOUBLE, REAL, BYTES -> false;
     };
   }
@@ -100,15 +100,17 @@ public record IcebergBucketHash(int modulus) implements HashFunction {
   }
 
   @Override
-  public long hash(List<Value> keys) {
+  public long hash(List<Value> keys, List<DataType> keyTypes) {
     return switch (keys.getFirst()) {
       case Value.Null _ -> NULL_POINT;
       case Value.Whole(long value) -> pointOf(Murmur3.of(value));
-      case Value.Exact(BigDecimal value) ->
-          pointOf(Murmur3.of(value.unscaledValue().toByteArray()));
+      // A NUMERIC that Iceberg's column could not hold is in no bucket, like a NULL.
+      case Value.Exact _, Value.Real _ ->
+          NumericHash.unscaledFor(keys.getFirst(), keyTypes.getFirst())
+              .map(unscaled -> pointOf(Murmur3.of(unscaled.toByteArray())))
+              .orElse(NULL_POINT);
       case Value.Binary binary -> pointOf(Murmur3.of(binary.bytes()));
       case Value.Text(String value) -> pointOf(Murmur3.of(value.getBytes(StandardCharsets.UTF_8)));
-      case Value.Real _ -> throw new IllegalArgumentException("Iceberg has no buckets of DOUBLEs");
     };
   }
 

@@ -1,10 +1,10 @@
 package io.stowage.model.layout;
 
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -24,10 +24,38 @@ public final class KeyHash {
 
   private KeyHash() {}
 
+  /** The hash that is the same for all equal keys. */
   public static long of(List<Value> keys) {
     long hash = SEED;
     for (Value key : keys) {
       hash = combine(hash, word(key));
+    }
+    return hash;
+  }
+
+  /** The hash under a routing's key types: see {@link Routing.Hash}. */
+  public static long of(List<Value> keys, List<DataType> keyTypes) {
+    long hash = SEED;
+    for (int k = 0; k < keys.size(); k++) {
+      Value key = keys.get(k);
+      hash =
+          combine(
+              hash,
+              key instanceof Value.Exact ? NumericHash.word(key, keyTypes.get(k)) : word(key));
+    }
+    return hash;
+  }
+
+  /** A hash of values as they are written, in which 1.5 and 1.50 differ. Placements use it. */
+  public static long ofWritten(List<Value> values) {
+    long hash = SEED;
+    for (Value value : values) {
+      hash =
+          combine(
+              hash,
+              value instanceof Value.Exact(BigDecimal exact)
+                  ? NumericHash.unscaledWord(exact.unscaledValue())
+                  : word(value));
     }
     return hash;
   }
@@ -74,10 +102,7 @@ public final class KeyHash {
       case Value.Null _ -> NULL_WORD;
       case Value.Whole(long value) -> value;
       case Value.Real(double value) -> word(value);
-      case Value.Exact(BigDecimal value) -> {
-        BigInteger unscaled = value.unscaledValue();
-        yield word(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue());
-      }
+      case Value.Exact _ -> NumericHash.word(key);
       case Value.Binary binary -> {
         byte[] bytes = binary.bytes();
         yield word(bytes, 0, bytes.length);

@@ -36,10 +36,11 @@ public record TableJoin(String partner, List<FieldPair> keys) {
         .collect(Collectors.joining(" AND ", SqlIdentifiers.quoteTable(partner) + " ON ", ""));
   }
 
-  /** Whether keys of this type that are equal are also the same. Floating point has two zeros. */
+  /** Whether keys of this type that are equal are also the same. */
   public static boolean equalKeysAreIdentical(DataType type) {
     return switch (type.keyType().kind()) {
-      case BIGINT, DECIMAL, BOOLEAN, TEXT, DATE, TIMESTAMP -> true;
+      case DECIMAL -> !type.equalValuesMayDiffer();
+      case BIGINT, BOOLEAN, TEXT, DATE, TIMESTAMP -> true;
       default -> false;
     };
   }

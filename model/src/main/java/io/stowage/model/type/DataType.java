@@ -85,7 +85,7 @@ public sealed interface DataType permits DataType.Simple, NumericType {
 
     @Override
     public int hashCode() {
-      return kind.ordinal();
+      return kind.name().hashCode();
     }
 
     @Override
@@ -141,6 +141,27 @@ public sealed interface DataType permits DataType.Simple, NumericType {
   /** Whether it has a negative zero, which equals zero and yet can be told from it. */
   default boolean isFloatingPoint() {
     return form() == PhysicalForm.DOUBLE;
+  }
+
+  /** Whether two values can be equal and yet be told apart, as -0.0 and 0.0, or 1.5 and 1.50. */
+  default boolean equalValuesMayDiffer() {
+    return isFloatingPoint();
+  }
+
+  /** Whether a value of this type can stand for an equal one of the other type. */
+  default boolean isInterchangeableWith(DataType other) {
+    return keyType().equals(other.keyType())
+        && !equalValuesMayDiffer()
+        && !other.equalValuesMayDiffer()
+        && scale() == other.scale();
+  }
+
+  /** Whether a cast to the other type gives a value that equals this one, unless it fails. */
+  default boolean castsToEqualKey(DataType target) {
+    return keyType().equals(target.keyType())
+        && (kind() != Kind.DECIMAL
+            || target.equalValuesMayDiffer()
+            || (!equalValuesMayDiffer() && scale() <= target.scale()));
   }
 
   default boolean isDateOrTime() {

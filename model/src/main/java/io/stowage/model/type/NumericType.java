@@ -46,12 +46,26 @@ public record NumericType(Optional<Digits> declared) implements DataType {
 
   @Override
   public DataType keyType() {
-    return declared.isPresent() && precision() <= MAX_PRECISION ? of(MAX_PRECISION, scale()) : this;
+    return PLAIN;
+  }
+
+  /** If the type is not {@link #isFixedWidth}, a value that needs more than a long counts more. */
+  @Override
+  public int width() {
+    return isFixedWidth() && precision() > 18 ? 16 : 8;
   }
 
   @Override
-  public int width() {
-    return declared.isPresent() && precision() <= 18 ? 8 : 16;
+  public boolean equalValuesMayDiffer() {
+    return declared.isEmpty();
+  }
+
+  /** Whether it is also a DECIMAL of Parquet and Iceberg, whose numbers fit 128 bits. */
+  public boolean isFixedWidth() {
+    return declared.isPresent()
+        && precision() <= MAX_PRECISION
+        && 0 <= scale()
+        && scale() <= precision();
   }
 
   @Override

@@ -15,10 +15,10 @@ public sealed interface Value {
   /** A BOOLEAN (0 or 1), an integer, a DATE, a TIMESTAMP or a TIMESTAMPTZ. */
   record Whole(long value) implements Value {}
 
-  /** A DOUBLE or a REAL. */
+  /** A DOUBLE or a REAL, or a NUMERIC that is NaN or an infinity. */
   record Real(double value) implements Value {}
 
-  /** A DECIMAL, with exactly its type's scale. */
+  /** A finite NUMERIC. It has its type's scale, if that declares one. */
   record Exact(BigDecimal value) implements Value {}
 
   /** A TEXT. */
@@ -39,12 +39,14 @@ public sealed interface Value {
     }
   }
 
-  /** The length of the string that a value holds, for estimates of memory; 0 if it holds none. */
+  /** The length of a string or of a very long number, for estimates of memory, and otherwise 0. */
   static int characters(Value value) {
     return switch (value) {
       case Text(String text) -> text.length();
       case Binary(String hex) -> hex.length();
-      case Null _, Whole _, Real _, Exact _ -> 0;
+      case Exact(BigDecimal exact) ->
+          exact.precision() > DataType.MAX_PRECISION ? exact.precision() : 0;
+      case Null _, Whole _, Real _ -> 0;
     };
   }
 
@@ -63,10 +65,23 @@ public sealed interface Value {
     return switch (a) {
       case Null _ -> 1;
       case Whole(long x) -> Long.compare(x, ((Whole) b).value());
-      case Real(double x) -> Double.compare(x + 0.0, ((Real) b).value() + 0.0);
-      case Exact(BigDecimal x) -> x.compareTo(((Exact) b).value());
+      case Real(double x) -> Double.compare(x + 0.0, b instanceof Real(double y) ? y + 0.0 : 0);
+      case Exact(BigDecimal x) ->
+          b instanceof Exact(BigDecimal y) ? x.compareTo(y) : Double.compare(0, ((Real) b).value());
       case Text(String x) -> compareCodePoints(x, ((Text) b).value());
       case Binary(String x) -> x.compareTo(((Binary) b).hex());
+    };
+  }
+
+  /** The one value that stands for all that equal this one: 0.0 for -0.0, and 1.5 for 1.50. */
+  static Value canonical(Value value) {
+    return switch (value) {
+      case Real(double real) -> new Real(real + 0.0);
+      case Exact(BigDecimal exact) -> {
+        BigDecimal stripped = exact.stripTrailingZeros();
+        yield new Exact(stripped.scale() < 0 ? stripped.setScale(0) : stripped);
+      }
+      default -> value;
     };
   }
 

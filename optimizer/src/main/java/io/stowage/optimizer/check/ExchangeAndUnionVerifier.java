@@ -28,10 +28,7 @@ final class ExchangeAndUnionVerifier {
           case ExchangeKind.Repartition(Scheme scheme, List<ColumnOrLiteral> keys) -> {
             input.requireReadable(keys);
             PlanRejection.require(
-                scheme
-                    .routing()
-                    .keyTypes()
-                    .equals(keys.stream().map(key -> key.type().keyType()).toList()),
+                scheme.routing().accepts(keys.stream().map(ColumnOrLiteral::type).toList()),
                 "its keys do not have the types of its scheme");
             yield new Distribution.Partitioned(scheme, keys, true);
           }

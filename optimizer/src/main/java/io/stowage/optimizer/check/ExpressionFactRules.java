@@ -70,7 +70,7 @@ final class ExpressionFactRules {
     }
   }
 
-  /** No dependency is drawn through a DOUBLE: -0.0 equals 0.0, but as text they differ. */
+  /** No dependency is drawn where equal values, as -0.0 and 0.0, may give other results. */
   private static void addSame(Expr target, Expr value, VerifiedFacts facts) {
     if (!(target instanceof Column column)) {
       return;
@@ -81,7 +81,7 @@ final class ExpressionFactRules {
       return;
     }
     List<Column> arguments = value.columns().toList();
-    if (arguments.stream().noneMatch(argument -> argument.type().isFloatingPoint())) {
+    if (arguments.stream().noneMatch(argument -> argument.type().equalValuesMayDiffer())) {
       facts.addFunction(arguments, column, !nullWith(value).isEmpty());
     }
   }
@@ -89,7 +89,7 @@ final class ExpressionFactRules {
   private static Expr withoutKeyCasts(Expr expr) {
     return expr instanceof FunctionCall call
             && call.function() == CAST
-            && call.argument(0).type().keyType().equals(call.type().keyType())
+            && call.argument(0).type().castsToEqualKey(call.type())
         ? withoutKeyCasts(call.argument(0))
         : expr;
   }

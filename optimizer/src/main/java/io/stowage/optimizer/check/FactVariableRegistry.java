@@ -60,10 +60,6 @@ final class FactVariableRegistry {
 
   /** Literals that route and sort alike are one variable. */
   private static Literal canonical(Literal literal) {
-    Value value =
-        literal.value() instanceof Value.Real(double real)
-            ? new Value.Real(real + 0.0)
-            : literal.value();
-    return new Literal(value, literal.type().keyType());
+    return new Literal(Value.canonical(literal.value()), literal.type().keyType());
   }
 }

@@ -113,7 +113,7 @@ public final class LogicalFactDerivation {
     // -0.0 equals 0.0 but casts to different text, so equal DOUBLEs do not determine the values
     // computed from them.
     List<Column> arguments = value.columns().toList();
-    return arguments.stream().anyMatch(argument -> argument.type().isFloatingPoint())
+    return arguments.stream().anyMatch(argument -> argument.type().equalValuesMayDiffer())
         ? facts
         : facts.withDependency(ColumnSet.of(arguments), ColumnSet.of(column));
   }
@@ -121,7 +121,7 @@ public final class LogicalFactDerivation {
   private static Expr withoutHarmlessCast(Expr value) {
     return value instanceof FunctionCall call
             && call.function() == ScalarFunction.CAST
-            && call.type().keyType().equals(call.argument(0).type().keyType())
+            && call.argument(0).type().castsToEqualKey(call.type())
         ? call.argument(0)
         : value;
   }

@@ -93,7 +93,6 @@ public final class PartitionPruning {
         .map(test -> List.of(test.value()));
   }
 
-  /** A DECIMAL of another scale would hash differently, though it may be equal. */
   private static Optional<ColumnLiteralComparison> comparison(Expr conjunct, Column column) {
     return ColumnLiteralComparison.of(conjunct)
         .filter(

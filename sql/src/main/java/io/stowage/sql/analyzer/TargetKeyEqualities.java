@@ -4,7 +4,6 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.type.DataType;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.HashMap;
@@ -28,17 +27,12 @@ record TargetKeyEqualities(Map<Integer, Expr> sourceValues, boolean areWholeCond
               && call.argument(1 - side) instanceof Column other
               && target.contains(own)
               && source.contains(other)
-              && areIdenticalIfEqual(own.type(), other.type())) {
+              && own.type().isInterchangeableWith(other.type())) {
             values.put(target.indexOf(own), TypeCoercion.to(BoundExpression.of(other), own.type()));
           }
         }
       }
     }
     return new TargetKeyEqualities(values, values.size() == conjuncts.size());
-  }
-
-  /** -0.0 equals 0.0, and is another value. */
-  private static boolean areIdenticalIfEqual(DataType one, DataType other) {
-    return one.keyType().equals(other.keyType()) && !one.isFloatingPoint();
   }
 }

@@ -118,7 +118,8 @@ record LayoutBinder(
             types(keys), clause.keys().stream().map(OrderedColumn::direction).toList());
     List<RoutingPoint> bounds = new ArrayList<>();
     for (List<UntypedConstant> written : clause.bounds()) {
-      RoutingPoint bound = bound(written, routing.keyTypes());
+      RoutingPoint bound =
+          bound(written, types(keys).stream().map(Routing::keyTypeWithScale).toList());
       if (!bounds.isEmpty() && routing.compare(bounds.getLast(), bound) >= 0) {
         throw invalid(written.getFirst(), "each bound must come after the one before it");
       }

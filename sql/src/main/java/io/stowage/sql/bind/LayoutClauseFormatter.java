@@ -91,7 +91,7 @@ public final class LayoutClauseFormatter {
       return "NULL";
     }
     String text = ValueTextFormat.format(type, value);
-    boolean number = type.isInteger() || type.kind() == DataType.Kind.DECIMAL;
+    boolean number = type.isInteger() || value instanceof Value.Exact;
     return number ? text : "'" + text.replace("'", "''") + "'";
   }
 

@@ -12,6 +12,7 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowCall.Ranking;
 import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.layout.Routing;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
@@ -94,7 +95,9 @@ public final class WindowPlanner {
     Field field =
         new Field(
             "a frame's offset",
-            isTime ? DataType.BIGINT : key.isFloatingPoint() ? DataType.DOUBLE : key.keyType());
+            isTime
+                ? DataType.BIGINT
+                : key.isFloatingPoint() ? DataType.DOUBLE : Routing.keyTypeWithScale(key));
     BoundExpression offset = BoundExpression.of(TypeCoercion.assign(amount, field));
     if (ExampleConstants.standIn(offset.value())) {
       return LiteralTyping.require(

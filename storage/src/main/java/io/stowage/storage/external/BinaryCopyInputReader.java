@@ -7,6 +7,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
@@ -109,7 +110,12 @@ public final class BinaryCopyInputReader implements ExternalRowReader {
                   field.type().equals(DataType.DOUBLE)
                       || Double.compare((float) values[row], values[row]) == 0);
         }
-        case LongVector _, Int128Vector _ -> checkEnds(column, field.type());
+        case NumericVector numbers when !numbers.hasOneScale() || field.type().scale() < 0 ->
+            checkEach(
+                numbers,
+                field.type(),
+                row -> roundTripsThroughText(numbers.number(row), field.type()));
+        case LongVector _, Int128Vector _, NumericVector _ -> checkEnds(column, field.type());
       }
     } catch (StowageException e) {
       throw new StowageException(

@@ -2,8 +2,8 @@ package io.stowage.storage.external;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVectorBuilder;
-import io.stowage.columns.vector.Int128VectorBuilder;
 import io.stowage.columns.vector.LongVectorBuilder;
+import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorBuilder;
@@ -114,8 +114,9 @@ public final class DelimitedTextReader implements ExternalRowReader {
         values.append(value(cells, cell, field));
       } else if (values instanceof LongVectorBuilder longs) {
         longs.append(usual);
-      } else if (values instanceof Int128VectorBuilder wides) {
-        wides.append(usual >> 63, usual);
+      } else if (values instanceof NumericVectorBuilder numbers) {
+        numbers.append(
+            usual, FastValueParser.scale(type, cells.bytes(), cells.start(cell), cells.end(cell)));
       } else {
         ((DoubleVectorBuilder) values).append(Double.longBitsToDouble(usual));
       }

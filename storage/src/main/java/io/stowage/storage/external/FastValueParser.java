@@ -2,6 +2,7 @@ package io.stowage.storage.external;
 
 import io.stowage.columns.time.GregorianDateMath;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.ValueTextFormat;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -34,16 +35,35 @@ final class FastValueParser {
       case SMALLINT -> within(unscaled(bytes, from, to, 0), Short.MAX_VALUE);
       case INTEGER -> within(unscaled(bytes, from, to, 0), Integer.MAX_VALUE);
       case BIGINT -> unscaled(bytes, from, to, 0);
-      case DECIMAL ->
-          within(
-              unscaled(bytes, from, to, type.scale()),
-              TENS[Math.min(type.precision(), MOST_DIGITS)] - 1);
+      case DECIMAL -> numeric((NumericType) type, bytes, from, to);
       case DOUBLE -> real(bytes, from, to);
       case DATE -> to - from == DATE_LENGTH ? date(bytes, from) : NOT_PARSED;
       case TIMESTAMP -> timestamp(bytes, from, to);
       case TIMESTAMPTZ -> instant(bytes, from, to);
       case REAL, TEXT, UUID, BYTEA, BYTES -> NOT_PARSED;
     };
+  }
+
+  /** The scale of the unscaled value that {@link #read} gives for a NUMERIC. */
+  static int scale(DataType type, byte[] bytes, int from, int to) {
+    if (((NumericType) type).declared().isPresent()) {
+      return type.scale();
+    }
+    for (int at = to - 1; at >= from; at--) {
+      if (bytes[at] == '.') {
+        return to - 1 - at;
+      }
+    }
+    return 0;
+  }
+
+  private static long numeric(NumericType type, byte[] bytes, int from, int to) {
+    int scale = scale(type, bytes, from, to);
+    if (scale < 0 || scale > MOST_DIGITS) {
+      return NOT_PARSED;
+    }
+    int digits = type.declared().isEmpty() ? MOST_DIGITS : Math.min(type.precision(), MOST_DIGITS);
+    return within(unscaled(bytes, from, to, scale), TENS[digits] - 1);
   }
 
   private static long truth(byte[] bytes, int from, int to) {

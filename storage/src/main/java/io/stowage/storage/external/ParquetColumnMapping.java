@@ -3,6 +3,7 @@ package io.stowage.storage.external;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -82,7 +83,9 @@ record ParquetColumnMapping(DataType type, Function<ParquetValues, Vector> conve
   private static ParquetColumnMapping decimal(ColumnSchema column, DataType type) {
     if (column.type() == PhysicalType.INT32 || column.type() == PhysicalType.INT64) {
       long greatest = BigInteger.TEN.pow(type.precision()).longValueExact() - 1;
-      return bounded(type, -greatest, greatest);
+      Function<ParquetValues, Vector> unscaled = bounded(type, -greatest, greatest).conversion();
+      return new ParquetColumnMapping(
+          type, stored -> NumericVector.of(unscaled.apply(stored), type.scale()));
     }
     return new ParquetColumnMapping(type, stored -> ParquetValueConverter.decimals(stored, type));
   }

@@ -4,8 +4,9 @@ import dev.hardwood.internal.reader.Page;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
-import io.stowage.columns.vector.Int128VectorBuilder;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
@@ -15,6 +16,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.LittleEndianBytes;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -63,7 +65,8 @@ final class ParquetValueConverter {
 
   static Vector unsignedLongs(ParquetValues stored) {
     LongVector low = integers(stored);
-    return new Int128Vector(new long[low.size()], low.values(), low.nulls(), low.size()).narrow();
+    return NumericVector.of(
+        new Int128Vector(new long[low.size()], low.values(), low.nulls(), low.size()).narrow(), 0);
   }
 
   static Vector reals(ParquetValues stored) {
@@ -134,7 +137,7 @@ final class ParquetValueConverter {
 
     BigInteger beyond = BigInteger.TEN.pow(type.precision());
     long small = beyond.min(BigInteger.ONE.shiftLeft(Long.SIZE - Byte.SIZE - 1)).longValue();
-    Int128VectorBuilder builder = new Int128VectorBuilder(stored.count());
+    NumericVectorBuilder builder = new NumericVectorBuilder(stored.count());
     for (int row = 0; row < stored.count(); row++) {
       if (stored.isNull(row)) {
         builder.appendNull();
@@ -146,14 +149,14 @@ final class ParquetValueConverter {
         value = value << Byte.SIZE | (bytes[at] & 0xFF);
       }
       if (Math.abs(value) < small) {
-        builder.append(value >> 63, value);
+        builder.append(value, type.scale());
         continue;
       }
       BigInteger large = new BigInteger(bytes);
       if (large.abs().compareTo(beyond) >= 0) {
         throw outOfRange(type);
       }
-      builder.append(large);
+      builder.append(new BigDecimal(large, type.scale()));
     }
     return builder.build();
   }

@@ -15,6 +15,12 @@ public record ColumnChunkIndex(Optional<PageDescriptor> dictionary, List<PageDes
         .reduce(MinMaxStatistics.EMPTY, MinMaxStatistics::plus);
   }
 
+  /** Whether other readers of Parquet can decode every page. */
+  boolean isStandard() {
+    return pages.stream()
+        .noneMatch(page -> page.encoding() == PageDescriptor.ValueEncoding.NUMERICS);
+  }
+
   /** The position after the last page. */
   public long end() {
     return pages.getLast().body().end();

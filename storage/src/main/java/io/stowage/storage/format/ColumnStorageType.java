@@ -2,38 +2,77 @@ package io.stowage.storage.format;
 
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.ByteSource;
 
 /**
- * How one file stores a column. Two SQL types have a narrow form, which is still standard Parquet:
+ * How one file stores a column. Some SQL types have a narrow form, which is still standard Parquet:
  *
  * <ul>
  *   <li>TIMESTAMPs of whole milliseconds are stored in that unit, which saves ten bits a value.
- *   <li>A DECIMAL of more than 18 digits, as every SUM returns, is stored as one of 18 digits if
- *       its values fit. Parquet can bit-pack those, and has no such encoding for sixteen-byte
- *       values.
+ *   <li>A DECIMAL of more than 18 digits is stored as one of 18 digits if its values fit. Parquet
+ *       can bit-pack those, and has no such encoding for sixteen-byte values.
+ *   <li>A NUMERIC that is not one of Parquet's DECIMALs is always stored as one of 18 digits, with
+ *       the scale of the file's first page.
  * </ul>
  *
- * <p>Only encoded values and Parquet's own footer are in the narrow form. The file's index, and all
- * that a scan returns, are in the SQL type.
+ * <p>A page of NUMERICs that its column's form does not hold has an encoding of our own: see {@link
+ * #isStandard}. Only encoded values and Parquet's own footer are in the narrow form. The file's
+ * index, and all that a scan returns, are in the SQL type.
+ *
+ * @param scale that of the NUMERICs in standard pages, or {@link #NO_SCALE} before there is one
  */
-public record ColumnStorageType(DataType sqlType, boolean narrow) {
+public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
+  static final int NO_SCALE = -1;
 
   private static final long MICROS_PER_MILLI = 1000;
   private static final int NARROW_DIGITS = 18;
   private static final long NARROW_DECIMAL_LIMIT = 1_000_000_000_000_000_000L;
 
   public static ColumnStorageType full(DataType type) {
-    return new ColumnStorageType(type, false);
+    return of(type, false);
   }
 
   /** The narrow form of a type that has one, and otherwise the full form. */
   public static ColumnStorageType narrowest(DataType type) {
     boolean wideDecimal =
         ParquetPhysicalType.of(type) == ParquetPhysicalType.INT128 && type.scale() <= NARROW_DIGITS;
-    return new ColumnStorageType(type, wideDecimal || isTimestamp(type));
+    return of(type, wideDecimal || isTimestamp(type));
+  }
+
+  static ColumnStorageType of(DataType type, boolean narrow) {
+    return takesScaleOfValues(type)
+        ? new ColumnStorageType(type, true, NO_SCALE)
+        : new ColumnStorageType(type, narrow, type.scale());
+  }
+
+  /** Whether it is a NUMERIC for which each file has its own scale. */
+  static boolean takesScaleOfValues(DataType type) {
+    return type instanceof NumericType numeric && !numeric.isFixedWidth();
+  }
+
+  /** The form for a file whose next page is this one. Only one without a scale changes. */
+  public ColumnStorageType withPage(Vector page) {
+    if (scale != NO_SCALE || page.nullCount() == page.size()) {
+      return this;
+    }
+    int largest = ((NumericVector) page).largestScale();
+    return new ColumnStorageType(sqlType, true, Math.min(largest, NARROW_DIGITS));
+  }
+
+  /** Whether these values, which are not NULL, can be written as Parquet's own. */
+  public boolean isStandard(Vector present) {
+    if (!(present instanceof NumericVector numbers) || numbers.size() == 0) {
+      return true;
+    }
+    return numbers.hasOneScale()
+        && numbers.scale() == scale
+        && (!takesScaleOfValues(sqlType) || fitsNarrowForm(numbers));
   }
 
   public ParquetPhysicalType physicalType() {
@@ -42,7 +81,9 @@ public record ColumnStorageType(DataType sqlType, boolean narrow) {
 
   /** The type in Parquet's schema, apart from the unit of a TIMESTAMP. */
   DataType declaredType() {
-    return narrow && !inMilliseconds() ? DataType.decimal(NARROW_DIGITS, sqlType.scale()) : sqlType;
+    return narrow && !inMilliseconds()
+        ? DataType.decimal(NARROW_DIGITS, Math.max(scale, 0))
+        : sqlType;
   }
 
   boolean inMilliseconds() {
@@ -53,11 +94,12 @@ public record ColumnStorageType(DataType sqlType, boolean narrow) {
     return type.equals(DataType.TIMESTAMP) || type.equals(DataType.TIMESTAMPTZ);
   }
 
-  /** Whether all of a vector's values can be stored in this form. */
+  /** False if a vector's values need the full form of the type. */
   public boolean holds(Vector vector) {
-    if (!narrow) {
-      return true;
-    }
+    return !narrow || takesScaleOfValues(sqlType) || fitsNarrowForm(vector);
+  }
+
+  private boolean fitsNarrowForm(Vector vector) {
     if (!(asLongsIfPossible(vector) instanceof LongVector longs)) {
       return false;
     }
@@ -76,10 +118,10 @@ public record ColumnStorageType(DataType sqlType, boolean narrow) {
     return true;
   }
 
-  /** Converts values that this form {@link #holds} for encoding. */
+  /** Converts the values of a {@linkplain #isStandard standard} page for encoding. */
   public Vector toStored(Vector present) {
     if (!inMilliseconds()) {
-      return narrow ? asLongsIfPossible(present) : present;
+      return asLongsIfPossible(present);
     }
     long[] micros = ((LongVector) present).values();
     long[] millis = new long[present.size()];
@@ -95,7 +137,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow) {
         : value;
   }
 
-  /** Converts a page that has just been decoded to the SQL type, in place. */
+  /** Converts a standard page that has just been decoded to the SQL type, in place. */
   public Vector fromStored(Vector page) {
     if (inMilliseconds()) {
       long[] values = ((LongVector) page).values();
@@ -103,10 +145,25 @@ public record ColumnStorageType(DataType sqlType, boolean narrow) {
         values[row] *= MICROS_PER_MILLI;
       }
     }
-    return page;
+    return sqlType instanceof NumericType ? NumericVector.of(page, Math.max(scale, 0)) : page;
   }
 
   private static Vector asLongsIfPossible(Vector vector) {
-    return vector instanceof Int128Vector wide ? wide.narrow() : vector;
+    Vector whole = vector instanceof NumericVector numbers ? numbers.unscaled() : vector;
+    return whole instanceof Int128Vector wide ? wide.narrow() : whole;
+  }
+
+  void write(ByteSink out) {
+    out.putByte(narrow ? 1 : 0);
+    if (takesScaleOfValues(sqlType)) {
+      out.putSignedVarint(scale);
+    }
+  }
+
+  static ColumnStorageType read(DataType type, ByteSource in) {
+    boolean narrow = in.takeByte() == 1;
+    return takesScaleOfValues(type)
+        ? new ColumnStorageType(type, narrow, (int) in.takeSignedVarint())
+        : of(type, narrow);
   }
 }

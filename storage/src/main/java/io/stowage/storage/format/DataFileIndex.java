@@ -58,7 +58,7 @@ public record DataFileIndex(
     out.putByte(version);
     stamp.write(out);
     if (version != FIRST_VERSION) {
-      columns.forEach(column -> out.putByte(column.narrow() ? 1 : 0));
+      columns.forEach(column -> column.write(out));
     }
     out.putVarint(groups.size());
     groups.forEach(group -> group.write(stamp.types(), out));
@@ -93,7 +93,10 @@ public record DataFileIndex(
     VerifiedFileLayout stamp = VerifiedFileLayout.read(in, version >= VERSION_WITH_FIELD_IDS);
     List<ColumnStorageType> columns = new ArrayList<>();
     for (DataType type : stamp.types()) {
-      columns.add(new ColumnStorageType(type, version != FIRST_VERSION && in.takeByte() == 1));
+      columns.add(
+          version == FIRST_VERSION
+              ? ColumnStorageType.full(type)
+              : ColumnStorageType.read(type, in));
     }
     RowGroupDescriptor[] groups = new RowGroupDescriptor[in.takeCount()];
     Arrays.setAll(groups, _ -> RowGroupDescriptor.read(stamp.types(), in));

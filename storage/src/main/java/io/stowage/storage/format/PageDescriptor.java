@@ -26,13 +26,19 @@ public record PageDescriptor(
     /** Codes into the chunk's dictionary. */
     CODES,
     /** The chunk's dictionary itself, in plain encoding. */
-    DICTIONARY
+    DICTIONARY,
+    /** Not Parquet's: see {@link io.stowage.storage.encoding.NumericPageCodec}. */
+    NUMERICS
   }
 
   /** Files hold positions in this list, so it may only grow at its end. */
   private static final List<ValueEncoding> ENCODINGS =
       List.of(
-          ValueEncoding.PLAIN, ValueEncoding.DELTA, ValueEncoding.CODES, ValueEncoding.DICTIONARY);
+          ValueEncoding.PLAIN,
+          ValueEncoding.DELTA,
+          ValueEncoding.CODES,
+          ValueEncoding.DICTIONARY,
+          ValueEncoding.NUMERICS);
 
   public int rows() {
     return (int) (bounds.nulls() + bounds.values());

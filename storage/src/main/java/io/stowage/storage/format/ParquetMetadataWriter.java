@@ -8,10 +8,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
@@ -28,7 +30,10 @@ import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 
-/** Writes the page headers and the footer that make our files standard Parquet. */
+/**
+ * Writes the page headers and the footer that make our files standard Parquet. The footer leaves
+ * out a column that has a page in an encoding of our own, so other readers skip its bytes.
+ */
 public final class ParquetMetadataWriter {
   private static final int FORMAT_VERSION = 2;
 
@@ -37,6 +42,7 @@ public final class ParquetMetadataWriter {
   private final List<org.apache.parquet.format.RowGroup> groups = new ArrayList<>();
   private List<ColumnChunk> chunks = new ArrayList<>();
   private List<ExternalColumn> external = List.of();
+  private final BitSet hidden = new BitSet();
   private long rows;
 
   public ParquetMetadataWriter(List<Field> fields, List<ColumnStorageType> columns) {
@@ -73,6 +79,11 @@ public final class ParquetMetadataWriter {
 
   /** Adds the next field's chunk, whose first header lies at {@code start}. */
   public void addChunk(long start, ColumnChunkIndex chunk, MinMaxStatistics bounds) {
+    if (!chunk.isStandard()) {
+      hidden.set(chunks.size());
+      chunks.add(new ColumnChunk(0));
+      return;
+    }
     Field field = fields.get(chunks.size());
     ColumnStorageType storage = columns.get(chunks.size());
     Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
@@ -101,7 +112,8 @@ public final class ParquetMetadataWriter {
   }
 
   public void endRowGroup(int groupRows) {
-    long bytes = chunks.stream().mapToLong(chunk -> chunk.meta_data.total_uncompressed_size).sum();
+    long bytes =
+        shown(chunks).stream().mapToLong(chunk -> chunk.meta_data.total_uncompressed_size).sum();
     groups.add(new org.apache.parquet.format.RowGroup(chunks, bytes, groupRows));
     chunks = new ArrayList<>();
     rows += groupRows;
@@ -113,7 +125,8 @@ public final class ParquetMetadataWriter {
   }
 
   public byte[] footer(VerifiedFileLayout stamp) {
-    List<SchemaElement> schema = ParquetSchemaConverter.of(fields, columns);
+    List<SchemaElement> schema = ParquetSchemaConverter.of(shown(fields), shown(columns));
+    groups.forEach(group -> group.setColumns(shown(group.columns)));
     for (int field = 0; field < external.size(); field++) {
       ParquetSchemaConverter.annotate(schema.get(field + 1), external.get(field));
     }
@@ -123,7 +136,8 @@ public final class ParquetMetadataWriter {
             .setKey_value_metadata(
                 List.of(new KeyValue("stowage.stamp").setValue(stamp.toString())))
             .setColumn_orders(
-                Collections.nCopies(fields.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+                Collections.nCopies(
+                    schema.size() - 1, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       Util.writeFileMetaData(footer, out);
@@ -133,9 +147,16 @@ public final class ParquetMetadataWriter {
     return out.toByteArray();
   }
 
+  private <T> List<T> shown(List<T> ofFields) {
+    return IntStream.range(0, ofFields.size())
+        .filter(field -> !hidden.get(field))
+        .mapToObj(ofFields::get)
+        .toList();
+  }
+
   private static Encoding encodingOf(DataType type, PageDescriptor page) {
     return switch (page.encoding()) {
-      case PLAIN, DICTIONARY -> Encoding.PLAIN;
+      case PLAIN, DICTIONARY, NUMERICS -> Encoding.PLAIN;
       case DELTA ->
           ParquetPhysicalType.of(type) == ParquetPhysicalType.TEXT
               ? Encoding.DELTA_LENGTH_BYTE_ARRAY

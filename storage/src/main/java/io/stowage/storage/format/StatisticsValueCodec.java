@@ -21,6 +21,8 @@ final class StatisticsValueCodec {
       case Value.Real(double real) when type.equals(DataType.REAL) ->
           littleEndian(Float.floatToIntBits((float) real), Float.BYTES);
       case Value.Real(double real) -> littleEndian(Double.doubleToLongBits(real), Long.BYTES);
+      case Value.Exact(BigDecimal exact) when ColumnStorageType.takesScaleOfValues(type) ->
+          encodeWithScale(exact);
       case Value.Exact(BigDecimal exact) -> encodeDecimal(type, exact.unscaledValue());
       case Value.Binary binary -> binary.bytes();
       case Value.Text(String text) -> text.getBytes(StandardCharsets.UTF_8);
@@ -28,6 +30,9 @@ final class StatisticsValueCodec {
   }
 
   static Value decode(DataType type, byte[] bytes) {
+    if (ColumnStorageType.takesScaleOfValues(type)) {
+      return new Value.Exact(new BigDecimal(new BigInteger(bytes, 1, bytes.length - 1), bytes[0]));
+    }
     return switch (ParquetPhysicalType.of(type)) {
       case BOOLEAN -> new Value.Whole(bytes[0]);
       case INT32 -> new Value.Whole(LittleEndianBytes.getInt(bytes, 0));
@@ -48,6 +53,12 @@ final class StatisticsValueCodec {
 
   private static int widthOf(DataType type) {
     return ParquetPhysicalType.of(type) == ParquetPhysicalType.INT32 ? Integer.BYTES : type.width();
+  }
+
+  /** Only our own index has this form. No exceptional value becomes a bound. */
+  private static byte[] encodeWithScale(BigDecimal exact) {
+    byte[] unscaled = exact.unscaledValue().toByteArray();
+    return ByteBuffer.allocate(1 + unscaled.length).put((byte) exact.scale()).put(unscaled).array();
   }
 
   private static byte[] encodeDecimal(DataType type, BigInteger unscaled) {

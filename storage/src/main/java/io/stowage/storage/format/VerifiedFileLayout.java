@@ -10,6 +10,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
@@ -42,6 +43,9 @@ public record VerifiedFileLayout(
     String routing,
     String interval,
     String order) {
+  /** In place of a precision, it says that the precision and the scale follow as varints. */
+  private static final int LONG_PARAMETERS = Byte.MAX_VALUE;
+
   /** Files hold positions in this list, so it may only grow at its end. */
   private static final List<DataType.Kind> KINDS =
       List.of(
@@ -127,8 +131,12 @@ public record VerifiedFileLayout(
     for (int k = 0; k < spread.keys().size(); k++) {
       String direction =
           routing instanceof Routing.Range range ? range.directions().get(k).suffix() : "";
-      keys.add(
-          "$" + idOf(spread.keys().get(k), shape) + " " + routing.keyTypes().get(k) + direction);
+      int field = spread.keys().get(k);
+      DataType type =
+          routing instanceof Routing.Range
+              ? Routing.keyTypeWithScale(shape.fields().get(field).type())
+              : routing.keyTypes().get(k);
+      keys.add("$" + idOf(field, shape) + " " + describe(type) + direction);
     }
     return switch (routing) {
       case Routing.Hash(HashFunction.Native(int version), List<DataType> _) ->
@@ -137,6 +145,16 @@ public record VerifiedFileLayout(
           "iceberg bucket mod " + modulus + " " + keys;
       case Routing.Range _ -> "range " + keys;
     };
+  }
+
+  /** This text is stored in files. */
+  private static String describe(DataType keyType) {
+    if (!(keyType instanceof NumericType numeric)) {
+      return keyType.toString();
+    }
+    return numeric.declared().isEmpty()
+        ? "DECIMAL"
+        : "DECIMAL(" + numeric.precision() + "," + numeric.scale() + ")";
   }
 
   private static String describe(Optional<RoutingPoint> end) {
@@ -162,8 +180,14 @@ public record VerifiedFileLayout(
     out.putVarint(types.size());
     for (DataType type : types) {
       out.putByte(KINDS.indexOf(type.kind()));
-      out.putByte(type.precision());
-      out.putByte(type.scale());
+      if (type instanceof NumericType numeric && !numeric.isFixedWidth()) {
+        out.putByte(LONG_PARAMETERS);
+        out.putSignedVarint(type.precision());
+        out.putSignedVarint(type.scale());
+      } else {
+        out.putByte(type.precision());
+        out.putByte(type.scale());
+      }
     }
     for (String text : List.of(file, routing, interval, order)) {
       out.putSized(text.getBytes(StandardCharsets.UTF_8));
@@ -173,7 +197,7 @@ public record VerifiedFileLayout(
 
   static VerifiedFileLayout read(ByteSource in, boolean hasFieldIds) {
     DataType[] types = new DataType[in.takeCount()];
-    Arrays.setAll(types, _ -> DataType.of(KINDS.get(in.takeByte()), in.takeByte(), in.takeByte()));
+    Arrays.setAll(types, _ -> readType(in));
     String file = text(in);
     String routing = text(in);
     String interval = text(in);
@@ -181,6 +205,14 @@ public record VerifiedFileLayout(
     List<Long> fieldIds =
         Stream.generate(in::takeVarint).limit(hasFieldIds ? types.length : 0).toList();
     return new VerifiedFileLayout(file, List.of(types), fieldIds, routing, interval, order);
+  }
+
+  private static DataType readType(ByteSource in) {
+    DataType.Kind kind = KINDS.get(in.takeByte());
+    int precision = in.takeByte();
+    return precision == LONG_PARAMETERS
+        ? DataType.of(kind, (int) in.takeSignedVarint(), (int) in.takeSignedVarint())
+        : DataType.of(kind, precision, in.takeByte());
   }
 
   private static String text(ByteSource in) {

@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.storage.encoding.ByteSource;
 import io.stowage.storage.encoding.Lz4PageCompression;
@@ -53,7 +54,8 @@ final class ColumnChunkReader implements ColumnPages {
     if (page.encoding() == PageDescriptor.ValueEncoding.CODES && dictionary == null) {
       dictionary = decode(chunk.dictionary().orElseThrow());
     }
-    return storage.fromStored(decode(page));
+    Vector values = decode(page);
+    return values instanceof NumericVector ? values : storage.fromStored(values);
   }
 
   @Override
@@ -72,6 +74,7 @@ final class ColumnChunkReader implements ColumnPages {
     return switch (page.encoding()) {
       case PLAIN, DICTIONARY -> decoder.plain(physicalType, borrowed(page, body));
       case CODES -> decoder.coded(Objects.requireNonNull(dictionary), borrowed(page, body));
+      case NUMERICS -> decoder.numerics(borrowed(page, body));
       case DELTA ->
           physicalType == ParquetPhysicalType.TEXT
               ? decoder.packedTexts(owned(page, body))

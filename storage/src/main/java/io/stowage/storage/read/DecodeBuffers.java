@@ -2,6 +2,7 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import java.util.ArrayDeque;
@@ -35,7 +36,9 @@ final class DecodeBuffers {
    * processor's cache.
    */
   void recycle(Vector page) {
-    if (page instanceof LongVector longs && spareLongs.size() < MOST_SPARES) {
+    if (page instanceof NumericVector numbers) {
+      recycle(numbers.unscaled());
+    } else if (page instanceof LongVector longs && spareLongs.size() < MOST_SPARES) {
       spareLongs.push(longs.values());
     } else if (page instanceof TextVector text && text.codes() != null) {
       recycle(text.codes());

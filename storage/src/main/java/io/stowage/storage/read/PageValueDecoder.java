@@ -11,6 +11,7 @@ import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
 import io.stowage.storage.encoding.DeltaBinaryPacking;
 import io.stowage.storage.encoding.LittleEndianBytes;
+import io.stowage.storage.encoding.NumericPageCodec;
 import io.stowage.storage.encoding.RleBitPackingHybrid;
 import io.stowage.storage.format.ParquetPhysicalType;
 import java.util.Arrays;
@@ -55,6 +56,17 @@ final class PageValueDecoder {
 
   Vector packedIntegers(ByteSource in) {
     return longs(values -> DeltaBinaryPacking.decode(in, values));
+  }
+
+  Vector numerics(ByteSource in) {
+    Vector present = NumericPageCodec.decode(in, count);
+    if (nulls == null) {
+      return present;
+    }
+    int[] positions = new int[rows];
+    Arrays.setAll(positions, row -> row < count ? row : 0);
+    spread(positions);
+    return present.gather(positions, rows).withNulls(nulls);
   }
 
   /** The vector points into the source's array, which must never change again. */

@@ -1,6 +1,10 @@
 package io.stowage.storage.statistics;
 
+import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.layout.Routing;
 import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.stage.WrittenFieldStatistics;
@@ -50,7 +54,12 @@ public final class ColumnStatisticsCollector implements ColumnValueObserver {
 
   @Override
   public void candidates(Vector values) {
-    distinct.add(values);
+    // Sketches are merged with stored ones, in which a declared scale's values count unscaled.
+    distinct.add(
+        values instanceof NumericVector
+            ? new LongVector(
+                RowHashes.words(values, Routing.keyTypeWithScale(type)), null, values.size())
+            : values);
   }
 
   /**

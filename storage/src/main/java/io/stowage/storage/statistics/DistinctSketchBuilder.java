@@ -3,9 +3,9 @@ package io.stowage.storage.statistics;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.layout.KeyHash;
 import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.storage.encoding.FastTextHash;
@@ -40,11 +40,8 @@ final class DistinctSketchBuilder {
     switch (present) {
       case LongVector longs -> System.arraycopy(longs.values(), from, words, 0, count);
       case DoubleVector doubles -> fillWords(doubles.values(), from, count, words);
-      case Int128Vector wide -> {
-        for (int i = 0; i < count; i++) {
-          words[i] = KeyHash.word(wide.high()[from + i], wide.low()[from + i]);
-        }
-      }
+      case NumericVector _, Int128Vector _ ->
+          throw new IllegalArgumentException("NUMERICs come as their words");
       case TextVector text -> fillWords(text, from, count, words);
     }
   }

@@ -1,5 +1,6 @@
 package io.stowage.storage.statistics;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.table.FieldStatistics;
@@ -43,8 +44,11 @@ final class HeavyHitterSampler {
   void add(Vector present) {
     for (; untilNext < present.size(); untilNext += random.nextLong(1, 2 * meanGap)) {
       int row = (int) untilNext;
-      boolean tooLong = present instanceof TextVector text && text.length(row) > LONGEST_TEXT;
-      values.add(tooLong ? Value.NULL : present.value(row, type));
+      boolean tooLong =
+          (present instanceof TextVector text && text.length(row) > LONGEST_TEXT)
+              || (present instanceof NumericVector numbers && numbers.isExceptional(row));
+      Value value = tooLong ? Value.NULL : present.value(row, type);
+      values.add(type.equalValuesMayDiffer() ? Value.canonical(value) : value);
       if (values.size() == CAPACITY) {
         halve();
       }

@@ -1,9 +1,11 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.Lz4PageCompression;
+import io.stowage.storage.encoding.NumericPageCodec;
 import io.stowage.storage.encoding.RleBitPackingHybrid;
 import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.ColumnChunkIndex;
@@ -30,7 +32,6 @@ final class ColumnChunkWriter {
   private static final int PAGES_BETWEEN_TRIES = 15;
 
   private final DataType type;
-  private final ColumnStorageType storage;
   private final ParquetPhysicalType physicalType;
   private final ColumnValueObserver observer;
   private final EncodeBuffers buffers;
@@ -47,15 +48,18 @@ final class ColumnChunkWriter {
   ColumnChunkWriter(
       ColumnStorageType storage, ColumnValueObserver observer, EncodeBuffers buffers) {
     this.type = storage.sqlType();
-    this.storage = storage;
     this.physicalType = storage.physicalType();
     this.observer = observer;
     this.buffers = buffers;
     this.dictionary = DictionaryEncoder.of(physicalType);
   }
 
-  void addPage(Vector vector) {
+  /** The storage type may differ from the first only in having got a scale. */
+  void addPage(Vector vector, ColumnStorageType storage) {
     Vector present = buffers.withoutNulls(vector);
+    if (present instanceof NumericVector numbers && !numbers.hasOneScale()) {
+      present = numbers.compact();
+    }
     int nulls = vector.size() - present.size();
     buffers.levels.truncate(0);
     buffers.values.truncate(0);
@@ -64,7 +68,11 @@ final class ColumnChunkWriter {
 
     Optional<Vector> coded = encodeCodes(present);
     PageDescriptor.ValueEncoding encoding = PageDescriptor.ValueEncoding.CODES;
-    if (coded.isEmpty()) {
+    if (!storage.isStandard(present)) {
+      encoding = PageDescriptor.ValueEncoding.NUMERICS;
+      NumericPageCodec.encode((NumericVector) present, buffers.deltas, buffers.values);
+      observer.candidates(present);
+    } else if (coded.isEmpty()) {
       encoding = PageValueEncoder.encode(physicalType, storage.toStored(present), buffers);
       observer.candidates(present);
     }
@@ -98,6 +106,7 @@ final class ColumnChunkWriter {
     int raw = buffers.values.size();
     boolean packed =
         physicalType == ParquetPhysicalType.BOOLEAN
+            || encoding == PageDescriptor.ValueEncoding.NUMERICS
             || (physicalType != ParquetPhysicalType.TEXT
                 && encoding == PageDescriptor.ValueEncoding.DELTA);
     if (packed || raw < LEAST_COMPRESSED_BYTES || pagesUntilTry-- > 0) {

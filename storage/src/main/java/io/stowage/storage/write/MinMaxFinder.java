@@ -1,8 +1,10 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
@@ -17,14 +19,16 @@ final class MinMaxFinder {
   private MinMaxFinder() {}
 
   static MinMaxStatistics of(DataType type, Vector present, int nulls, int values) {
-    if (values == 0) {
-      return MinMaxStatistics.unknown(nulls, 0);
+    if (values == 0 || (present instanceof NumericVector numbers && numbers.mayHaveExceptions())) {
+      return MinMaxStatistics.unknown(nulls, values);
     }
     Vector ends =
         switch (present) {
           case LongVector longs -> ofLongs(longs.values(), longs.size());
           case DoubleVector doubles -> ofDoubles(doubles.values(), doubles.size());
-          case Int128Vector wide -> ofWides(wide);
+          case NumericVector numbers -> ofNumbers(numbers);
+          case Int128Vector _ ->
+              throw new IllegalArgumentException("unscaled values are no column");
           case TextVector text -> ofTexts(text);
         };
     if (ends instanceof TextVector text
@@ -64,21 +68,17 @@ final class MinMaxFinder {
     return DoubleVector.of(nans == count ? Double.NaN : min, nans > 0 ? Double.NaN : max);
   }
 
-  private static Vector ofWides(Int128Vector wide) {
+  private static Vector ofNumbers(NumericVector numbers) {
+    if (numbers.isNarrow()) {
+      return NumericVector.of(ofLongs(numbers.low(), numbers.size()), numbers.scale());
+    }
     int min = 0;
     int max = 0;
-    for (int i = 1; i < wide.size(); i++) {
-      min = isLess(wide, i, min) ? i : min;
-      max = isLess(wide, max, i) ? i : max;
+    for (int i = 1; i < numbers.size(); i++) {
+      min = NumericOrder.compare(numbers, i, numbers, min) < 0 ? i : min;
+      max = NumericOrder.compare(numbers, i, numbers, max) > 0 ? i : max;
     }
-    return wide.gather(new int[] {min, max}, 2);
-  }
-
-  private static boolean isLess(Int128Vector wide, int a, int b) {
-    long[] high = wide.high();
-    return high[a] == high[b]
-        ? Long.compareUnsigned(wide.low()[a], wide.low()[b]) < 0
-        : high[a] < high[b];
+    return numbers.gather(new int[] {min, max}, 2);
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Writes batches as one Parquet file, holding one row group in memory at a time. */
@@ -41,6 +42,7 @@ public final class ParquetWriter {
   private final ParquetMetadataWriter metadata;
   private final List<RowGroupDescriptor> groups = new ArrayList<>();
   private final List<ColumnChunkWriter> chunks = new ArrayList<>();
+  private UnaryOperator<Batch> conversion = UnaryOperator.identity();
   private int groupRows;
   private long groupBytes;
 
@@ -52,16 +54,17 @@ public final class ParquetWriter {
       EncodeBuffers buffers,
       Consumer<ByteBuffer> file) {
     this.stamp = stamp;
-    this.columns = columns;
+    this.columns = new ArrayList<>(columns);
     this.observers = observers;
     this.buffers = buffers;
     this.out = new BufferedFileOutput(file, buffers.output);
     this.pageAssembler = new PageAssembler(stamp.types(), this::addPage);
-    this.metadata = new ParquetMetadataWriter(fields, columns);
+    this.metadata = new ParquetMetadataWriter(fields, this.columns);
   }
 
   /**
-   * Creates a writer of a file that belongs to no table and has no layout.
+   * Creates a writer of a file that belongs to no table and has no layout. A NUMERIC field must be
+   * one of Parquet's DECIMALs, and its values may come with any scale.
    *
    * @param file takes the file's bytes in order, and may not keep a buffer
    */
@@ -70,13 +73,16 @@ public final class ParquetWriter {
         VerifiedFileLayout.of(
             new Stage.FieldsAndLayout(
                 fields, new Layout(new TablePartitioning.Unpartitioned(1), List.of())));
-    return new ParquetWriter(
-        fields,
-        stamp,
-        stamp.types().stream().map(ColumnStorageType::full).toList(),
-        Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
-        new EncodeBuffers(),
-        file);
+    ParquetWriter writer =
+        new ParquetWriter(
+            fields,
+            stamp,
+            stamp.types().stream().map(ColumnStorageType::full).toList(),
+            Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
+            new EncodeBuffers(),
+            file);
+    writer.conversion = batch -> ParquetDecimals.conform(batch, fields);
+    return writer;
   }
 
   /** Creates a writer as {@link #plain} does, whose footer has the columns' field ids. */
@@ -98,7 +104,7 @@ public final class ParquetWriter {
   }
 
   public void write(Batch batch) {
-    pageAssembler.add(batch);
+    pageAssembler.add(conversion.apply(batch));
   }
 
   /** Writes the rest of the rows and the footer. */
@@ -129,10 +135,11 @@ public final class ParquetWriter {
   private void addPage(Batch page) {
     groupBytes = 0;
     for (int field = 0; field < observers.size(); field++) {
+      columns.set(field, columns.get(field).withPage(page.column(field)));
       if (groupRows == 0) {
         chunks.add(new ColumnChunkWriter(columns.get(field), observers.get(field), buffers));
       }
-      chunks.get(field).addPage(page.column(field));
+      chunks.get(field).addPage(page.column(field), columns.get(field));
       groupBytes += chunks.get(field).retainedBytes();
     }
     groupRows += page.rows();

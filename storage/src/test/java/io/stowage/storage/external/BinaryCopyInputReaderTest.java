@@ -7,6 +7,7 @@ import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
@@ -23,9 +24,10 @@ class BinaryCopyInputReaderTest {
     assertOutOfRange(DataType.BOOLEAN, LongVector.of(0, 2, 1));
     assertOutOfRange(DataType.SMALLINT, LongVector.of(5, -32_769, 1));
     assertOutOfRange(DataType.INTEGER, LongVector.of(5, 1L << 31));
-    assertOutOfRange(DataType.decimal(4, 2), LongVector.of(9999, 10_000));
+    assertOutOfRange(DataType.decimal(4, 2), NumericVector.of(LongVector.of(9999, 10_000), 2));
     assertOutOfRange(
-        DataType.decimal(20, 0), new Int128Vector(new long[] {0, 6}, new long[2], null, 2));
+        DataType.decimal(20, 0),
+        NumericVector.of(new Int128Vector(new long[] {0, 6}, new long[2], null, 2), 0));
     assertOutOfRange(DataType.DATE, LongVector.of(0, Integer.MIN_VALUE));
     assertOutOfRange(DataType.DATE, LongVector.of(0, Long.MAX_VALUE));
     assertOutOfRange(DataType.TIMESTAMP, LongVector.of(Long.MIN_VALUE, 0));

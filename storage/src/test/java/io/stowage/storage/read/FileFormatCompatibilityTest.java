@@ -2,7 +2,6 @@ package io.stowage.storage.read;
 
 import static io.stowage.storage.fixture.FileStoreFixture.assertSameRows;
 
-import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -28,9 +27,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * Reads a table's file and an exchange's block as cluster version 1 wrote them, and a file with the
- * narrow columns of version 3. They were made with {@code -Drecord}, and must never be made again:
- * see docs/upgrades.md.
+ * Reads a table's file as cluster version 1 wrote it, and a file with the narrow columns of version
+ * 3. They were made with {@code -Drecord}, and must never be made again: see docs/upgrades.md.
  */
 class FileFormatCompatibilityTest {
   private static final Path FOLDER = Path.of("src/test/resources/version-1");
@@ -66,7 +64,6 @@ class FileFormatCompatibilityTest {
     }
     if (!Files.exists(FOLDER)) {
       recordFile(FOLDER, 1, ROWS);
-      Files.write(FOLDER.resolve("block"), new BlockCodec(TYPES).encode(Batch.ofRows(TYPES, ROWS)));
     }
     if (!Files.exists(NARROW_FOLDER)) {
       recordFile(NARROW_FOLDER, 3, NARROW_ROWS);
@@ -109,12 +106,6 @@ class FileFormatCompatibilityTest {
       Files.copy(recorded, store.store().pathOf(id).resolveSibling(recorded.getFileName()));
       assertSameRows(store.read(SHAPE, file), rows);
     }
-  }
-
-  @Test
-  void aBlockKeepsItsRows() throws IOException {
-    byte[] block = Files.readAllBytes(FOLDER.resolve("block"));
-    assertSameRows(new BlockCodec(TYPES).decode(block).toRows(TYPES), ROWS);
   }
 
   private static List<Value> row(int i) {

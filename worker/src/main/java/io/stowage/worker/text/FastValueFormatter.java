@@ -3,13 +3,14 @@ package io.stowage.worker.text;
 import io.stowage.columns.time.GregorianDateMath;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.LittleEndianBytes;
-import java.util.stream.LongStream;
 
 /**
  * Formats the most common values directly from a vector into bytes, with the same result as {@link
@@ -21,7 +22,6 @@ final class FastValueFormatter {
   private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
   private static final long FIRST_DAY = GregorianDateMath.day(1, 1, 1);
   private static final long LAST_DAY = GregorianDateMath.day(9999, 12, 31);
-  private static final long[] TENS = LongStream.iterate(1, ten -> ten * 10).limit(19).toArray();
 
   /** No two numbers of so many digits are read as the same double. */
   private static final int DISTINCT_DIGITS = 15;
@@ -32,6 +32,12 @@ final class FastValueFormatter {
   static boolean tryWrite(Vector column, int row, DataType type, ByteSink out) {
     if (column instanceof LongVector longs) {
       return whole(longs.values()[row], type, out);
+    }
+    if (column instanceof NumericVector numbers) {
+      long low = numbers.low()[row];
+      return !numbers.isExceptional(row)
+          && numbers.high(row) == low >> 63
+          && number(low, numbers.scale(row), out);
     }
     if (column instanceof TextVector text && type.equals(DataType.TEXT)) {
       out.put(text.bytes(), text.start(row), text.length(row));
@@ -44,14 +50,14 @@ final class FastValueFormatter {
 
   private static boolean whole(long value, DataType type, ByteSink out) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT, DECIMAL -> number(value, type.scale(), out);
+      case SMALLINT, INTEGER, BIGINT -> number(value, 0, out);
       case DATE -> date(value, out);
       case TIMESTAMP -> timestamp(value, out);
       case BOOLEAN -> {
         out.putByte(value == 0 ? 'f' : 't');
         yield true;
       }
-      case TIMESTAMPTZ, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES -> false;
+      case DECIMAL, TIMESTAMPTZ, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES -> false;
     };
   }
 
@@ -63,7 +69,7 @@ final class FastValueFormatter {
       out.putByte('-');
     }
     long magnitude = Math.abs(unscaled);
-    digits(magnitude, Math.max(digitsIn(magnitude), scale + 1), out);
+    digits(magnitude, Math.max(UnscaledRegister.digitsIn(magnitude), scale + 1), out);
     if (scale > 0) {
       int at = out.claim(1);
       byte[] bytes = out.array();
@@ -84,9 +90,9 @@ final class FastValueFormatter {
     if (!(magnitude >= 1e-4 && magnitude < 1e15)) {
       return Double.doubleToRawLongBits(value) == 0 && number(0, 0, out);
     }
-    int scale = DISTINCT_DIGITS - digitsIn((long) magnitude);
-    long unscaled = Math.round(value * TENS[scale]);
-    if ((double) unscaled / TENS[scale] != value) {
+    int scale = DISTINCT_DIGITS - UnscaledRegister.digitsIn((long) magnitude);
+    long unscaled = Math.round(value * UnscaledRegister.powerOfTen(scale));
+    if ((double) unscaled / UnscaledRegister.powerOfTen(scale) != value) {
       return false;
     }
     for (; scale >= 4 && unscaled % 10_000 == 0; scale -= 4) {
@@ -132,12 +138,6 @@ final class FastValueFormatter {
     int at = out.claim(3);
     LittleEndianBytes.putInt(
         out.array(), at, separator | ('0' + value / 10) << 8 | ('0' + value % 10) << 16);
-  }
-
-  /** The number of decimal digits, which is 0 for zero. A digit takes about 4096 / 1233 bits. */
-  private static int digitsIn(long value) {
-    int least = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 / 4096;
-    return value >= TENS[least] ? least + 1 : least;
   }
 
   /** Exactly {@code width} digits, with leading zeros. */

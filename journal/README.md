@@ -67,6 +67,7 @@ terms. The entries also use these:
 - [The file format](file-format.md). Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
+- [Goals of a table](table-goals.md). COMPACT records on the table what must be erased, and ordinary background compactions work that off.
 - [Deletion vectors](deletion-vectors.md). A change rewrites no file. Deleted rows are listed in a small file beside each run, and the changes of one table are serial.
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
@@ -173,7 +174,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Open, for want of time
 - [`outcome-error-undone-by-driver-then-published`](bugs/outcome-error-undone-by-driver-then-published.md). Wrong answer: a keyed transaction that is sent again fails with a definite error and is rolled back, and its first sending is published afterwards. It takes a client that sends ROLLBACK TO by itself before it reports the error, as psycopg's nested transaction() does.
-- [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). Broken promise: if an open transaction has updated, deleted from or altered a table, its COMMIT puts back the files that another session's `ALTER TABLE t COMPACT` has replaced meanwhile. Their deleted rows stay deleted, but are on disk again.
 - [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md). Broken promise: until the upgrade to cluster version 5 is finalized, system.jobs shows a write that was rolled back as done.
 - [`sql-old-view-lists-former-type`](bugs/sql-old-view-lists-former-type.md). Broken promise: a view of the release before version 5 with `date_trunc` of a DATE, or with a root, power or logarithm of a DECIMAL, is listed in the catalogs with its former type, while its rows come in the present one.
 - [`sql-rare-parameters-fail`](bugs/sql-rare-parameters-fail.md). Broken promise: asyncpg cannot prepare `read_csv($1)`, and in a JDBC transaction `power(n, ?)` of a DECIMAL fails with 0A000 once the statement has run five times, if an exponent gives its result another type.
@@ -398,6 +398,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-many-updates-lose-races`](bugs/job-many-updates-lose-races.md). UPDATEs failed with 40001 only because many were sent at once.
 - [`job-merge-real-zero`](bugs/job-merge-real-zero.md). A MERGE on a REAL key overwrote -0 with 0.
 - [`job-moved-table-told-missing`](bugs/job-moved-table-told-missing.md). A table that moved within the search path was said to be missing.
+- [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). A COMMIT undid another session's new definition of a layout, and its erasure of deleted rows.
 - [`job-node-freezes-without-carriers`](bugs/job-node-freezes-without-carriers.md). A node could freeze for good while it loaded a class.
 - [`job-one-broken-link-fails-writes`](bugs/job-one-broken-link-fails-writes.md). One broken link failed every write with a full exchange.
 - [`job-ordered-table-read-out-of-order`](bugs/job-ordered-table-read-out-of-order.md). A table made with ORDER BY was read out of order.

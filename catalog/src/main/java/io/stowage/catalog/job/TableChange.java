@@ -36,7 +36,7 @@ public sealed interface TableChange {
           new Append(old.layoutVersion(), old.layout(), old.uniqueKeys(), old.statistics(), files);
       case Rewrite old ->
           new Rewrite(old.layoutVersion(), old.dataVersion(), old.layout(), old.kept(), files);
-      case Compact old -> new Compact(old.secondLayout(), old.replaced(), files);
+      case Compact old -> new Compact(old.secondLayout(), old.replaced(), files, old.erases());
       case BuildLayout old ->
           new BuildLayout(
               old.name(),
@@ -231,9 +231,13 @@ public sealed interface TableChange {
    *
    * @param secondLayout the layout whose files these are, or empty for the table's own
    * @param replaced files that each second layout of the table covers either all or none of
+   * @param erases whether it also makes it the table's goal to erase what has been deleted so far
    */
-  record Compact(Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files)
-      implements TableChange {
+  record Compact(Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files, boolean erases) implements TableChange {
+    public Compact(Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files) {
+      this(secondLayout, replaced, files, false);
+    }
+
     /** The part of the table whose files are replaced. */
     public TablePart part() {
       return TablePart.filesOf(secondLayout);

@@ -21,6 +21,7 @@ import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.table.TableGoals;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.schema.NameResolution;
@@ -204,6 +205,11 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /** Up to {@code limit} tables and second layouts that are due for compaction. */
   record FindFragmentedTables(int limit) implements CatalogQuery<List<FragmentedTable>> {}
+
+  record ReadGoals(String table) implements CatalogQuery<TableGoals> {}
+
+  /** What must still be compacted to meet a table's goals, whether or not it can be just now. */
+  record FindUnmetGoals(String table) implements CatalogQuery<List<FragmentedTable>> {}
 
   /**
    * The range tables that are due for more partitions, up to a page, or just the one that is named.

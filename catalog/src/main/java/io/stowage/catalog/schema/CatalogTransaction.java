@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.table.TableGoals;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
@@ -314,7 +315,9 @@ record CatalogTransaction(
   private void publishCopy(String name) {
     String key = committedKeyOf.apply(name);
     long definedAt = objects.definitions().of(key).definedAt();
+    TableGoals goals = objects.tables().versionsOf(key).goals();
     objects.copy(privateKeyOf(name), key);
+    objects.tables().inheritGoals(key, goals);
     Optional<View> view = objects.view(key).filter(_ -> objects.findsAllConflicts());
     // Other transactions tell by its version that they have not seen a view.
     if (objects.definitions().of(key).definedAt() == definedAt) {

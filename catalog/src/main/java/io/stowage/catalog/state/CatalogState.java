@@ -47,6 +47,7 @@ import io.stowage.catalog.table.ReplicaRepairFinder;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableSummaryBuilder;
 import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.catalog.table.UnmetGoalFinder;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
@@ -387,7 +388,7 @@ public final class CatalogState {
   }
 
   private ClusterMigration migration() {
-    return new ClusterMigration(nodes, jobs, workspaces, replicas);
+    return new ClusterMigration(nodes, jobs, workspaces, replicas, tables);
   }
 
   private RegisteredWorker admit(MembershipCatalogCommand.ReportInventory inventory, long now) {
@@ -462,7 +463,9 @@ public final class CatalogState {
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.FindFragmentedTables(int limit) ->
           inTurn(compactionSearch, () -> fragmentedTables(pageSize(limit)));
-      case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
+      case CatalogQuery.ReadGoals(String name) -> ready(tables.versionsOf(names.keyOf(name)).goals());
+ case CatalogQuery.FindUnmetGoals(String name) -> unmetGoals(names.keyOf(name));
+ case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           inTurn(growthSearch, () -> overgrownTables(only));
       case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
@@ -617,6 +620,15 @@ public final class CatalogState {
     FragmentedTableFinder current = fragmentedTableFinder;
     List<TableVersionSet> versionSets = List.copyOf(tables.versionSets().values());
     return () -> current.find(versionSets, limit);
+  }
+
+  /** What a transaction has deleted stays in other tables' joins until it is published. */
+  private Supplier<List<FragmentedTable>> unmetGoals(String key) {
+    TableVersionSet table = tables.versionsOf(key);
+    List<TableVersionSet> published = List.copyOf(tables.versionSets().values());
+    return StorageKeys.isPrivate(key)
+        ? () -> UnmetGoalFinder.inTableAlone(table)
+        : () -> UnmetGoalFinder.of(table, published);
   }
 
   private synchronized Supplier<List<OvergrownTable>> overgrownTables(Optional<String> only) {

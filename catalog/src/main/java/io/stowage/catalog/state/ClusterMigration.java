@@ -1,6 +1,7 @@
 package io.stowage.catalog.state;
 
 import io.stowage.catalog.schema.WorkspaceRegistry;
+import io.stowage.catalog.table.TableMetadataStore;
 
 /**
  * Takes the catalog's state from one cluster version to a later one, within one command. The steps
@@ -10,7 +11,7 @@ record ClusterMigration(
     NodeRegistry nodes,
     JobCommandProcessor jobs,
     WorkspaceRegistry workspaces,
-    ReplicaTracker replicas) {
+    ReplicaTracker replicas, TableMetadataStore tables) {
 
   /** Returns the version that is then in force, which never falls. */
   int to(int target) {
@@ -33,5 +34,6 @@ record ClusterMigration(
 
   private void toVersion6() {
     replicas.keepFilesForUpgrade();
+    tables.assumeGoals();
   }
 }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -47,8 +48,7 @@ public final class CompactionFileSelector {
    * records the order of a table made with ORDER BY.
    */
   private record Run(List<DataFile> files, long bytes) {
-    boolean isWorthPurging(CompactionPolicy policy) {
-      return policy.purges(
+    boolean isWorthPurging(CompactionPolicy policy, Predicate<DataFile> due) { return files.stream().anyMatch(due) || policy.purges(
           files.stream().mapToLong(DataFile::deletedRows).sum(),
           files.stream().mapToLong(DataFile::storedRows).sum());
     }
@@ -57,16 +57,20 @@ public final class CompactionFileSelector {
   private final CompactionPolicy policy;
   private final ClusterTopology topology;
   private final Set<WorkerId> avoided;
-  private final int machinesUp;
+  private final Predicate<DataFile> due;
+ private final int machinesUp;
 
   public CompactionFileSelector(CompactionPolicy policy, ClusterTopology topology) {
-    this(policy, topology, Set.of());
+    this(policy, topology, Set.of(), _ -> false);
   }
 
-  /** The {@code avoided} workers are given only files that no other worker can merge. */
+  /**
+   * The {@code avoided} workers are given only files that no other worker can merge.
+   *
+   * @param due the files that the table's {@linkplain TableGoals goals} want rewritten
+   */
   public CompactionFileSelector(
-      CompactionPolicy policy, ClusterTopology topology, Set<WorkerId> avoided) {
-    this.avoided = avoided;
+      CompactionPolicy policy, ClusterTopology topology, Set<WorkerId> avoided, Predicate<DataFile> due) { this.due = due; this.avoided = avoided;
     this.policy = policy;
     this.topology = topology;
     this.machinesUp = topology.spares(List.of(), Copyset.COPIES).size();
@@ -76,7 +80,7 @@ public final class CompactionFileSelector {
    * The merges of one job, or none if the table needs no compaction.
    *
    * <p>A second layout covers either all of a job's files or none. So one job takes only files that
-   * the same layouts cover, and leaves the others to the next. Those with deleted rows go first.
+   * the same layouts cover, and leaves the others to the next. Those that are due go first.
    */
   public List<FileMerge> select(TableManifest manifest) {
     Function<DataFile, List<Boolean>> coverage =
@@ -87,7 +91,7 @@ public final class CompactionFileSelector {
     return groups(manifest.files(), coverage).stream()
         .map(files -> select(files, manifest.table().layout().partitioning()))
         .max(
-            Comparator.comparing(CompactionFileSelector::dropsDeletedRows)
+            Comparator.comparing((List<FileMerge> merges) -> includes(merges, due)).thenComparing(merges -> includes(merges, file -> file.deletedRows() > 0))
                 .thenComparingInt(CompactionFileSelector::fileCount))
         .orElse(List.of());
   }
@@ -114,7 +118,7 @@ public final class CompactionFileSelector {
     List<List<DataFile>> mergeable =
         groups(files, partitionOf).stream()
             .flatMap(ofPartition -> groups(ofPartition, DataFile::subpartition).stream())
-            .filter(own -> own.size() > 1 || own.getFirst().deletedRows() > 0)
+            .filter(own -> own.size() > 1 || own.getFirst().deletedRows() > 0 || due.test(own.getFirst()))
             .toList();
     for (List<DataFile> own : mergeable) {
       if (room > 0) {
@@ -167,7 +171,7 @@ public final class CompactionFileSelector {
     for (Map.Entry<WorkerId, List<Run>> holder : holders) {
       for (Run run : holder.getValue()) {
         if (taken.size() < room
-            && run.isWorthPurging(policy)
+            && run.isWorthPurging(policy, due)
             && !taken.contains(run.files().getFirst().id())) {
           run.files().forEach(file -> taken.add(file.id()));
           merges.add(new FileMerge(partition, holder.getKey(), run.files()));
@@ -210,10 +214,8 @@ public final class CompactionFileSelector {
         : List.of();
   }
 
-  private static boolean dropsDeletedRows(List<FileMerge> merges) {
-    return merges.stream()
-        .flatMap(merge -> merge.files().stream())
-        .anyMatch(file -> file.deletedRows() > 0);
+  private static boolean includes(List<FileMerge> merges, Predicate<DataFile> wanted) {
+    return merges.stream().flatMap(merge -> merge.files().stream()).anyMatch(wanted);
   }
 
   static int fileCount(List<FileMerge> merges) {

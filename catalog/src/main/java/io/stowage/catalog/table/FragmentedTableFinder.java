@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -16,28 +17,25 @@ import java.util.stream.Stream;
  * remembers its result for each table, so asking again examines only the tables that have changed.
  */
 public final class FragmentedTableFinder {
-  private final long topologyVersion;
-  private final CompactionFileSelector selector;
+  private final ClusterTopology topology;
   private final Map<TableVersionSet, List<FragmentedTable>> found =
       new MapMaker().weakKeys().makeMap();
 
   public FragmentedTableFinder(ClusterTopology topology) {
-    this.topologyVersion = topology.version();
-    this.selector = new CompactionFileSelector(CompactionPolicy.MINOR, topology);
-  }
+    this.topology = topology;
+}
 
   public long topologyVersion() {
-    return topologyVersion;
+    return topology.version();
   }
 
-  /** Those with the most files to merge come first. */
+  /** The stored joins that must be emptied come first, then those with the most files to merge. */
   public List<FragmentedTable> find(List<TableVersionSet> tables, int limit) {
-    return tables.stream()
-        .filter(FragmentedTableFinder::hasSeveralWrites)
+    Stream<FragmentedTable> fragmented = tables.stream()
+        .filter(table -> table.goals().erasing() || hasSeveralWrites(table))
         .flatMap(table -> found.computeIfAbsent(table, this::examine).stream())
-        .sorted(Comparator.comparingInt(FragmentedTable::mergeableFiles).reversed())
-        .limit(limit)
-        .toList();
+        .sorted(Comparator.comparingInt(FragmentedTable::mergeableFiles).reversed());
+    return Stream.concat(UnmetGoalFinder.outdatedJoins(tables, tables), fragmented).limit(limit).toList();
   }
 
   /** Most tables were written by one job, and are passed over without listing their files. */
@@ -59,7 +57,7 @@ public final class FragmentedTableFinder {
                     manifest.table().name(),
                     layout,
                     CompactionFileSelector.fileCount(
-                        selector.select(manifest.part(TablePart.filesOf(layout))))))
+                        new CompactionFileSelector(CompactionPolicy.MINOR, topology, Set.of(), versions.goals().dueFiles(layout.map(manifest.table()::secondLayout))).select(manifest.part(TablePart.filesOf(layout))))))
         .filter(table -> table.mergeableFiles() > 0)
         .toList();
   }

@@ -192,7 +192,12 @@ public final class TableMetadataStore {
    */
   public Optional<TableVersionSet> withChange(
       String key, long attempt, TableChange change, long number) {
-    TableVersionSet base = versionsOf(key);
+    TableGoals goals = versionsOf(key).goals();
+    return withNextVersion(key, attempt, change, number)
+        .map(next -> next.with(goals.after(change, table(key), next.current().orElseThrow().table())));
+  }
+
+  private Optional<TableVersionSet> withNextVersion(String key, long attempt, TableChange change, long number) { TableVersionSet base = versionsOf(key);
     if (TableExcerpt.sufficesFor(change)) {
       return Optional.of(withSmallChange(key, key, () -> base.pinnedBy(attempt), change, number));
     }
@@ -215,11 +220,12 @@ public final class TableMetadataStore {
   public TableVersionSet withCopy(
       String from, String to, Optional<TableChange.Append> rows, long number) {
     TableVersion current = versionsOf(from).current().orElseThrow();
-    if (rows.isPresent()) {
-      return withSmallChange(from, to, () -> current, rows.get(), number);
+    TableGoals goals = versionsOf(from).goals();
+ if (rows.isPresent()) {
+      return withSmallChange(from, to, () -> current, rows.get(), number).with(goals);
     }
     TableVersion version = current.copiedAs(StorageKeys.nameOf(to), number);
-    return withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true);
+    return withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true).with(goals);
   }
 
   private TableVersionSet withSmallChange(
@@ -285,6 +291,18 @@ public final class TableMetadataStore {
    */
   public void copy(String from, String to, long number) {
     copyAndAppend(from, to, Optional.empty(), number);
+  }
+
+  /** Adds the goals of a table that a transaction's copy has just replaced. */
+  public void inheritGoals(String key, TableGoals replaced) {
+    store(key, versionsOf(key).with(versionsOf(key).goals().replacing(replaced)));
+  }
+
+  /** Gives the tables of an older release their goals. */
+  public void assumeGoals() {
+    for (String key : List.copyOf(versionSets.keySet())) {
+      table(key).ifPresent(table -> store(key, versionsOf(key).with(TableGoals.assumedFor(table))));
+    }
   }
 
   /** The groups of those attempts whose files another table has too. */

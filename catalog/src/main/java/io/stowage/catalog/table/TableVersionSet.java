@@ -25,18 +25,20 @@ import java.util.stream.Stream;
  * pinned, and the files of all of them. It is immutable, so snapshots and long reads need no lock.
  */
 public final class TableVersionSet {
-  static final TableVersionSet EMPTY = new TableVersionSet(Optional.empty(), List.of(), Map.of());
+  static final TableVersionSet EMPTY = new TableVersionSet(Optional.empty(), List.of(), Map.of(), TableGoals.NONE);
 
   private final Optional<TableVersion> current;
   private final List<TableVersion> retired;
   private final Map<Long, AttemptFileGroup> groups;
+  private final TableGoals goals;
   private volatile long heapBytes = -1;
 
   TableVersionSet(
       Optional<TableVersion> current,
       List<TableVersion> retired,
-      Map<Long, AttemptFileGroup> groups) {
-    this.current = current;
+      Map<Long, AttemptFileGroup> groups, TableGoals goals) {
+ this.goals = goals;
+ this.current = current;
     this.retired = List.copyOf(retired);
     this.groups = Map.copyOf(groups);
   }
@@ -46,7 +48,11 @@ public final class TableVersionSet {
     return current;
   }
 
-  /** The heap that it takes, if it shares nothing with other tables. */
+  public TableGoals goals() {
+ return goals;
+ }
+
+ /** The heap that it takes, if it shares nothing with other tables. */
   public long heapBytes() {
     if (heapBytes < 0) {
       Stream<Scheme> schemes =
@@ -179,13 +185,19 @@ public final class TableVersionSet {
 
   /** Retires the current version in favour of the next, if any. */
   TableVersionSet succeededBy(Optional<TableVersion> next) {
-    return new TableVersionSet(next, versions(), groups);
+    return new TableVersionSet(next, versions(), groups, next.isPresent() ? goals : TableGoals.NONE);
+  }
+
+  /** The same, with those of these goals that the current version does not meet. */
+  TableVersionSet with(TableGoals wanted) {
+    TableGoals left = current.map(wanted::leftIn).orElse(TableGoals.NONE);
+ return left.equals(goals) ? this : new TableVersionSet(current, retired, groups, left);
   }
 
   TableVersionSet with(Collection<AttemptFileGroup> changed) {
     Map<Long, AttemptFileGroup> all = new HashMap<>(groups);
     changed.forEach(group -> all.put(group.attempt, group));
-    return new TableVersionSet(current, retired, all);
+    return new TableVersionSet(current, retired, all, goals);
   }
 
   /** Forgets the retired versions that are not pinned, and the files that only they had. */
@@ -193,7 +205,7 @@ public final class TableVersionSet {
     List<TableVersion> kept = retired.stream().filter(pinned).toList();
     return kept.size() == retired.size()
         ? this
-        : new TableVersionSet(current, kept, groups).trimmed();
+        : new TableVersionSet(current, kept, groups, goals).trimmed();
   }
 
   /** Forgets the files that no version has. */
@@ -224,6 +236,6 @@ public final class TableVersionSet {
           boolean isWhole = positions.nextClearBit(0) >= group.size();
           remaining.put(attempt, isWhole ? group : group.withHolders(unheld));
         });
-    return new TableVersionSet(current, retired, remaining);
+    return new TableVersionSet(current, retired, remaining, goals);
   }
 }

@@ -3,6 +3,8 @@ package io.stowage.catalog.table;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.codec.ImageProto;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.codec.RecordsProto;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
@@ -28,7 +30,9 @@ import java.util.function.Consumer;
  * snapshot, in order.
  */
 public final class TableVersionSetFormat {
-  private TableVersionSetFormat() {}
+  private static final ProtoCodec<TableGoals, RecordsProto.TableGoals> GOALS = new ProtoCodec<>(TableGoals.class, RecordsProto.TableGoals.getDefaultInstance());
+
+ private TableVersionSetFormat() {}
 
   /** Turns the tables of one snapshot into messages. */
   public static final class Encoder {
@@ -43,8 +47,8 @@ public final class TableVersionSetFormat {
           .map(Encoder::version)
           .forEach(message::addRetired);
       for (AttemptFileGroup group : new TreeMap<>(versionSet.groups()).values()) {
-        message.addGroups(group(group, message));
-      }
+        message.addGroups(group(group, message)); }
+ if (!versionSet.goals().equals(TableGoals.NONE)) { message.setGoals(GOALS.toMessage(versionSet.goals())); }
       return message.build();
     }
 
@@ -141,8 +145,7 @@ public final class TableVersionSetFormat {
           message.hasCurrent()
               ? Optional.of(version(message.getCurrent(), groups))
               : Optional.empty(),
-          message.getRetiredList().stream().map(retired -> version(retired, groups)).toList(),
-          groups);
+          message.getRetiredList().stream().map(retired -> version(retired, groups)).toList(), groups, GOALS.fromMessage(message.getGoals()));
     }
 
     private static TableVersion version(

@@ -219,10 +219,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             .input()
             .map(options -> startCopyIn(request, options, cancellation))
             .orElseGet(() -> admit(request, Optional.empty(), cancellation));
-    new DeletedRowEraser(
+    new GoalAwaiter(
             context.catalogFor(request.jobSettings()),
             further -> admit(further, Optional.empty(), cancellation))
-        .complete(request);
+        .await(request);
     return reply;
   }
 

@@ -3,7 +3,7 @@ package io.stowage.coordinator.maintenance;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * Schedules a minor compaction of each table and second layout in which runs have piled up. The
- * catalog finds them, since it has the lists of files. For one thread.
+ * Schedules a minor compaction of each table and second layout in which runs have piled up, or that
+ * does not meet its goals. The catalog finds them, since it has the lists of files. For one thread.
  */
 public final class CompactionJobGenerator implements MaintenanceJobGenerator {
   /**
@@ -52,9 +52,7 @@ public final class CompactionJobGenerator implements MaintenanceJobGenerator {
     return ready;
   }
 
-  private static MaintenanceJob jobFor(FragmentedTable table) {
-    String layout =
-        table.secondLayout().map(name -> "LAYOUT " + SqlIdentifiers.quote(name) + " ").orElse("");
-    return MaintenanceJob.alterTable(table.table(), "COMPACT " + layout + "MINOR");
+  private static MaintenanceJob jobFor(FragmentedTable due) {
+    return new MaintenanceJob(due.table(), SqlStatement.CompactTable.minor(due.table(), due.secondLayout()).text());
   }
 }

@@ -15,12 +15,10 @@ import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
-import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,9 +51,6 @@ final class TransactionWrites {
   private final Function<StatementRequest, StatementReply> job;
   private final TransactionChanges changes = new TransactionChanges();
   private final TransactionFingerprint fingerprint = new TransactionFingerprint();
-
-  /** The tables whose deleted rows a COMPACT is to erase, by their newest names. */
-  private final Map<String, JobSettings> erasures = new LinkedHashMap<>();
 
   /** The key as the client set it, and how many have been made of it. */
   private String givenKey = "";
@@ -228,22 +223,9 @@ final class TransactionWrites {
                                   .filter(_ -> onlyWrite.isEmpty())))
           .orElse(e);
     }
-    erasures.forEach(this::repeatErasure);
+    
   }
 
-  /** The stored joins that hold the deleted rows are stale only now that those are published. */
-  private void repeatErasure(String table, JobSettings settings) {
-    String text = "ALTER TABLE %s COMPACT".formatted(SqlIdentifiers.quoteTable(table));
-    var compact = new SqlStatement.CompactTable(text, table, Optional.empty(), false);
-    try {
-      var _ =
-          job.apply(
-              new StatementRequest(inWorkspace(settings, 0), compact, List.of(), Duration.ZERO)
-                  .withoutKey());
-    } catch (StowageException _) {
-      // An error of COMMIT would say that nothing was published. It is in system.jobs.
-    }
-  }
 
   private void publishWorkspace(JobSettings settings) {
     watchKeyIf(!changedTemporaries.isEmpty());
@@ -381,28 +363,11 @@ final class TransactionWrites {
       var _ = becomesRepeat();
     }
     StatementReply reply = writeOrSkip(request);
-    noteErasure(request);
+    
     return fingerprint.addingInput(request, reply);
   }
 
-  private void noteErasure(StatementRequest done) {
-    if (done.statement() instanceof SqlStatement.CompactTable compact
-        && compact.erasesDeletedRows()) {
-      erasures.put(compact.table(), done.jobSettings());
-    } else if (done.statement() instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.RenameObject rename) {
-      Map<String, JobSettings> before = new LinkedHashMap<>(erasures);
-      erasures.clear();
-      before.forEach((table, settings) -> erasures.put(nameAfter(rename, table), settings));
-    }
-  }
 
-  private static String nameAfter(SchemaCommand.RenameObject rename, String table) {
-    if (rename.name().equals(ObjectNames.ofSchema(ObjectNames.schemaOf(table)))) {
-      return ObjectNames.of(ObjectNames.schemaOf(rename.newName()), ObjectNames.localName(table));
-    }
-    return rename.name().equals(table) ? rename.newName() : table;
-  }
 
   private StatementReply writeOrSkip(StatementRequest request) {
     boolean isTemporary = request.statement().changes().stream().allMatch(ObjectNames::isTemporary);

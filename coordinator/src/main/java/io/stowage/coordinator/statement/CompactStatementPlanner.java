@@ -4,9 +4,11 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.CompactionFileSelector;
 import io.stowage.catalog.table.CompactionFileSelector.FileMerge;
 import io.stowage.catalog.table.CompactionPolicy;
+import io.stowage.catalog.table.TableGoals;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
@@ -44,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -79,7 +82,7 @@ record CompactStatementPlanner(
             JobReadWriteSet.forMaintenance(assumption, JobPurpose.SECOND_LAYOUT),
             _ -> AttemptResult.of(emptying(table, staleJoin.get())))
         : new PlannedStatement(
-            JobReadWriteSet.forMaintenance(assumption, JobPurpose.COMPACTION), this::run);
+            JobReadWriteSet.forMaintenance(assumption, JobPurpose.COMPACTION), context -> run(context, table));
   }
 
   private boolean isStaleJoin(Table table, SecondLayout layout) {
@@ -99,21 +102,27 @@ record CompactStatementPlanner(
         layout.join().map(StoredJoin::neverCurrent));
   }
 
-  private AttemptResult run(AttemptContext context) throws InterruptedException {
-    TableManifest input =
-        context.input(statement.table()).part(TablePart.filesOf(statement.secondLayout()));
+  private AttemptResult run(AttemptContext context, Table table) throws InterruptedException {
+    TableManifest whole = context.input(statement.table());
+    TableManifest input = whole.part(TablePart.filesOf(statement.secondLayout()));
+    TableGoals stated = catalog.call(new CatalogQuery.ReadGoals(statement.table()));
+    TableGoals goals = statement.erases() ? stated.erasingThrough(whole.table().dataVersion()) : stated;
+    Predicate<DataFile> due = goals.dueFiles(statement.secondLayout().map(table::secondLayout));
     CompactionPolicy policy = statement.minor() ? CompactionPolicy.MINOR : CompactionPolicy.MAJOR;
     List<FileMerge> merges =
-        new CompactionFileSelector(policy, context.topologyAtStart(), context.recentlyUnreachable())
+        new CompactionFileSelector(policy, context.topologyAtStart(), context.recentlyUnreachable(), due)
             .select(input);
     if (merges.isEmpty()) {
-      if (!statement.minor() && input.files().stream().anyMatch(file -> file.deletedRows() > 0)) {
+      if (input.files().stream().anyMatch(due)) {
         throw new WorkersUnavailableException(
             SqlState.INSUFFICIENT_RESOURCES,
-            "the deleted rows of table \"%s\" cannot be erased while copies of their files are missing; try again when its workers are up"
-                .formatted(input.table().name()));
+            "what was deleted from table \"%s\" cannot be erased while copies of its files are missing; try again when its workers are up"
+                .formatted(table.name()));
       }
-      return AttemptResult.NOTHING;
+      // Stored joins and open transactions may still have what the table itself has given up.
+      return goals.erasedThrough() == stated.erasedThrough()
+          ? AttemptResult.NOTHING
+          : AttemptResult.of(replacing(List.of(), List.of()));
     }
     List<TaskReport> reports =
         context.runStage(stageOf(input.table()), tasksOf(input.table(), merges), input);
@@ -124,7 +133,11 @@ record CompactStatementPlanner(
     }
     List<FileId> replaced =
         merges.stream().flatMap(merge -> merge.files().stream()).map(DataFile::id).toList();
-    return AttemptResult.of(new TableChange.Compact(statement.secondLayout(), replaced, written));
+    return AttemptResult.of(replacing(replaced, written));
+  }
+
+  private TableChange replacing(List<FileId> replaced, List<DataFile> written) {
+    return new TableChange.Compact(statement.secondLayout(), replaced, written, statement.erases());
   }
 
   private static PhysicalPlan stageOf(Table table) {

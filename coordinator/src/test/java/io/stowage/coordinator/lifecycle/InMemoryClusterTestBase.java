@@ -2,11 +2,15 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.maintenance.CompactionJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +61,20 @@ abstract class InMemoryClusterTestBase {
             "SET broadcast = off; SELECT count(*) FROM %s JOIN probe USING (k)".formatted(table));
     assertThat(Long.parseLong(client.lastJob("shuffled_bytes"))).isLessThan(500);
     return count;
+  }
+
+  /** Runs the compactions that are due, as the maintenance loop does, until none is left. */
+  void compactInBackground() {
+    InMemoryTestCluster.TestCoordinator first = cluster.first();
+    AtomicLong seconds = new AtomicLong();
+    Supplier<Duration> clock = () -> Duration.ofSeconds(seconds.addAndGet(10));
+    var planner = new CompactionJobGenerator(first, clock);
+    var runner = new MaintenanceRunner(first, first.view, first.jobs, clock);
+    InMemoryTestCluster.eventually(
+        () -> {
+          var _ = runner.step(planner);
+          return first.call(new CatalogQuery.FindFragmentedTables(1)).isEmpty();
+        });
   }
 
   /** Runs the next change of layouts, with a new history each time, as after a restart. */

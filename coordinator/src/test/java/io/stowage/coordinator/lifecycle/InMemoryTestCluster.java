@@ -19,6 +19,7 @@ import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
@@ -28,6 +29,9 @@ import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.local.InProcessEngine;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +47,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,7 +59,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
   private static final int CORES = 1;
   private static final long MEMORY = 128 << 20;
 
-  private final Path folder;
+  private static final Pattern FILE_NAME = Pattern.compile("(\\d+)-(\\d+)-(\\d+)\\.\\w+");
+
+ private final Path folder;
   private volatile Duration skipped = Duration.ZERO;
   private final InMemoryCatalog catalog = new InMemoryCatalog(() -> Instant.now().plus(skipped));
   private final InProcessEngine engine;
@@ -192,6 +200,24 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   InProcessEngine engine() {
     return engine;
+  }
+
+  /** The files on the workers' disks that contain a text, and that no worker may delete. */
+  List<Path> keptFilesWith(String text) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path file : all.toList()) {
+        Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+        if (name.matches() && Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+          var id = new FileId(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2)), Integer.parseInt(name.group(3)));
+          var worker = new WorkerId(folder.relativize(file).getName(0).toString());
+          if (catalog.call(new CatalogQuery.FindGarbage(worker, 0, List.of(id))).dead().isEmpty()) {
+            found.add(file);
+          }
+        }
+      }
+    }
+    return found;
   }
 
   TableManifest manifest(String table) {

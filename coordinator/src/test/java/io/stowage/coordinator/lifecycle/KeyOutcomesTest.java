@@ -2,6 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
@@ -693,14 +694,16 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.run(work + "; TABLE t")).isEqualTo("1");
   }
 
-  /** The repeat finds deleted rows, and runs a further job for them. */
+  
   @Test
   void aCompactionGetsNoDefiniteErrorOnceItsKeyIsCommitted() {
     String compact = KEY + "ALTER TABLE t COMPACT";
-    client.run("INSERT INTO t SELECT * FROM generate_series(1, 1000); " + compact);
-    client.run("DELETE FROM t WHERE k = 1");
+    client.run("ALTER TABLE t ADD COLUMN v INT; INSERT INTO t VALUES (1, 1)");
+    client.run("ALTER TABLE t ADD LAYOUT by_k PARTITIONED BY HASH (k); ALTER TABLE t DROP COLUMN v");
     SessionTestClient admin = cluster.first().connect("bob");
-    admin.run("ALTER TABLE t OWNER TO bob");
+    // The layout's files take a further job.
+    cluster.first().before(CatalogQuery.FindUnmetGoals.class, () -> admin.run("ALTER TABLE t OWNER TO bob"));
+    assertThat(client.error(compact)).startsWith("40003").contains("42501");
     assertThat(other.error(compact)).startsWith("40003").contains("42501");
 
     admin.run("ALTER TABLE t OWNER TO ann");

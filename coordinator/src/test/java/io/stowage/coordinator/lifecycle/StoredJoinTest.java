@@ -8,7 +8,6 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -331,6 +330,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
   void thePartnersRowsAreErasedAlsoInATransactionOrUnderAnotherName(String erasure) {
     client.run(ADD);
     client.run(erasure);
+ compactInBackground();
 
     assertThat(cluster.manifest("legs").part(new TablePart.InLayout("by_depot")).files()).isEmpty();
   }
@@ -341,6 +341,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     client.run("ALTER TABLE shipments RENAME TO old");
     client.run("CREATE TABLE other AS SELECT 1 AS k");
     client.run("ALTER TABLE other COMPACT");
+ compactInBackground();
     client.run("ALTER TABLE old RENAME TO shipments");
 
     assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
@@ -351,6 +352,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     client.run(ADD);
     client.run(
         "BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ROLLBACK");
+ compactInBackground();
 
     assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
   }
@@ -363,8 +365,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     cluster.first().interceptor =
         (request, call) -> {
           Object reply = call.get();
-          if (request.equals(new CatalogQuery.ListSecondLayouts(Optional.empty()))
-              || request instanceof CatalogQuery.ListSecondLayoutsAfter) {
+          if (request instanceof CatalogQuery.FindUnmetGoals) {
             other.run("ALTER TABLE legs DROP LAYOUT IF EXISTS by_depot");
           }
           return reply;

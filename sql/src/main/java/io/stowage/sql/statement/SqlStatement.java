@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.SqlToken;
@@ -174,8 +175,15 @@ public sealed interface SqlStatement {
   /** ALTER TABLE ... COMPACT [LAYOUT name] [MINOR]. */
   record CompactTable(String text, String table, Optional<String> secondLayout, boolean minor)
       implements SqlStatement {
-    /** Whether it promises that no deleted row of the table stays on disk. */
-    public boolean erasesDeletedRows() {
+    /** A minor compaction of a table, or of one of its second layouts. */
+    public static CompactTable minor(String table, Optional<String> secondLayout) {
+      String layout = secondLayout.map(name -> "LAYOUT " + SqlIdentifiers.quote(name) + " ").orElse("");
+      String text = "ALTER TABLE %s COMPACT %sMINOR".formatted(SqlIdentifiers.quoteTable(table), layout);
+      return new CompactTable(text, table, secondLayout, true);
+    }
+
+    /** Whether it promises that no deleted row or dropped column of the table stays on disk. */
+    public boolean erases() {
       return !minor && secondLayout.isEmpty();
     }
   }

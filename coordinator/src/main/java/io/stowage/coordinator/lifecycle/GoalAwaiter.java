@@ -1,0 +1,68 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.reply.FragmentedTable;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps an ALTER TABLE ... COMPACT from returning until its table's goals are met. Maintenance would
+ * meet them anyway, at its own pace; this runs the same jobs at once.
+ *
+ * @param catalog as the statement's session sees it
+ * @param jobs runs a further job to its end
+ */
+record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
+  /** The work may have been dropped since it was listed. */
+  private static final Set<SqlState> GONE =
+      Set.of(SqlState.UNDEFINED_OBJECT, SqlState.UNDEFINED_TABLE, SqlState.INVALID_SCHEMA_NAME);
+
+  /** To be called once a statement's own job has succeeded. */
+  void await(StatementRequest request) {
+    if (request.statement() instanceof SqlStatement.CompactTable compact && compact.erases()) {
+      try {
+        JobSettings own = request.jobSettings().withKey(Optional.empty());
+        meetGoals(compact.table(), own.within(own.scope(), NameResolution.PUBLIC));
+      } catch (StowageException e) {
+        throw request.jobSettings().key().isPresent() ? unfinished(e) : e;
+      }
+    }
+  }
+
+  private void meetGoals(String table, JobSettings own) {
+    var query = new CatalogQuery.FindUnmetGoals(table);
+    for (var unmet = catalog.call(query); !unmet.isEmpty(); unmet = catalog.call(query)) {
+      FragmentedTable next = unmet.getFirst();
+      // Another table, which stores a join with this one, may have another owner.
+      JobSettings settings = next.table().equals(table) ? own : JobSettings.defaultsFor(UserIdentity.SYSTEM);
+      var compaction = SqlStatement.CompactTable.minor(next.table(), next.secondLayout());
+      try {
+        jobs.accept(new StatementRequest(settings, compaction, List.of(), Duration.ZERO));
+      } catch (StowageException e) {
+        if (!GONE.contains(e.state()) || catalog.call(query).contains(next)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** The key has succeeded, so a definite error would give it a second outcome. */
+  private static StowageException unfinished(StowageException error) {
+    return new StowageException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "the job with this key has been committed, but deleted rows may be left, since a later step failed with %s: %s; send it again to erase them"
+            .formatted(error.state().code(), error.getMessage()),
+        error);
+  }
+}

@@ -68,6 +68,7 @@ terms. The entries also use these:
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
 - [Goals of a table](table-goals.md). COMPACT records on the table what must be erased, and ordinary background compactions work that off.
+- [Closed by default](closed-by-default.md). A new cluster lets nobody take names in `public`, and gives each user a schema instead.
 - [Deletion vectors](deletion-vectors.md). A change rewrites no file. Deleted rows are listed in a small file beside each run, and the changes of one table are serial.
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
@@ -158,8 +159,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-float-cut-gives-wrong-digits`](bugs/sql-float-cut-gives-wrong-digits.md). Wrong answer: a float from asyncpg that is cast to NUMERIC or computed with keeps only 20 digits of its exact value, so a result with more has wrong ones. Beside a NUMERIC of over 35 places it can fail with 22003.
 - [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md). Wrong answer: a value of a plain NUMERIC column loses the zeros that it was written with, so 1.50 becomes the text 1.5.
 - [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
-- [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.
-- [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
+- [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). A user who may only INSERT into a range table can find its bounds. It has no fix, and the manual states it as a limit.
 - [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
 - [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 if both are NUMERICs without a scale or for a user who reads them only through a view, fail with 22003, where the release before rounded them.
 - [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md). Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
@@ -398,6 +398,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-many-updates-lose-races`](bugs/job-many-updates-lose-races.md). UPDATEs failed with 40001 only because many were sent at once.
 - [`job-merge-real-zero`](bugs/job-merge-real-zero.md). A MERGE on a REAL key overwrote -0 with 0.
 - [`job-moved-table-told-missing`](bugs/job-moved-table-told-missing.md). A table that moved within the search path was said to be missing.
+- [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). In a cluster where everybody could take names, a user who posed as a colleague received rows.
 - [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). A COMMIT undid another session's new definition of a layout, and its erasure of deleted rows.
 - [`job-node-freezes-without-carriers`](bugs/job-node-freezes-without-carriers.md). A node could freeze for good while it loaded a class.
 - [`job-one-broken-link-fails-writes`](bugs/job-one-broken-link-fails-writes.md). One broken link failed every write with a full exchange.

@@ -1,4 +1,4 @@
-# While everybody may take names, a user who poses as a colleague receives rows (open)
+# While everybody may take names, a user who poses as a colleague receives rows
 
 **Scripts.** `access-shared-name-taken-first`
 
@@ -12,7 +12,7 @@ his queries. Or admin replaces her table or view by a statement that has the val
 **Attempt.** Every CREATE that met another user's object [was refused](access-taken-name-still-replaced.md). That [stopped honest users](access-teamwork-refused.md), and was narrowed. The three ways in which she got the rows of a
 superuser's tables were [closed later](access-superuser-fills-exchanged-table.md), and their cases moved from the script to a test. The script now has their forms for an ordinary user, and the view's case.
 
-**Why no fix is possible.** Each case that is left is, statement for statement, one that must work, so no rule can run the one and refuse the other:
+**Why no rule about statements could fix it.** Each case that is left is, statement for statement, one that must work, so no rule can run the one and refuse the other:
 - `TakenNamesTest.usersShareWhatOneOfThemMade` has a colleague's table that is granted, settled for, and found ahead of another on the search path. To refuse only rows that she may not read would stop everybody who
   loads a team's table from a table of his own, which is what GRANT INSERT is for.
 - `aSuperuserCanRunHerNightAgain` replaces her tables and views by her own statements, which have constants in them. Her view gives her no more than those: it is still read with her rights
@@ -22,4 +22,6 @@ superuser's tables were [closed later](access-superuser-fills-exchanged-table.md
 PostgreSQL 15 runs all of them, and is safe only because nobody may create in `public`, or create a schema, until that is granted. Only an administrator knows who may take names, and `REVOKE CREATE`
 [lets him say so](access-names-can-be-squatted.md). As the default, even of new clusters only, it would break the promise that anybody may create a table, on which every ordinary user's first job relies.
 
-**Test.** The script, which is expected to fail.
+**Fix.** [A new cluster starts closed](../closed-by-default.md), and each user gets a schema for that first job.
+
+**Test.** `ClosedByDefaultTest`.

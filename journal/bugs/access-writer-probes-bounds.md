@@ -16,3 +16,5 @@ share the work. A single pair of such statements was right 18 times of 20, on a 
 Writing her rows elsewhere would end the layout that readers rely on. Bounds that are no keys would still have to lie between neighbouring keys. A hash layout, or declared bounds that never split, has no such keys.
 
 **Test.** The script, which is expected to fail.
+
+**Since then.** It is [a stated limit](../../docs/security.md#users-who-do-not-trust-each-other), and no longer a known issue. Its script is in commit cbe1aa43.

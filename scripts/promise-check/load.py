@@ -31,7 +31,8 @@ class Workloads:
 
     def set_up(self):
         admin, ann = Client(self.shared, 'setup', 'admin'), Client(self.shared, 'setup')
-        statements = [(admin, sql) for sql in (f"CREATE USER ann PASSWORD '{PASSWORD}'", f"CREATE USER eve PASSWORD '{PASSWORD}'",
+        statements = [(admin, sql) for sql in ('GRANT CREATE ON SCHEMA public TO PUBLIC', 'GRANT CREATE ON DATABASE stowage TO PUBLIC',
+                                               f"CREATE USER ann PASSWORD '{PASSWORD}'", f"CREATE USER eve PASSWORD '{PASSWORD}'",
                                                f"CREATE LOCATION lake 'file://{self.lake}'", 'GRANT ALL ON LOCATION lake TO ann')] + [(ann, 'CREATE SCHEMA yard')]
         if self.bucket:
             options = f"endpoint 'http://127.0.0.1:{self.bucket.server.server_port}', access_key_id 'id', secret_access_key '{CREDENTIAL}'"

@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -35,7 +34,7 @@ public final class AccessCommandExecutor {
 
   private final AccessControl accessControl;
   private final ObjIntConsumer<String> requireShareOfGrants;
-  private final Consumer<CatalogUser> replaceAtCommit;
+  private final UserCompanions companions;
   private final LongFunction<JobRecord> jobs;
   private final Supplier<Stream<JobRecord>> unfinishedJobs;
   private final BiConsumer<JobRecord, JobFailure> cancel;
@@ -43,13 +42,13 @@ public final class AccessCommandExecutor {
   public AccessCommandExecutor(
       AccessControl accessControl,
       ObjIntConsumer<String> requireShareOfGrants,
-      Consumer<CatalogUser> replaceAtCommit,
+      UserCompanions companions,
       LongFunction<JobRecord> jobs,
       Supplier<Stream<JobRecord>> unfinishedJobs,
       BiConsumer<JobRecord, JobFailure> cancel) {
     this.accessControl = accessControl;
     this.requireShareOfGrants = requireShareOfGrants;
-    this.replaceAtCommit = replaceAtCommit;
+    this.companions = companions;
     this.jobs = jobs;
     this.unfinishedJobs = unfinishedJobs;
     this.cancel = cancel;
@@ -63,7 +62,7 @@ public final class AccessCommandExecutor {
       case AccessCommand.ReplaceUser(AccessCommand.CreateUser successor) -> {
         requireSuperuser(actor, "drop a user");
         var _ = droppable(actor, successor.name());
-        replaceAtCommit.accept(userOf(successor, job));
+        companions.replaceAtCommit(userOf(successor, job));
       }
       case AccessCommand.AlterUser alter -> alter(actor, alter);
       case AccessCommand.DropUser drop -> drop(actor, drop);
@@ -120,6 +119,7 @@ public final class AccessCommandExecutor {
           "a cluster may have %d users; drop some".formatted(MAX_USERS));
     }
     accessControl.users.put(user.name(), user);
+    companions.noteCreated(user.name());
   }
 
   private void alter(CatalogUser actor, AccessCommand.AlterUser alter) {
@@ -136,7 +136,8 @@ public final class AccessCommandExecutor {
             alter.setsPassword() ? alter.password() : old.password(),
             alter.superuser().orElse(old.superuser()),
             old.since(),
-            old.limitsWith(alter.limits())));
+            old.limitsWith(alter.limits()),
+            old.hasOwnSchema()));
   }
 
   private void drop(CatalogUser actor, AccessCommand.DropUser drop) {
@@ -145,7 +146,7 @@ public final class AccessCommandExecutor {
       return;
     }
     String name = droppable(actor, drop.name());
-    accessControl.requireOwnsNothing(name, _ -> true);
+    companions.dropWith(name);
     accessControl.forgetUser(name);
   }
 
@@ -158,7 +159,7 @@ public final class AccessCommandExecutor {
 
   private static CatalogUser userOf(AccessCommand.CreateUser create, JobRecord job) {
     return new CatalogUser(
-        create.name(), create.password(), create.superuser(), job.id(), create.limits());
+        create.name(), create.password(), create.superuser(), job.id(), create.limits(), false);
   }
 
   private void grant(CatalogUser actor, AccessCommand.Privileges privileges) {

@@ -161,6 +161,23 @@ public final class AccessControl {
     }
   }
 
+  /** Takes CREATE on public and on the database from PUBLIC, as a new cluster starts. */
+  public void closeToPublic() {
+    grants.add(TableGrant.closing(Privilege.PUBLIC_SCHEMA));
+    grants.add(TableGrant.closing(Privilege.DATABASE));
+  }
+
+  /** Whether a user needs a grant of her own to create tables in public. */
+  public boolean isPublicSchemaClosed() {
+    return grants.contains(TableGrant.closing(Privilege.PUBLIC_SCHEMA))
+        && !grants.contains(
+            new TableGrant(Privilege.PUBLIC_SCHEMA, BuiltInUsers.PUBLIC, Privilege.CREATE));
+  }
+
+  public void noteOwnSchema(String user) {
+    users.computeIfPresent(user, (_, old) -> old.withOwnSchema());
+  }
+
   /** Whether an ordinary user chose the object's name, and no superuser has confirmed its owner. */
   public boolean isClaimed(String key) {
     return ownership(key).claimed();

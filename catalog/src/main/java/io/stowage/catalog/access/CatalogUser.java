@@ -5,6 +5,7 @@ import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.ScramVerifier;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
+import io.stowage.model.schema.ObjectNames;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -18,22 +19,35 @@ import java.util.stream.Stream;
  * @param since the id of the job that created the user. Older jobs under this name belong to an
  *     earlier user of the same name.
  * @param limits the limits that differ from the defaults
+ * @param hasOwnSchema whether the user was given a schema, which comes first on the search path
  */
 public record CatalogUser(
     String name,
     Optional<ScramVerifier> password,
     boolean superuser,
     long since,
-    List<UserLimit.Setting> limits) {
+    List<UserLimit.Setting> limits,
+    boolean hasOwnSchema) {
   static final CatalogUser ADMIN =
-      new CatalogUser(BuiltInUsers.ADMIN, Optional.empty(), true, 0, List.of());
+      new CatalogUser(BuiltInUsers.ADMIN, Optional.empty(), true, 0, List.of(), false);
 
   /** It is not stored among the users, so nobody can log in as it, alter it or grant to it. */
   static final CatalogUser SYSTEM =
-      new CatalogUser(BuiltInUsers.SYSTEM, Optional.empty(), true, 0, List.of());
+      new CatalogUser(BuiltInUsers.SYSTEM, Optional.empty(), true, 0, List.of(), false);
 
   public UserIdentity principal() {
     return new UserIdentity(name, since);
+  }
+
+  /** The search path that the user's sessions start with. */
+  public String searchPath() {
+    return hasOwnSchema
+        ? "\"%s\", %s".formatted(ObjectNames.OWN_SCHEMA, ObjectNames.PUBLIC_SCHEMA)
+        : ObjectNames.PUBLIC_SCHEMA;
+  }
+
+  CatalogUser withOwnSchema() {
+    return new CatalogUser(name, password, superuser, since, limits, true);
   }
 
   public long limit(UserLimit limit) {

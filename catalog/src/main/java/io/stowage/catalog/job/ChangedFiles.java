@@ -48,7 +48,8 @@ public record ChangedFiles(
       case TableChange.Rewrite old ->
           new TableChange.Rewrite(
               old.layoutVersion(), old.dataVersion(), old.layout(), named, written);
-      case TableChange.Compact old -> new TableChange.Compact(old.secondLayout(), named, written, old.erases());
+      case TableChange.Compact old ->
+          new TableChange.Compact(old.secondLayout(), named, written, old.erases());
       case TableChange other -> other.withFiles(written);
     };
   }

@@ -233,7 +233,9 @@ public sealed interface TableChange {
    * @param replaced files that each second layout of the table covers either all or none of
    * @param erases whether it also makes it the table's goal to erase what has been deleted so far
    */
-  record Compact(Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files, boolean erases) implements TableChange {
+  record Compact(
+      Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files, boolean erases)
+      implements TableChange {
     public Compact(Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files) {
       this(secondLayout, replaced, files, false);
     }

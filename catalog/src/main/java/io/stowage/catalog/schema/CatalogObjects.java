@@ -34,6 +34,10 @@ public record CatalogObjects(
     return clusterVersion.getAsInt() >= SoftwareRelease.COMMIT_CONFLICTS_VERSION;
   }
 
+  boolean hasUserSchemas() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.USER_SCHEMAS_VERSION;
+  }
+
   /** Empty if there is no such object. */
   Optional<ObjectKind> kindOf(String key) {
     if (tables.table(key).isPresent()) {

@@ -163,6 +163,17 @@ public final class Namespace {
     }
   }
 
+  /** What everybody sees. */
+  Namespace published() {
+    return workspaces.namespaceOf(SessionScope.NONE);
+  }
+
+  void createSchema(String name, String owner) {
+    String key = keyForChange(name);
+    objects.definitions().put(ObjectDefinition.empty(key));
+    objects.accessControl().setOwner(key, owner);
+  }
+
   CatalogObjects objects() {
     return objects;
   }

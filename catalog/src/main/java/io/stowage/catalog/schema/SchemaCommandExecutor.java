@@ -44,19 +44,23 @@ public final class SchemaCommandExecutor {
     }
   }
 
-  /** By default anybody may create a schema, as anybody may create a table in public. */
+  /**
+   * A script may follow CREATE USER with a CREATE SCHEMA for the one that the user has just got.
+   */
   private void createSchema(SchemaCommand.CreateSchema create) {
     String name = create.name();
     boolean isPublic = ObjectNames.schemaOf(name).equals(ObjectNames.PUBLIC_SCHEMA);
+    String owner = create.owner().orElse(actor.name());
+    var userSchemas = new UserSchemas(names);
     if (isPublic || names.kindOf(name).isPresent()) {
-      if (create.ifNotExists()) {
+      if (create.ifNotExists() || userSchemas.isGivenTo(name, owner)) {
         return;
       }
       throw new StowageException(
           SqlState.DUPLICATE_SCHEMA, ObjectKind.SCHEMA.describe(name) + " already exists");
     }
     objects.accessControl().requireRightToName(actor.principal(), name);
-    String owner = create.owner().orElse(actor.name());
+
     if (!owner.equals(actor.name()) && !actor.superuser()) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -67,9 +71,8 @@ public final class SchemaCommandExecutor {
           SqlState.UNDEFINED_OBJECT, "user \"%s\" does not exist".formatted(owner));
     }
     names.memory().requireRoomFor(owner, ObjectDefinition.empty(name));
-    String key = names.keyForChange(name);
-    objects.definitions().put(ObjectDefinition.empty(key));
-    objects.accessControl().setOwner(key, owner);
+    names.createSchema(name, owner);
+    userSchemas.noteCreated(name, owner);
   }
 
   private void createView(View view, boolean orReplace) {

@@ -2,20 +2,38 @@ package io.stowage.catalog.schema;
 
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.UserCompanions;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Keeps a transaction consistent with the users that it drops.
+ * Keeps a user's schema, and the session's transaction, consistent with a CREATE or DROP USER.
  *
  * <p>Owners and grants go by name. In {@code DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO
  * eve} the name means the new user on the transaction's copies, and the old one everywhere else,
  * until COMMIT replaces the user and publishes the copies in one step.
  */
-public record TransactionUserChanges(Namespace names) {
+public record TransactionUserChanges(Namespace names) implements UserCompanions {
+  @Override
+  public void noteCreated(String user) {
+    new UserSchemas(names).createFor(user);
+  }
+
+  @Override
+  public void dropWith(String user) {
+    Optional<String> schema = new UserSchemas(names.published()).droppedWith(user);
+    names
+        .objects()
+        .accessControl()
+        .requireOwnsNothing(user, key -> !schema.equals(Optional.of(key)));
+    schema.ifPresent(names.objects()::remove);
+  }
+
+  @Override
   public void replaceAtCommit(CatalogUser successor) {
     CatalogTransaction transaction = names.transaction().orElseThrow(CatalogTransaction::lost);
     names.objects().accessControl().requireOwnsNothing(successor.name(), transaction::isOwnKey);
@@ -41,6 +59,7 @@ public record TransactionUserChanges(Namespace names) {
     CatalogTransaction transaction = names.transaction().orElseThrow();
     AccessControl accessControl = names.objects().accessControl();
     List<CatalogUser> successors = List.copyOf(transaction.workspace().successors.values());
+    var schemas = new UserSchemas(names);
     for (CatalogUser successor : successors) {
       if (!accessControl.requireUser(actor).superuser()) {
         throw new StowageException(
@@ -56,8 +75,18 @@ public record TransactionUserChanges(Namespace names) {
       }
       accessControl.requireOwnsNothing(
           successor.name(),
-          key -> !transaction.isOwnKey(key) && !transaction.names().contains(key));
+          key ->
+              !transaction.isOwnKey(key)
+                  && !transaction.names().contains(key)
+                  && !schemas.droppedWith(successor.name()).equals(Optional.of(key)));
     }
-    successors.forEach(successor -> accessControl.replaceUser(successor, transaction::isOwnKey));
+    for (CatalogUser successor : successors) {
+      schemas
+          .droppedWith(successor.name())
+          .filter(key -> !transaction.isOwnKey(key))
+          .ifPresent(names.objects()::remove);
+      accessControl.replaceUser(successor, transaction::isOwnKey);
+      schemas.createFor(successor.name());
+    }
   }
 }

@@ -257,7 +257,10 @@ public final class CatalogState {
   public synchronized <R> R apply(CatalogCommand<R> command, CatalogTime now, long capacity) {
     workspaces.memory().setCapacity(capacity);
     originState.requireTrusted();
-
+    boolean founds =
+        nodes.clusterVersion() == NodeRegistry.UNFOUNDED
+            && (command instanceof MembershipCatalogCommand.RegisterWorker
+                || command instanceof MembershipCatalogCommand.RegisterCoordinator);
     Object reply =
         switch ((CatalogCommand<?>) command) {
           case JobCatalogCommand<?> job -> applyToJobs(job, now);
@@ -265,6 +268,9 @@ public final class CatalogState {
           case ReplicaCatalogCommand copy -> applyToReplicas(copy);
           case WorkspaceCommand workspace -> workspaces.apply(workspace);
         };
+    if (founds && nodes.clusterVersion() >= SoftwareRelease.USER_SCHEMAS_VERSION) {
+      accessControl.closeToPublic();
+    }
     jobs.recordFailures(workspaces.takeAbandonedFailures(), now);
     return (R) reply;
   }
@@ -463,9 +469,10 @@ public final class CatalogState {
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.FindFragmentedTables(int limit) ->
           inTurn(compactionSearch, () -> fragmentedTables(pageSize(limit)));
-      case CatalogQuery.ReadGoals(String name) -> ready(tables.versionsOf(names.keyOf(name)).goals());
- case CatalogQuery.FindUnmetGoals(String name) -> unmetGoals(names.keyOf(name));
- case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
+      case CatalogQuery.ReadGoals(String name) ->
+          ready(tables.versionsOf(names.keyOf(name)).goals());
+      case CatalogQuery.FindUnmetGoals(String name) -> unmetGoals(names.keyOf(name));
+      case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           inTurn(growthSearch, () -> overgrownTables(only));
       case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->

@@ -11,7 +11,8 @@ record ClusterMigration(
     NodeRegistry nodes,
     JobCommandProcessor jobs,
     WorkspaceRegistry workspaces,
-    ReplicaTracker replicas, TableMetadataStore tables) {
+    ReplicaTracker replicas,
+    TableMetadataStore tables) {
 
   /** Returns the version that is then in force, which never falls. */
   int to(int target) {

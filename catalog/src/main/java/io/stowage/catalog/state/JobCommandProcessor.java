@@ -285,7 +285,7 @@ final class JobCommandProcessor {
         new AccessCommandExecutor(
             accessControl,
             workspaces.memory()::requireRoomForGrants,
-            users::replaceAtCommit,
+            users,
             jobStore::get,
             () -> jobStore.unfinished().stream(),
             (other, reason) ->

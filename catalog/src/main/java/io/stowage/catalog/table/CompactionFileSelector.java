@@ -48,9 +48,11 @@ public final class CompactionFileSelector {
    * records the order of a table made with ORDER BY.
    */
   private record Run(List<DataFile> files, long bytes) {
-    boolean isWorthPurging(CompactionPolicy policy, Predicate<DataFile> due) { return files.stream().anyMatch(due) || policy.purges(
-          files.stream().mapToLong(DataFile::deletedRows).sum(),
-          files.stream().mapToLong(DataFile::storedRows).sum());
+    boolean isWorthPurging(CompactionPolicy policy, Predicate<DataFile> due) {
+      return files.stream().anyMatch(due)
+          || policy.purges(
+              files.stream().mapToLong(DataFile::deletedRows).sum(),
+              files.stream().mapToLong(DataFile::storedRows).sum());
     }
   }
 
@@ -58,7 +60,7 @@ public final class CompactionFileSelector {
   private final ClusterTopology topology;
   private final Set<WorkerId> avoided;
   private final Predicate<DataFile> due;
- private final int machinesUp;
+  private final int machinesUp;
 
   public CompactionFileSelector(CompactionPolicy policy, ClusterTopology topology) {
     this(policy, topology, Set.of(), _ -> false);
@@ -70,7 +72,12 @@ public final class CompactionFileSelector {
    * @param due the files that the table's {@linkplain TableGoals goals} want rewritten
    */
   public CompactionFileSelector(
-      CompactionPolicy policy, ClusterTopology topology, Set<WorkerId> avoided, Predicate<DataFile> due) { this.due = due; this.avoided = avoided;
+      CompactionPolicy policy,
+      ClusterTopology topology,
+      Set<WorkerId> avoided,
+      Predicate<DataFile> due) {
+    this.due = due;
+    this.avoided = avoided;
     this.policy = policy;
     this.topology = topology;
     this.machinesUp = topology.spares(List.of(), Copyset.COPIES).size();
@@ -91,7 +98,8 @@ public final class CompactionFileSelector {
     return groups(manifest.files(), coverage).stream()
         .map(files -> select(files, manifest.table().layout().partitioning()))
         .max(
-            Comparator.comparing((List<FileMerge> merges) -> includes(merges, due)).thenComparing(merges -> includes(merges, file -> file.deletedRows() > 0))
+            Comparator.comparing((List<FileMerge> merges) -> includes(merges, due))
+                .thenComparing(merges -> includes(merges, file -> file.deletedRows() > 0))
                 .thenComparingInt(CompactionFileSelector::fileCount))
         .orElse(List.of());
   }
@@ -118,7 +126,9 @@ public final class CompactionFileSelector {
     List<List<DataFile>> mergeable =
         groups(files, partitionOf).stream()
             .flatMap(ofPartition -> groups(ofPartition, DataFile::subpartition).stream())
-            .filter(own -> own.size() > 1 || own.getFirst().deletedRows() > 0 || due.test(own.getFirst()))
+            .filter(
+                own ->
+                    own.size() > 1 || own.getFirst().deletedRows() > 0 || due.test(own.getFirst()))
             .toList();
     for (List<DataFile> own : mergeable) {
       if (room > 0) {

@@ -23,7 +23,7 @@ public final class FragmentedTableFinder {
 
   public FragmentedTableFinder(ClusterTopology topology) {
     this.topology = topology;
-}
+  }
 
   public long topologyVersion() {
     return topology.version();
@@ -31,11 +31,14 @@ public final class FragmentedTableFinder {
 
   /** The stored joins that must be emptied come first, then those with the most files to merge. */
   public List<FragmentedTable> find(List<TableVersionSet> tables, int limit) {
-    Stream<FragmentedTable> fragmented = tables.stream()
-        .filter(table -> table.goals().erasing() || hasSeveralWrites(table))
-        .flatMap(table -> found.computeIfAbsent(table, this::examine).stream())
-        .sorted(Comparator.comparingInt(FragmentedTable::mergeableFiles).reversed());
-    return Stream.concat(UnmetGoalFinder.outdatedJoins(tables, tables), fragmented).limit(limit).toList();
+    Stream<FragmentedTable> fragmented =
+        tables.stream()
+            .filter(table -> table.goals().erasing() || hasSeveralWrites(table))
+            .flatMap(table -> found.computeIfAbsent(table, this::examine).stream())
+            .sorted(Comparator.comparingInt(FragmentedTable::mergeableFiles).reversed());
+    return Stream.concat(UnmetGoalFinder.outdatedJoins(tables, tables), fragmented)
+        .limit(limit)
+        .toList();
   }
 
   /** Most tables were written by one job, and are passed over without listing their files. */
@@ -57,7 +60,14 @@ public final class FragmentedTableFinder {
                     manifest.table().name(),
                     layout,
                     CompactionFileSelector.fileCount(
-                        new CompactionFileSelector(CompactionPolicy.MINOR, topology, Set.of(), versions.goals().dueFiles(layout.map(manifest.table()::secondLayout))).select(manifest.part(TablePart.filesOf(layout))))))
+                        new CompactionFileSelector(
+                                CompactionPolicy.MINOR,
+                                topology,
+                                Set.of(),
+                                versions
+                                    .goals()
+                                    .dueFiles(layout.map(manifest.table()::secondLayout)))
+                            .select(manifest.part(TablePart.filesOf(layout))))))
         .filter(table -> table.mergeableFiles() > 0)
         .toList();
   }

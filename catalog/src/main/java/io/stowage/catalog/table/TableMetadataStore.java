@@ -194,10 +194,14 @@ public final class TableMetadataStore {
       String key, long attempt, TableChange change, long number) {
     TableGoals goals = versionsOf(key).goals();
     return withNextVersion(key, attempt, change, number)
-        .map(next -> next.with(goals.after(change, table(key), next.current().orElseThrow().table())));
+        .map(
+            next ->
+                next.with(goals.after(change, table(key), next.current().orElseThrow().table())));
   }
 
-  private Optional<TableVersionSet> withNextVersion(String key, long attempt, TableChange change, long number) { TableVersionSet base = versionsOf(key);
+  private Optional<TableVersionSet> withNextVersion(
+      String key, long attempt, TableChange change, long number) {
+    TableVersionSet base = versionsOf(key);
     if (TableExcerpt.sufficesFor(change)) {
       return Optional.of(withSmallChange(key, key, () -> base.pinnedBy(attempt), change, number));
     }
@@ -221,11 +225,12 @@ public final class TableMetadataStore {
       String from, String to, Optional<TableChange.Append> rows, long number) {
     TableVersion current = versionsOf(from).current().orElseThrow();
     TableGoals goals = versionsOf(from).goals();
- if (rows.isPresent()) {
+    if (rows.isPresent()) {
       return withSmallChange(from, to, () -> current, rows.get(), number).with(goals);
     }
     TableVersion version = current.copiedAs(StorageKeys.nameOf(to), number);
-    return withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true).with(goals);
+    return withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true)
+        .with(goals);
   }
 
   private TableVersionSet withSmallChange(

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * pinned, and the files of all of them. It is immutable, so snapshots and long reads need no lock.
  */
 public final class TableVersionSet {
-  static final TableVersionSet EMPTY = new TableVersionSet(Optional.empty(), List.of(), Map.of(), TableGoals.NONE);
+  static final TableVersionSet EMPTY =
+      new TableVersionSet(Optional.empty(), List.of(), Map.of(), TableGoals.NONE);
 
   private final Optional<TableVersion> current;
   private final List<TableVersion> retired;
@@ -36,9 +37,10 @@ public final class TableVersionSet {
   TableVersionSet(
       Optional<TableVersion> current,
       List<TableVersion> retired,
-      Map<Long, AttemptFileGroup> groups, TableGoals goals) {
- this.goals = goals;
- this.current = current;
+      Map<Long, AttemptFileGroup> groups,
+      TableGoals goals) {
+    this.goals = goals;
+    this.current = current;
     this.retired = List.copyOf(retired);
     this.groups = Map.copyOf(groups);
   }
@@ -49,10 +51,10 @@ public final class TableVersionSet {
   }
 
   public TableGoals goals() {
- return goals;
- }
+    return goals;
+  }
 
- /** The heap that it takes, if it shares nothing with other tables. */
+  /** The heap that it takes, if it shares nothing with other tables. */
   public long heapBytes() {
     if (heapBytes < 0) {
       Stream<Scheme> schemes =
@@ -185,13 +187,14 @@ public final class TableVersionSet {
 
   /** Retires the current version in favour of the next, if any. */
   TableVersionSet succeededBy(Optional<TableVersion> next) {
-    return new TableVersionSet(next, versions(), groups, next.isPresent() ? goals : TableGoals.NONE);
+    return new TableVersionSet(
+        next, versions(), groups, next.isPresent() ? goals : TableGoals.NONE);
   }
 
   /** The same, with those of these goals that the current version does not meet. */
   TableVersionSet with(TableGoals wanted) {
     TableGoals left = current.map(wanted::leftIn).orElse(TableGoals.NONE);
- return left.equals(goals) ? this : new TableVersionSet(current, retired, groups, left);
+    return left.equals(goals) ? this : new TableVersionSet(current, retired, groups, left);
   }
 
   TableVersionSet with(Collection<AttemptFileGroup> changed) {

@@ -30,9 +30,10 @@ import java.util.function.Consumer;
  * snapshot, in order.
  */
 public final class TableVersionSetFormat {
-  private static final ProtoCodec<TableGoals, RecordsProto.TableGoals> GOALS = new ProtoCodec<>(TableGoals.class, RecordsProto.TableGoals.getDefaultInstance());
+  private static final ProtoCodec<TableGoals, RecordsProto.TableGoals> GOALS =
+      new ProtoCodec<>(TableGoals.class, RecordsProto.TableGoals.getDefaultInstance());
 
- private TableVersionSetFormat() {}
+  private TableVersionSetFormat() {}
 
   /** Turns the tables of one snapshot into messages. */
   public static final class Encoder {
@@ -47,8 +48,11 @@ public final class TableVersionSetFormat {
           .map(Encoder::version)
           .forEach(message::addRetired);
       for (AttemptFileGroup group : new TreeMap<>(versionSet.groups()).values()) {
-        message.addGroups(group(group, message)); }
- if (!versionSet.goals().equals(TableGoals.NONE)) { message.setGoals(GOALS.toMessage(versionSet.goals())); }
+        message.addGroups(group(group, message));
+      }
+      if (!versionSet.goals().equals(TableGoals.NONE)) {
+        message.setGoals(GOALS.toMessage(versionSet.goals()));
+      }
       return message.build();
     }
 
@@ -145,7 +149,9 @@ public final class TableVersionSetFormat {
           message.hasCurrent()
               ? Optional.of(version(message.getCurrent(), groups))
               : Optional.empty(),
-          message.getRetiredList().stream().map(retired -> version(retired, groups)).toList(), groups, GOALS.fromMessage(message.getGoals()));
+          message.getRetiredList().stream().map(retired -> version(retired, groups)).toList(),
+          groups,
+          GOALS.fromMessage(message.getGoals()));
     }
 
     private static TableVersion version(

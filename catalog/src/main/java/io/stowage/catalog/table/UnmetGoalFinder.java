@@ -45,7 +45,8 @@ public final class UnmetGoalFinder {
             layoutVersionOf(table).forEach(it -> byLayoutVersion.put(it, List.of(table.goals()))));
     List<FragmentedTable> found = new ArrayList<>();
     for (TableVersion version : all.stream().flatMap(table -> table.current().stream()).toList()) {
-      List<TableGoals> own = byLayoutVersion.getOrDefault(version.table().layoutVersion(), List.of());
+      List<TableGoals> own =
+          byLayoutVersion.getOrDefault(version.table().layoutVersion(), List.of());
       for (SecondLayout layout : version.table().secondLayouts()) {
         layout
             .join()

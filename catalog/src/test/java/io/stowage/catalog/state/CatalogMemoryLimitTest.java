@@ -89,6 +89,14 @@ class CatalogMemoryLimitTest {
 
   @BeforeEach
   void createUsers() {
+    var toAll =
+        new AccessCommand.Privileges(
+            List.of(Privilege.CREATE),
+            List.of(Privilege.PUBLIC_SCHEMA, Privilege.DATABASE),
+            List.of("public"));
+    catalog.call(
+        new JobCatalogCommand.RunAccessCommand(
+            submission("admin"), new AccessCommand.GrantPrivileges(toAll)));
     List.of("ann", "mal").forEach(this::createUser);
   }
 
@@ -260,7 +268,7 @@ class CatalogMemoryLimitTest {
     state =
         new CatalogState(CatalogImage.readFrom(new ByteArrayInputStream(snapshot.toByteArray())));
     assertFitsInAMessage(new CatalogQuery.ListGrantsAfter(Optional.empty()));
-    assertThat(catalog.allGrants().toList()).hasSize(25_000).isEqualTo(all);
+    assertThat(catalog.allGrants().toList()).hasSize(25_000 + 4).isEqualTo(all);
   }
 
   @Test

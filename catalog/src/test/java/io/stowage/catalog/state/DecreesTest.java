@@ -46,7 +46,8 @@ class DecreesTest {
     JobCatalogCommand.RunAccessCommand grant = enact(new AccessCommand.GrantPrivileges(READING));
     enact(new AccessCommand.RevokePrivileges(READING));
     catalog.call(grant);
-    assertThat(catalog.call(new CatalogQuery.ListGrants())).isEmpty();
+    assertThat(catalog.call(new CatalogQuery.ListGrants()))
+        .noneMatch(each -> each.table().equals("t"));
   }
 
   @Test
@@ -81,7 +82,7 @@ class DecreesTest {
                     new CatalogQuery.ReadVisibility(
                         catalog.call(new CatalogQuery.ReadUser("eve")).orElseThrow().principal()))
                 .tables())
-        .contains(Set.of("t", "u"));
+        .contains(Set.of("t", "u", "eve.", Privilege.PUBLIC_SCHEMA, Privilege.DATABASE));
   }
 
   @Test

@@ -94,6 +94,8 @@ class CompactionFileSelectorTest {
     return new CompactionFileSelector(
             CompactionPolicy.MINOR,
             new ClusterTopology(1, up, List.of(), ClusterPlacement.over(specs), 1),
-            avoided, _ -> false).select(new TableManifest(table, List.of(files)));
+            avoided,
+            _ -> false)
+        .select(new TableManifest(table, List.of(files)));
   }
 }

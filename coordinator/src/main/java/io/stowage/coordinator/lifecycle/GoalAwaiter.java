@@ -17,8 +17,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Keeps an ALTER TABLE ... COMPACT from returning until its table's goals are met. Maintenance would
- * meet them anyway, at its own pace; this runs the same jobs at once.
+ * Keeps an ALTER TABLE ... COMPACT from returning until its table's goals are met. Maintenance
+ * would meet them anyway, at its own pace; this runs the same jobs at once.
  *
  * @param catalog as the statement's session sees it
  * @param jobs runs a further job to its end
@@ -45,7 +45,8 @@ record GoalAwaiter(Catalog catalog, Consumer<StatementRequest> jobs) {
     for (var unmet = catalog.call(query); !unmet.isEmpty(); unmet = catalog.call(query)) {
       FragmentedTable next = unmet.getFirst();
       // Another table, which stores a join with this one, may have another owner.
-      JobSettings settings = next.table().equals(table) ? own : JobSettings.defaultsFor(UserIdentity.SYSTEM);
+      JobSettings settings =
+          next.table().equals(table) ? own : JobSettings.defaultsFor(UserIdentity.SYSTEM);
       var compaction = SqlStatement.CompactTable.minor(next.table(), next.secondLayout());
       try {
         jobs.accept(new StatementRequest(settings, compaction, List.of(), Duration.ZERO));

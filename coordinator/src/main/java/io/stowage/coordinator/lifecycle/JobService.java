@@ -1,6 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobRecord;
@@ -41,6 +42,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
@@ -273,6 +275,15 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             .isEmpty()) {
       throw AccessControl.dropped(user);
     }
+  }
+
+  @Override
+  public String searchPathOf(UserIdentity user) {
+    return Optional.of(user)
+        .filter(other -> !other.equals(UserIdentity.ADMIN))
+        .flatMap(other -> context.catalog().call(new CatalogQuery.ReadUser(other.name())))
+        .map(CatalogUser::searchPath)
+        .orElse(ObjectNames.PUBLIC_SCHEMA);
   }
 
   private AdmissionQueue.Ticket enterLookup(JobSettings settings) {

@@ -53,6 +53,7 @@ public final class CompactionJobGenerator implements MaintenanceJobGenerator {
   }
 
   private static MaintenanceJob jobFor(FragmentedTable due) {
-    return new MaintenanceJob(due.table(), SqlStatement.CompactTable.minor(due.table(), due.secondLayout()).text());
+    return new MaintenanceJob(
+        due.table(), SqlStatement.CompactTable.minor(due.table(), due.secondLayout()).text());
   }
 }

@@ -4,6 +4,7 @@ import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
@@ -27,6 +28,11 @@ public interface StatementExecutor {
       JobSettings jobSettings,
       StatementCancellation cancellation,
       Function<DatabaseListing, T> work);
+
+  /** The search path that the user's sessions start with. */
+  default String searchPathOf(UserIdentity user) {
+    return ObjectNames.PUBLIC_SCHEMA;
+  }
 
   /** Throws if the user has been dropped. */
   void requireUser(UserIdentity user);

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientSession implements AutoCloseable {
   private final UserIdentity user;
   private final StatementExecutor executor;
-  private final SessionSettings settings = new SessionSettings();
+  private final SessionSettings settings;
   private final TransactionBlock transaction;
   private final SessionNameResolver names;
   private final OpenStatements openStatements = new OpenStatements();
@@ -76,6 +76,7 @@ public final class ClientSession implements AutoCloseable {
   public ClientSession(UserIdentity user, StatementExecutor executor) {
     this.user = user;
     this.executor = executor;
+    settings = new SessionSettings(() -> executor.searchPathOf(user));
     catalogQueries = new PgCatalogQueries(user, settings, this::set, executor);
     this.names = new SessionNameResolver(executor);
     this.outcomes = new KeyOutcomes(user, executor, settings);

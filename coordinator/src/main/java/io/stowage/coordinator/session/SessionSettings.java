@@ -1,6 +1,7 @@
 package io.stowage.coordinator.session;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.access.UserIdentity;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -80,6 +82,13 @@ final class SessionSettings {
   private Optional<Start> start = Optional.empty();
 
   private LongConsumer requireRoom = _ -> {};
+
+  private final Supplier<String> usersSearchPath;
+
+  /** The user's own search path is asked for once, when it is first needed. */
+  SessionSettings(Supplier<String> usersSearchPath) {
+    this.usersSearchPath = Suppliers.memoize(usersSearchPath::get);
+  }
 
   /** {@code check} is told by how many bytes the settings are about to grow, and may throw. */
   void beforeGrowing(LongConsumer check) {
@@ -288,6 +297,9 @@ final class SessionSettings {
         && ownNames.size() < MOST_SETTINGS
         && !ownNames.contains(setting.name().hashCode())) {
       throw SettingDefinition.unknown(setting.name());
+    }
+    if (setting.equals(SettingDefinition.SEARCH_PATH) && !atLogin.containsKey(setting.name())) {
+      return usersSearchPath.get();
     }
     SettingDefinition initial = SettingDefinition.DEFAULTS_OF_MODES.get(setting);
     return initial != null ? get(initial) : atLogin.getOrDefault(setting.name(), setting.initial());

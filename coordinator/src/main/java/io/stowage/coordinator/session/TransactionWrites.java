@@ -223,9 +223,7 @@ final class TransactionWrites {
                                   .filter(_ -> onlyWrite.isEmpty())))
           .orElse(e);
     }
-    
   }
-
 
   private void publishWorkspace(JobSettings settings) {
     watchKeyIf(!changedTemporaries.isEmpty());
@@ -363,11 +361,9 @@ final class TransactionWrites {
       var _ = becomesRepeat();
     }
     StatementReply reply = writeOrSkip(request);
-    
+
     return fingerprint.addingInput(request, reply);
   }
-
-
 
   private StatementReply writeOrSkip(StatementRequest request) {
     boolean isTemporary = request.statement().changes().stream().allMatch(ObjectNames::isTemporary);

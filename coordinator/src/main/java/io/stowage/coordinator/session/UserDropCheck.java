@@ -29,7 +29,8 @@ final class UserDropCheck {
                 .map(ListedRelation::qualifiedName),
             listing.schemas().stream()
                 .filter(schema -> schema.owner().equals(dropped))
-                .map(DatabaseListing.ListedSchema::name))
+                .map(DatabaseListing.ListedSchema::name)
+                .filter(name -> !goesWith(dropped, name, listing)))
         .findFirst()
         .ifPresent(
             owned -> {
@@ -39,5 +40,12 @@ final class UserDropCheck {
                       .formatted(dropped, owned));
             });
     return true;
+  }
+
+  private static boolean goesWith(String user, String schema, DatabaseListing listing) {
+    return schema.equals(user)
+        && listing.users().stream()
+            .anyMatch(each -> each.name().equals(user) && each.hasOwnSchema())
+        && listing.relations().stream().noneMatch(member -> member.schema().equals(schema));
   }
 }

@@ -82,7 +82,8 @@ record CompactStatementPlanner(
             JobReadWriteSet.forMaintenance(assumption, JobPurpose.SECOND_LAYOUT),
             _ -> AttemptResult.of(emptying(table, staleJoin.get())))
         : new PlannedStatement(
-            JobReadWriteSet.forMaintenance(assumption, JobPurpose.COMPACTION), context -> run(context, table));
+            JobReadWriteSet.forMaintenance(assumption, JobPurpose.COMPACTION),
+            context -> run(context, table));
   }
 
   private boolean isStaleJoin(Table table, SecondLayout layout) {
@@ -106,11 +107,13 @@ record CompactStatementPlanner(
     TableManifest whole = context.input(statement.table());
     TableManifest input = whole.part(TablePart.filesOf(statement.secondLayout()));
     TableGoals stated = catalog.call(new CatalogQuery.ReadGoals(statement.table()));
-    TableGoals goals = statement.erases() ? stated.erasingThrough(whole.table().dataVersion()) : stated;
+    TableGoals goals =
+        statement.erases() ? stated.erasingThrough(whole.table().dataVersion()) : stated;
     Predicate<DataFile> due = goals.dueFiles(statement.secondLayout().map(table::secondLayout));
     CompactionPolicy policy = statement.minor() ? CompactionPolicy.MINOR : CompactionPolicy.MAJOR;
     List<FileMerge> merges =
-        new CompactionFileSelector(policy, context.topologyAtStart(), context.recentlyUnreachable(), due)
+        new CompactionFileSelector(
+                policy, context.topologyAtStart(), context.recentlyUnreachable(), due)
             .select(input);
     if (merges.isEmpty()) {
       if (input.files().stream().anyMatch(due)) {

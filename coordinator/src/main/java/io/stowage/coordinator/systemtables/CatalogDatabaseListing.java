@@ -100,7 +100,8 @@ public final class CatalogDatabaseListing implements DatabaseListing {
                     AccessSystemTables.canLogIn(user),
                     user.limit(UserLimit.MAX_SESSIONS) == UserLimit.UNLIMITED
                         ? -1
-                        : user.limit(UserLimit.MAX_SESSIONS)))
+                        : user.limit(UserLimit.MAX_SESSIONS),
+                    user.hasOwnSchema()))
         .toList();
   }
 

@@ -14,7 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ErasureTest extends InMemoryClusterTestBase {
   private static final String SECRET = "zq8secret4kx";
   private static final String PEOPLE =
-      "CREATE TABLE people %s AS SELECT i AS id, i %% 7 AS depot, CASE WHEN i = 7 THEN '" + SECRET + "' ELSE 'x' END AS name FROM generate_series(1, 100) i";
+      "CREATE TABLE people %s AS SELECT i AS id, i %% 7 AS depot, CASE WHEN i = 7 THEN '"
+          + SECRET
+          + "' ELSE 'x' END AS name FROM generate_series(1, 100) i";
   private static final String TOTALS = "SELECT count(*), sum(id), sum(depot) FROM people";
 
   @ParameterizedTest
@@ -45,8 +47,11 @@ class ErasureTest extends InMemoryClusterTestBase {
   @Test
   void aDroppedColumnLeavesTheJoinThatAnotherUsersTableStores() throws IOException {
     client.run(PEOPLE.formatted("PARTITIONED BY HASH (id)"));
-    cluster.first().connect("bob").run(
-        """
+    cluster
+        .first()
+        .connect("bob")
+        .run(
+            """
         CREATE TABLE visits AS SELECT i AS visit, i % 50 AS person FROM generate_series(1, 200) i;
         ALTER TABLE visits ADD LAYOUT named JOIN people ON person = people.id PARTITIONED BY HASH (visit)
         """);
@@ -106,7 +111,9 @@ class ErasureTest extends InMemoryClusterTestBase {
 
     compactInBackground();
 
-    assertThat(cluster.manifest("people").files()).extracting(DataFile::id).containsExactly(written.getFirst().id());
+    assertThat(cluster.manifest("people").files())
+        .extracting(DataFile::id)
+        .containsExactly(written.getFirst().id());
   }
 
   @Test

@@ -27,6 +27,7 @@ import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.local.InProcessEngine;
 import java.io.IOException;
@@ -61,7 +62,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   private static final Pattern FILE_NAME = Pattern.compile("(\\d+)-(\\d+)-(\\d+)\\.\\w+");
 
- private final Path folder;
+  private final Path folder;
   private volatile Duration skipped = Duration.ZERO;
   private final InMemoryCatalog catalog = new InMemoryCatalog(() -> Instant.now().plus(skipped));
   private final InProcessEngine engine;
@@ -139,7 +140,8 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   /**
    * Starts workers w0, w1 and so on, each on a machine of its own, and one coordinator. The first
-   * two jobs create the users ann and bob, of whom bob is a superuser.
+   * two jobs create the users ann and bob, of whom bob is a superuser. Everybody may create in
+   * public and in the database.
    */
   public InMemoryTestCluster(Path folder, int workers) {
     this(folder, workers, _ -> {});
@@ -147,6 +149,25 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   /** {@code prepare} is given the catalog before any node has registered. */
   InMemoryTestCluster(Path folder, int workers, Consumer<Catalog> prepare) {
+    this(
+        folder,
+        workers,
+        prepare.andThen(InMemoryTestCluster::keepOpen),
+        "CREATE USER ann; CREATE USER bob SUPERUSER");
+  }
+
+  /** A catalog that is given its version before a node founds it counts as upgraded. */
+  private static void keepOpen(Catalog catalog) {
+    catalog.call(
+        new MembershipCatalogCommand.RaiseClusterVersion(SoftwareRelease.CURRENT.newestVersion()));
+  }
+
+  /** A cluster with no user but the admin, and no grants. */
+  static InMemoryTestCluster asInstalled(Path folder, int workers) {
+    return new InMemoryTestCluster(folder, workers, _ -> {}, "");
+  }
+
+  private InMemoryTestCluster(Path folder, int workers, Consumer<Catalog> prepare, String setUp) {
     this.folder = folder;
     prepare.accept(catalog);
     engine = new InProcessEngine(folder, workers, CORES, MEMORY);
@@ -160,7 +181,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
           new MembershipCatalogCommand.ReportInventory(id, joining.incarnation(), List.of()));
     }
     addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
-    first().connect(BuiltInUsers.ADMIN).run("CREATE USER ann; CREATE USER bob SUPERUSER");
+    first().connect(BuiltInUsers.ADMIN).run(setUp);
   }
 
   /** What sessions of the first coordinator talk to. */
@@ -209,7 +230,11 @@ public final class InMemoryTestCluster implements AutoCloseable {
       for (Path file : all.toList()) {
         Matcher name = FILE_NAME.matcher(file.getFileName().toString());
         if (name.matches() && Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
-          var id = new FileId(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2)), Integer.parseInt(name.group(3)));
+          var id =
+              new FileId(
+                  Long.parseLong(name.group(1)),
+                  Integer.parseInt(name.group(2)),
+                  Integer.parseInt(name.group(3)));
           var worker = new WorkerId(folder.relativize(file).getName(0).toString());
           if (catalog.call(new CatalogQuery.FindGarbage(worker, 0, List.of(id))).dead().isEmpty()) {
             found.add(file);

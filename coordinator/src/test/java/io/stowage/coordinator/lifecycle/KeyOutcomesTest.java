@@ -694,15 +694,17 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.run(work + "; TABLE t")).isEqualTo("1");
   }
 
-  
   @Test
   void aCompactionGetsNoDefiniteErrorOnceItsKeyIsCommitted() {
     String compact = KEY + "ALTER TABLE t COMPACT";
     client.run("ALTER TABLE t ADD COLUMN v INT; INSERT INTO t VALUES (1, 1)");
-    client.run("ALTER TABLE t ADD LAYOUT by_k PARTITIONED BY HASH (k); ALTER TABLE t DROP COLUMN v");
+    client.run(
+        "ALTER TABLE t ADD LAYOUT by_k PARTITIONED BY HASH (k); ALTER TABLE t DROP COLUMN v");
     SessionTestClient admin = cluster.first().connect("bob");
     // The layout's files take a further job.
-    cluster.first().before(CatalogQuery.FindUnmetGoals.class, () -> admin.run("ALTER TABLE t OWNER TO bob"));
+    cluster
+        .first()
+        .before(CatalogQuery.FindUnmetGoals.class, () -> admin.run("ALTER TABLE t OWNER TO bob"));
     assertThat(client.error(compact)).startsWith("40003").contains("42501");
     assertThat(other.error(compact)).startsWith("40003").contains("42501");
 

@@ -330,7 +330,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
   void thePartnersRowsAreErasedAlsoInATransactionOrUnderAnotherName(String erasure) {
     client.run(ADD);
     client.run(erasure);
- compactInBackground();
+    compactInBackground();
 
     assertThat(cluster.manifest("legs").part(new TablePart.InLayout("by_depot")).files()).isEmpty();
   }
@@ -341,7 +341,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     client.run("ALTER TABLE shipments RENAME TO old");
     client.run("CREATE TABLE other AS SELECT 1 AS k");
     client.run("ALTER TABLE other COMPACT");
- compactInBackground();
+    compactInBackground();
     client.run("ALTER TABLE old RENAME TO shipments");
 
     assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
@@ -352,7 +352,7 @@ class StoredJoinTest extends InMemoryClusterTestBase {
     client.run(ADD);
     client.run(
         "BEGIN; DELETE FROM shipments WHERE id = 7; ALTER TABLE shipments COMPACT; ROLLBACK");
- compactInBackground();
+    compactInBackground();
 
     assertThat(client.run("EXPLAIN " + QUERY)).contains(READ);
   }

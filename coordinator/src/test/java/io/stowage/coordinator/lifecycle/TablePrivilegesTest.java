@@ -161,6 +161,7 @@ class TablePrivilegesTest extends InMemoryClusterTestBase {
   @Test
   void aJobAsksTheCatalogNoMoreForAUserThanForTheAdmin() {
     client.run("GRANT ALL ON t TO eve");
+    assertThat(eve.run("SHOW search_path")).isEqualTo("public");
     assertThat(requestsOf(eve))
         .isNotEmpty()
         .isEqualTo(requestsOf(cluster.first().connect(BuiltInUsers.ADMIN)));

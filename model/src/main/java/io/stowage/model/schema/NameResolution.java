@@ -47,6 +47,17 @@ public record NameResolution(Map<String, String> schemas, Optional<String> curre
     return ObjectNames.of(schemas.getOrDefault(localName, otherwise), localName);
   }
 
+  /**
+   * The catalog's name for an object that a statement creates or replaces: the one that the name
+   * means already, so that a new table never hides the one that it was to replace.
+   */
+  public String replaced(String localName) {
+    boolean isTemporary = currentSchema.equals(Optional.of(ObjectNames.TEMPORARY_SCHEMA));
+    return schemas.containsKey(localName) && !isTemporary
+        ? existing(localName)
+        : created(localName);
+  }
+
   /** The catalog's name for an object that a statement creates. */
   public String created(String localName) {
     return ObjectNames.of(

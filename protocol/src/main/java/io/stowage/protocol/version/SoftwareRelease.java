@@ -54,6 +54,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a command on an object of a missing schema fails with 3F000. */
   public static final int MISSING_SCHEMA_ERRORS_VERSION = 5;
 
+  /** The cluster version from which a new cluster starts closed, and users get schemas. */
+  public static final int USER_SCHEMAS_VERSION = 6;
+
   private static final int VERSION = 6;
 
   public static final SoftwareRelease CURRENT =

@@ -24,6 +24,11 @@ public final class CanonicalTableName {
     return of(parts, NameResolution::created);
   }
 
+  /** The name of something to be replaced if it exists, and otherwise created. */
+  public static String ofReplaced(List<SqlToken> parts) {
+    return of(parts, NameResolution::replaced);
+  }
+
   /** The parts as they were written, joined by dots. */
   public static String spelling(List<SqlToken> parts) {
     return parts.stream().map(SqlToken::value).collect(Collectors.joining("."));

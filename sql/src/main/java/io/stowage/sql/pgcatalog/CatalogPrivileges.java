@@ -2,6 +2,7 @@ package io.stowage.sql.pgcatalog;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedGrant;
 import io.stowage.sql.pgcatalog.DatabaseListing.ListedSchema;
@@ -70,12 +71,24 @@ final class CatalogPrivileges {
     return user.superuser()
         || (ObjectNames.isReserved(schema.name()) && names(privileges, "USAGE"))
         || schema.owner().equals(user.name())
-        || (schema.name().equals(ObjectNames.PUBLIC_SCHEMA)
-            && grantsOn(Optional.of(schema.name() + "."))
-                .noneMatch(grant -> grant.privilege().equals("USAGE")))
+        || (schema.name().equals(ObjectNames.PUBLIC_SCHEMA) && isOpen(Privilege.PUBLIC_SCHEMA))
         || grantsOn(Optional.of(schema.name() + "."))
             .anyMatch(
                 grant -> covers(grant.grantee(), user) && names(privileges, grant.privilege()));
+  }
+
+  /** Everybody may connect, and create temporary tables. */
+  boolean hasOnDatabase(ListedUser user, String privileges) {
+    return user.superuser()
+        || Stream.of("CONNECT", "TEMP", "TEMPORARY").anyMatch(any -> names(privileges, any))
+        || isOpen(Privilege.DATABASE)
+        || grantsOn(Optional.of(Privilege.DATABASE))
+            .anyMatch(
+                grant -> covers(grant.grantee(), user) && names(privileges, grant.privilege()));
+  }
+
+  private boolean isOpen(String object) {
+    return grantsOn(Optional.of(object)).noneMatch(grant -> grant.privilege().equals("USAGE"));
   }
 
   /**

@@ -24,7 +24,8 @@ public interface DatabaseListing {
   record ListedSchema(String name, String owner, Optional<String> comment) {}
 
   /** A user, whose {@code maxSessions} is -1 if there is no limit. */
-  record ListedUser(String name, boolean superuser, boolean canLogin, long maxSessions) {}
+  record ListedUser(
+      String name, boolean superuser, boolean canLogin, long maxSessions, boolean hasOwnSchema) {}
 
   /**
    * A privilege of a user, or of {@code public}.

@@ -186,7 +186,10 @@ final class PgCatalogFunctions {
                 .schemas()
                 .withOid(call.whole(0))
                 .map(schema -> call.objects().privileges().has(user, schema, call.text(1))));
-    definePrivilege("has_database_privilege", UNKNOWN, (_, _) -> true);
+    definePrivilege(
+        "has_database_privilege",
+        UNKNOWN,
+        (user, call) -> call.objects().privileges().hasOnDatabase(user, call.text(1)));
     definePrivilege(
         "pg_has_role",
         REGROLE,

@@ -177,8 +177,10 @@ public sealed interface SqlStatement {
       implements SqlStatement {
     /** A minor compaction of a table, or of one of its second layouts. */
     public static CompactTable minor(String table, Optional<String> secondLayout) {
-      String layout = secondLayout.map(name -> "LAYOUT " + SqlIdentifiers.quote(name) + " ").orElse("");
-      String text = "ALTER TABLE %s COMPACT %sMINOR".formatted(SqlIdentifiers.quoteTable(table), layout);
+      String layout =
+          secondLayout.map(name -> "LAYOUT " + SqlIdentifiers.quote(name) + " ").orElse("");
+      String text =
+          "ALTER TABLE %s COMPACT %sMINOR".formatted(SqlIdentifiers.quoteTable(table), layout);
       return new CompactTable(text, table, secondLayout, true);
     }
 

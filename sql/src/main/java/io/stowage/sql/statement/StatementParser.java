@@ -134,14 +134,14 @@ public final class StatementParser {
     if (tokens.accept("schema")) {
       return new SchemaStatementParser(tokens, text).createSchema();
     }
-    IfExists ifExists = tokens.accept("or", "replace") ? IfExists.REPLACE : IfExists.FAIL;
+    boolean orReplace = tokens.accept("or", "replace");
+    IfExists ifExists = orReplace ? IfExists.REPLACE : IfExists.FAIL;
     boolean temporary = acceptTemporary();
     if (tokens.accept("view")) {
-      String view = TargetNameParser.created(tokens, temporary);
+      String view = TargetNameParser.created(tokens, temporary, orReplace);
       List<SqlToken> columns = columns();
       tokens.expect("as");
-      return new SqlStatement.CreateView(
-          text, view, ifExists == IfExists.REPLACE, columns, query());
+      return new SqlStatement.CreateView(text, view, orReplace, columns, query());
     }
     if (!tokens.accept("table")) {
       throw tokens.name().unsupported("CREATE " + tokens.peek(-1));
@@ -151,7 +151,7 @@ public final class StatementParser {
     }
     String table =
         (temporary ? Optional.<String>empty() : icebergNames.target())
-            .orElseGet(() -> TargetNameParser.created(tokens, temporary));
+            .orElseGet(() -> TargetNameParser.created(tokens, temporary, orReplace));
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
       List<ColumnDefinition> fields =

@@ -24,13 +24,16 @@ final class TargetNameParser {
     return writable(CanonicalTableName.of(parts), parts.getFirst());
   }
 
-  static String created(TokenCursor tokens, boolean temporary) {
+  static String created(TokenCursor tokens, boolean temporary, boolean orReplace) {
     List<SqlToken> parts = parts(tokens);
     SqlToken first = parts.getFirst();
     if (temporary && parts.size() == 1) {
       return ObjectNames.of(ObjectNames.TEMPORARY_SCHEMA, CanonicalTableName.part(first));
     }
-    String name = writable(CanonicalTableName.ofNew(parts), first);
+    String name =
+        writable(
+            orReplace ? CanonicalTableName.ofReplaced(parts) : CanonicalTableName.ofNew(parts),
+            first);
     if (temporary && !ObjectNames.isTemporary(name)) {
       throw first.error(
           SqlState.INVALID_TABLE_DEFINITION,
@@ -55,7 +58,7 @@ final class TargetNameParser {
     if (tokens.peek().value().equals(ObjectNames.PUBLIC_SCHEMA)) {
       throw tokens
           .peek()
-          .unsupported("changing the schema public", "it always exists, and is open to all");
+          .unsupported("changing the schema public", "it always exists, and everybody may use it");
     }
     return schema(tokens);
   }

@@ -1,0 +1,12 @@
+package io.stowage.catalog.access;
+
+/** What comes and goes with a user, beside the record and the grants. */
+public interface UserCompanions {
+  void noteCreated(String user);
+
+  /** Drops what goes with a user. If the user owns anything else, it throws and changes nothing. */
+  void dropWith(String user);
+
+  /** Has the session's COMMIT put this user in the place of the one with that name. */
+  void replaceAtCommit(CatalogUser successor);
+}

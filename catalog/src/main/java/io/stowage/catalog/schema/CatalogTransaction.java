@@ -1,8 +1,8 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
-import io.stowage.catalog.table.TableGoals;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;

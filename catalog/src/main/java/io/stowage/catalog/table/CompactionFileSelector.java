@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.layout.Scheme;

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.model.table.DataFile;

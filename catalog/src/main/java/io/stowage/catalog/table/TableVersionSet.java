@@ -1,6 +1,7 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.Streams;
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
@@ -193,7 +194,7 @@ public final class TableVersionSet {
 
   /** The same, with those of these goals that the current version does not meet. */
   TableVersionSet with(TableGoals wanted) {
-    TableGoals left = current.map(wanted::leftIn).orElse(TableGoals.NONE);
+    TableGoals left = current.map(version -> UnmetGoalFinder.leftIn(wanted, version)).orElse(TableGoals.NONE);
     return left.equals(goals) ? this : new TableVersionSet(current, retired, groups, left);
   }
 

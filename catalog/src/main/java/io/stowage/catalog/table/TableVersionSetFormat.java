@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;

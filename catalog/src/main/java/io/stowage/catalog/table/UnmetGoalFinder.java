@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
@@ -22,7 +23,7 @@ public final class UnmetGoalFinder {
 
   public static List<FragmentedTable> inTableAlone(TableVersionSet table) {
     return table.current().stream()
-        .flatMap(version -> table.goals().dueParts(version).map(part -> due(version, part)))
+        .flatMap(version -> dueParts(table.goals(), version).map(part -> due(version, part)))
         .toList();
   }
 
@@ -62,6 +63,28 @@ public final class UnmetGoalFinder {
       }
     }
     return found.stream();
+  }
+
+  /** The same goals, without those that this version meets. */
+  static TableGoals leftIn(TableGoals goals, TableVersion version) {
+    return goals.erasing() && dueParts(goals, version).findAny().isEmpty() ? goals.erased() : goals;
+  }
+
+  /** The names of the second layouts that have due files, and empty for the table's own. */
+  private static Stream<Optional<String>> dueParts(TableGoals goals, TableVersion version) {
+    boolean hasOwn =
+        hasDue(goals, version.files(), Optional.empty())
+            || version.deletionVectors().byDataFile().keySet().stream()
+                .anyMatch(file -> goals.isDue(file.attempt(), true, Optional.empty()));
+    return Stream.concat(
+        hasOwn ? Stream.of(Optional.empty()) : Stream.empty(),
+        version.table().secondLayouts().stream()
+            .filter(layout -> hasDue(goals, version.filesOf(layout).files(), Optional.of(layout)))
+            .map(layout -> Optional.of(layout.name())));
+  }
+
+  private static boolean hasDue(TableGoals goals, StoredFileSet files, Optional<SecondLayout> layout) {
+    return files.positions().keySet().stream().anyMatch(attempt -> goals.isDue(attempt, false, layout));
   }
 
   private static Stream<Long> layoutVersionOf(TableVersionSet table) {

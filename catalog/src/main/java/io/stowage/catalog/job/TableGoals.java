@@ -1,6 +1,5 @@
-package io.stowage.catalog.table;
+package io.stowage.catalog.job;
 
-import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
@@ -10,11 +9,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * What is wanted of a table's files, beside its rows. A statement only states a goal. {@link
- * UnmetGoalFinder} lists the work that is left, and maintenance does it.
+ * What is wanted of a table's files, beside its rows. A statement only states a goal. The
+ * catalog lists the work that is left, and maintenance does it.
  *
  * <pre>
  * version 5   DROP COLUMN c    files 1 and 2 have values of c
@@ -31,7 +29,7 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
   public static final TableGoals NONE = new TableGoals(0, 0, false);
 
   /** Older releases did not record a DROP COLUMN, so any altered table may have had one. */
-  static TableGoals assumedFor(Table table) {
+  public static TableGoals assumedFor(Table table) {
     return Field.idsOf(table.fields()).isEmpty()
         ? NONE
         : new TableGoals(table.layoutVersion(), 0, false);
@@ -41,17 +39,21 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
     return new TableGoals(columnsDroppedAt, Math.max(erasedThrough, dataVersion), true);
   }
 
+  public TableGoals erased() {
+    return new TableGoals(columnsDroppedAt, erasedThrough, false);
+  }
+
   /** Which files of a table, or of one of its second layouts, must be rewritten. */
   public Predicate<DataFile> dueFiles(Optional<SecondLayout> layout) {
     return file -> isDue(file.id().attempt(), file.deletedRows() > 0, layout);
   }
 
   /** Whether a stored join that was built from this state of the table must be emptied. */
-  boolean outdates(StoredJoin.SourceVersion source) {
+  public boolean outdates(StoredJoin.SourceVersion source) {
     return source.dataVersion() < erasedThrough;
   }
 
-  TableGoals after(TableChange change, Optional<Table> old, Table next) {
+  public TableGoals after(TableChange change, Optional<Table> old, Table next) {
     if (change instanceof TableChange.AlterFields && dropsColumn(old.orElseThrow(), next)) {
       return new TableGoals(next.dataVersion(), erasedThrough, erasing);
     }
@@ -61,36 +63,15 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
   }
 
   /** For a transaction's copy, which may bring back files that the published table had erased. */
-  TableGoals replacing(TableGoals published) {
+  public TableGoals replacing(TableGoals published) {
     return published.erasedThrough > erasedThrough ? erasingThrough(published.erasedThrough) : this;
   }
 
-  /** The same, without the goals that this version meets. */
-  TableGoals leftIn(TableVersion version) {
-    return erasing && dueParts(version).findAny().isEmpty()
-        ? new TableGoals(columnsDroppedAt, erasedThrough, false)
-        : this;
-  }
 
-  /** The names of the second layouts that have due files, and empty for the table's own. */
-  Stream<Optional<String>> dueParts(TableVersion version) {
-    boolean hasOwn =
-        hasDue(version.files(), Optional.empty())
-            || version.deletionVectors().byDataFile().keySet().stream()
-                .anyMatch(file -> isDue(file.attempt(), true, Optional.empty()));
-    return Stream.concat(
-        hasOwn ? Stream.of(Optional.empty()) : Stream.empty(),
-        version.table().secondLayouts().stream()
-            .filter(layout -> hasDue(version.filesOf(layout).files(), Optional.of(layout)))
-            .map(layout -> Optional.of(layout.name())));
-  }
 
-  private boolean hasDue(StoredFileSet files, Optional<SecondLayout> layout) {
-    return files.positions().keySet().stream().anyMatch(attempt -> isDue(attempt, false, layout));
-  }
 
   /** A second layout never has deleted rows, and records ids once it has lost a column. */
-  private boolean isDue(long attempt, boolean hasDeletedRows, Optional<SecondLayout> layout) {
+  public boolean isDue(long attempt, boolean hasDeletedRows, Optional<SecondLayout> layout) {
     boolean mayHaveDroppedColumn =
         attempt < columnsDroppedAt
             && layout.stream().allMatch(own -> !own.isJoin() && !own.storedIds().isEmpty());

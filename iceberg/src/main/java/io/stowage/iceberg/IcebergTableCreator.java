@@ -5,9 +5,15 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.ScaleRange;
+import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -22,9 +28,17 @@ import org.apache.iceberg.types.Types;
 /** Stages a new Iceberg table, which nobody sees until its transaction is committed. */
 record IcebergTableCreator(
     IcebergTableName name, Schema schema, PartitionSpec spec, SortOrder order) {
-  /** A table with the fields, buckets and order of a write. */
-  static IcebergTableCreator of(IcebergTableName name, LogicalWrite write) {
-    Schema schema = schemaOf(name, write);
+  /** A NUMERIC that declares no scale gets at least this one, to leave room for later rows. */
+  private static final int FEWEST_STORED_PLACES = 16;
+
+  /**
+   * A table with the fields, buckets and order of a write.
+   *
+   * @param scales by position, what the rows have in the NUMERIC fields that are no DECIMALs
+   */
+  static IcebergTableCreator of(
+      IcebergTableName name, LogicalWrite write, Map<Integer, ScaleRange> scales) {
+    Schema schema = schemaOf(name, write, scales);
     return new IcebergTableCreator(name, schema, specOf(write, schema), orderOf(write, schema));
   }
 
@@ -50,9 +64,11 @@ record IcebergTableCreator(
     }
   }
 
-  private static Schema schemaOf(IcebergTableName name, LogicalWrite write) {
+  private static Schema schemaOf(
+      IcebergTableName name, LogicalWrite write, Map<Integer, ScaleRange> scales) {
     List<Types.NestedField> columns = new ArrayList<>();
-    for (Field field : write.fields()) {
+    for (Field written : write.fields()) {
+      Field field = asDecimal(written, scales.getOrDefault(columns.size(), ScaleRange.EMPTY));
       Type type = IcebergTypes.toIceberg(field.type());
       if (!IcebergTypes.isExact(type)) {
         throw name.error(
@@ -68,6 +84,21 @@ record IcebergTableCreator(
               ColumnTypeComment.of(field.rules()).orElse(null)));
     }
     return new Schema(columns);
+  }
+
+  /** The column's comment will say how many places it shows, and keep writes from rounding. */
+  private static Field asDecimal(Field field, ScaleRange scales) {
+    if (!ScaleRange.isMeasuredFor(field.type())) {
+      return field;
+    }
+    DataType type =
+        scales.union(new ScaleRange(FEWEST_STORED_PLACES, FEWEST_STORED_PLACES)).decimal();
+    int shown = scales.equals(ScaleRange.EMPTY) ? 0 : Math.min(scales.fewest(), type.scale());
+    return new Field(
+        field.name(),
+        type,
+        new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.of(shown))
+            .withRounded(false));
   }
 
   private static PartitionSpec specOf(LogicalWrite write, Schema schema) {

@@ -5,9 +5,13 @@ import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.ScaleRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 
@@ -16,26 +20,56 @@ public final class IcebergWrite {
   private final IcebergTableName name;
   private final IcebergAppendTarget target;
   private final boolean creates;
-  private final String attempt = UUID.randomUUID().toString();
+  private final String attempt;
 
-  private IcebergWrite(IcebergAppendTarget target, boolean creates) {
+  /** The write that creates the table, while the scales of its NUMERICs are still to be chosen. */
+  private final Optional<LogicalWrite> unscaled;
+
+  private IcebergWrite(
+      IcebergAppendTarget target,
+      boolean creates,
+      String attempt,
+      Optional<LogicalWrite> unscaled) {
+    this.attempt = attempt;
+    this.unscaled = unscaled;
     this.name = target.name();
     this.target = target;
     this.creates = creates;
   }
 
   public static IcebergWrite append(IcebergAppendTarget target) {
-    return new IcebergWrite(target, false);
+    return new IcebergWrite(target, false, UUID.randomUUID().toString(), Optional.empty());
   }
 
   /** Stages a table with the fields, buckets and order of a write, to learn its folder. */
   public static IcebergWrite create(IcebergTableName name, LogicalWrite write) {
+    IcebergAppendTarget staged =
+        stage(IcebergTableCreator.of(name, write, Map.of()), Optional.empty());
+    return new IcebergWrite(staged, true, UUID.randomUUID().toString(), Optional.of(write));
+  }
+
+  /** The positions of a new table's NUMERIC fields whose types depend on the rows. */
+  public List<Integer> fieldsWithoutScale() {
+    List<Field> fields = unscaled.map(LogicalWrite::fields).orElse(List.of());
+    return IntStream.range(0, fields.size())
+        .filter(field -> ScaleRange.isMeasuredFor(fields.get(field).type()))
+        .boxed()
+        .toList();
+  }
+
+  /** The same write to the same folder, with types that hold these scales. */
+  public IcebergWrite withScales(Map<Integer, ScaleRange> measured) {
+    IcebergTableCreator creator = IcebergTableCreator.of(name, unscaled.orElseThrow(), measured);
+    return new IcebergWrite(
+        stage(creator, Optional.of(target.table().location())), true, attempt, Optional.empty());
+  }
+
+  private static IcebergAppendTarget stage(IcebergTableCreator creator, Optional<String> folder) {
+    IcebergTableName name = creator.name();
     return name.translatingErrors(
         () -> {
           try (CatalogConnection connection = CatalogConnection.open(name.location())) {
-            Table staged =
-                IcebergTableCreator.of(name, write).stage(connection, Optional.empty()).table();
-            return new IcebergWrite(new IcebergAppendTarget(name, staged), true);
+            return new IcebergAppendTarget(name, creator.stage(connection, folder).table());
           }
         });
   }

@@ -2,15 +2,11 @@ package io.stowage.cli.transfer;
 
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.columns.codec.BlockCodec;
-import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.FunctionCall;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.storage.external.ParquetExportWriter;
 import io.stowage.storage.objectstore.DurableFolders;
 import java.io.IOException;
@@ -24,7 +20,6 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -51,9 +46,8 @@ public final class TableExporter {
             .copyOut("COPY (" + query + ") TO STDOUT (FORMAT blocks)");
     try (ParquetExportWriter parquet = new ParquetExportWriter(file, written)) {
       BlockCodec codec = new BlockCodec(fields.stream().map(Field::type).toList());
-      CompiledProjection conversion = conversion(fields, written);
       for (byte[] block = copy.readFromCopy(); block != null; block = copy.readFromCopy()) {
-        parquet.write(conversion.apply(codec.decode(block)));
+        parquet.write(codec.decode(block));
       }
       if (!fieldsOf(connection, query).equals(fields)) {
         throw new StowageException(
@@ -73,37 +67,20 @@ public final class TableExporter {
     List<Field> narrowed = new ArrayList<>();
     for (Field field : fields) {
       DataType type = field.type();
-      if (type.precision() == DataType.MAX_PRECISION && type.scale() >= FEWEST_SPARE_PLACES) {
+      if (ScaleRange.isMeasuredFor(type)
+          || (type.precision() == DataType.MAX_PRECISION && type.scale() >= FEWEST_SPARE_PLACES)) {
         String places =
             "SELECT coalesce(max(length(split_part(%s::text, '.', 2))), %d) FROM %s"
-                .formatted(SqlQuoting.name(field.name()), type.scale(), table);
+                .formatted(SqlQuoting.name(field.name()), Math.max(type.scale(), 0), table);
         try (Statement statement = connection.createStatement();
             ResultSet result = statement.executeQuery(places)) {
           result.next();
-          type = DataType.decimal(type.precision(), result.getInt(1));
+          type = new ScaleRange(0, result.getInt(1)).decimal();
         }
       }
       narrowed.add(new Field(field.name(), type));
     }
     return narrowed;
-  }
-
-  /** It fails rather than round a value that was written after the places were counted. */
-  private static CompiledProjection conversion(List<Field> from, List<Field> to) {
-    List<Column> columns =
-        IntStream.range(0, from.size())
-            .mapToObj(i -> new Column(i, from.get(i).name(), from.get(i).type()))
-            .toList();
-    return CompiledProjection.compile(
-        IntStream.range(0, to.size())
-            .<Expr>mapToObj(
-                i ->
-                    to.get(i).equals(from.get(i))
-                        ? columns.get(i)
-                        : FunctionCall.of(
-                            ScalarFunction.EXACT_CAST, to.get(i).type(), columns.get(i)))
-            .toList(),
-        columns);
   }
 
   static List<Field> fieldsOf(Connection connection, String query) throws SQLException {
@@ -125,7 +102,11 @@ public final class TableExporter {
       case Types.BIGINT -> DataType.BIGINT;
       case Types.DOUBLE -> DataType.DOUBLE;
       case Types.NUMERIC ->
-          DataType.decimal(columns.getPrecision(column), columns.getScale(column));
+          // The driver reads the eleven bits of a scale as unsigned.
+          DataType.of(
+              DataType.Kind.DECIMAL,
+              columns.getPrecision(column),
+              (columns.getScale(column) << 21) >> 21);
       case Types.DATE -> DataType.DATE;
       case Types.TIMESTAMP ->
           columns.getColumnTypeName(column).equals("timestamptz")

@@ -51,7 +51,9 @@ public final class NumericOrder {
 
   /** Whole numbers or strings of bytes that compare with each other as these NUMERICs do. */
   public static Vector sortable(NumericVector numbers) {
-    return numbers.unscaledAt(numbers.largestScale()).orElseGet(() -> keys(numbers));
+    return numbers.hasOneScale()
+        ? numbers.unscaled()
+        : numbers.unscaledAt(numbers.scaleRange().most()).orElseGet(() -> keys(numbers));
   }
 
   static RowComparator between(NumericVector left, NumericVector right) {

@@ -2,6 +2,7 @@ package io.stowage.columns.vector;
 
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -211,13 +212,23 @@ public final class NumericVector extends Vector {
     return exception(row) instanceof Value.Exact(BigDecimal exact) ? exact.scale() : 0;
   }
 
-  /** The most {@link #places} of any row that is not NULL. */
-  public int largestScale() {
-    int largest = scale;
-    for (int row = 0; scales != null && row < size(); row++) {
-      largest = isNull(row) ? largest : Math.max(largest, places(row));
+  /** The {@link #places} of the rows that are not NULL. */
+  public ScaleRange scaleRange() {
+    if (scales == null) {
+      boolean[] nulls = nulls();
+      return size() == 0 || (nulls != null && NullMasks.areAll(nulls, size()))
+          ? ScaleRange.EMPTY
+          : new ScaleRange(scale, scale);
     }
-    return largest;
+    int fewest = ScaleRange.EMPTY.fewest();
+    int most = 0;
+    for (int row = 0; row < size(); row++) {
+      if (!isNull(row)) {
+        fewest = Math.min(fewest, places(row));
+        most = Math.max(most, places(row));
+      }
+    }
+    return new ScaleRange(fewest, most);
   }
 
   /**

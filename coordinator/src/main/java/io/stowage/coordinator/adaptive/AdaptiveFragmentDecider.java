@@ -2,6 +2,7 @@ package io.stowage.coordinator.adaptive;
 
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
+import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
@@ -20,8 +21,11 @@ import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.type.ScaleRange;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -58,6 +62,7 @@ record AdaptiveFragmentDecider(
   FragmentDecision decide(ReadyFragmentFinder.Fragment fragment) {
     return chooseRangeBounds(fragment.plan())
         .or(() -> hotKeys(fragment.plan()))
+        .or(() -> measureScales(fragment.plan()))
         .orElseGet(() -> planTasks(fragment.plan(), fragment.plan(), fragment.exchange()));
   }
 
@@ -104,6 +109,37 @@ record AdaptiveFragmentDecider(
         .flatMap(node -> new HotKeyDetector(data, thresholds).at(node))
         .findFirst()
         .map(FragmentDecision.SplitHotKeys::new);
+  }
+
+  /**
+   * Tells a write outside the cluster the scales of its NUMERICs. If its rows have not been
+   * materialized yet, they are computed first, in place, as a stage of their own.
+   */
+  private Optional<FragmentDecision> measureScales(PhysicalPlan fragment) {
+    List<Integer> fields =
+        data.externalSink().map(ExternalSink::fieldsWithoutScale).orElse(List.of());
+    if (fields.isEmpty() || !(fragment.operator() instanceof TableWrite write)) {
+      return Optional.empty();
+    }
+    PhysicalPlan rows = fragment.input();
+    while (rows.operator() instanceof Sort || rows.operator() instanceof Exchange) {
+      rows = rows.input();
+    }
+    if (!(rows.operator() instanceof MaterializedScan scan)) {
+      return Optional.of(planTasks(rows, rows, Optional.empty()));
+    }
+    Map<Integer, ScaleRange> measured = new HashMap<>();
+    for (int field : fields) {
+      int position =
+          scan.positions().get(scan.columns().indexOf(write.write().columns().get(field)));
+      measured.put(
+          field,
+          data.stage(scan.outputId()).reports().stream()
+              .map(report -> report.scales().getOrDefault(position, ScaleRange.EMPTY))
+              .reduce(ScaleRange.EMPTY, ScaleRange::union));
+    }
+    data.externalSink().orElseThrow().chooseScales(measured);
+    return Optional.empty();
   }
 
   private FragmentDecision planTasks(

@@ -4,16 +4,21 @@ import com.google.common.collect.Iterables;
 import io.stowage.catalog.job.Publication;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.WrittenObject;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.external.FolderMarkers;
 import io.stowage.storage.objectstore.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * The output of {@code COPY ... TO 'url'}. Tasks write files that nobody can see, so a task that
@@ -21,7 +26,6 @@ import java.util.UUID;
  */
 public final class CopyToSink implements ExternalSink {
   private final SqlStatement.CopyToLocation copy;
-  private final ExternalSource target;
   private final String firstLine;
   private final String job;
   private final ObjectStore store;
@@ -30,6 +34,7 @@ public final class CopyToSink implements ExternalSink {
   /** Tells this attempt's files from those of any other. */
   private final String id = UUID.randomUUID().toString().substring(24);
 
+  private ExternalSource target;
   private List<WrittenObject> files = List.of();
   private String witness = "";
   private String replacedVersion = "";
@@ -63,6 +68,24 @@ public final class CopyToSink implements ExternalSink {
                   job));
       store.requireSafeDeletion(copy.url());
     }
+  }
+
+  @Override
+  public List<Integer> fieldsWithoutScale() {
+    return IntStream.range(0, target.columns().size())
+        .filter(_ -> target.format() instanceof ExternalFileFormat.Parquet)
+        .filter(field -> ScaleRange.isMeasuredFor(target.columns().get(field).type()))
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public void chooseScales(Map<Integer, ScaleRange> measured) {
+    List<ExternalColumn> columns = new ArrayList<>(target.columns());
+    measured.forEach(
+        (field, scales) ->
+            columns.set(field, new ExternalColumn(columns.get(field).name(), scales.decimal())));
+    target = new ExternalSource(target.location(), target.format(), columns);
   }
 
   @Override

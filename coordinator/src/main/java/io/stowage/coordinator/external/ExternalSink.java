@@ -3,11 +3,22 @@ package io.stowage.coordinator.external;
 import io.stowage.catalog.job.Publication;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.WrittenObject;
+import io.stowage.model.type.ScaleRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Where one attempt writes its rows outside the cluster, and how it publishes them. */
 public interface ExternalSink {
+  /**
+   * The positions of the NUMERIC fields that wait for {@link #chooseScales}. All files of a write
+   * must have the same DECIMAL types, or other readers would round them to those of the first.
+   */
+  List<Integer> fieldsWithoutScale();
+
+  /** Takes the scales of those fields in all rows, before any task writes. */
+  void chooseScales(Map<Integer, ScaleRange> measured);
+
   /** What the task with this position in the last stage writes, however often it is run. */
   ExternalOutput outputOf(int task);
 

@@ -10,8 +10,10 @@ import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.WrittenObject;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -20,8 +22,6 @@ import java.util.concurrent.locks.ReentrantLock;
  * reader of the table looks for them yet, and are then committed.
  */
 public final class IcebergSink implements ExternalSink {
-  private final IcebergWrite write;
-  private final ExternalSource target;
   private final List<Integer> partitionColumns;
   private final String urlPrefix;
   private final String job;
@@ -31,14 +31,13 @@ public final class IcebergSink implements ExternalSink {
   /** A cancelled job does not wait for its preparation, but abandoning that must. */
   private final ReentrantLock preparing = new ReentrantLock();
 
+  private volatile IcebergWrite write;
   private Optional<Publication> prepared = Optional.empty();
 
   /** {@code partitionColumns} are as in {@link ExternalOutput}. */
   public IcebergSink(IcebergWrite write, List<Integer> partitionColumns, String job) {
     Location location = write.name().location();
     this.write = write;
-    this.target =
-        new ExternalSource(location.withoutCatalog(), ExternalFileFormat.PARQUET, write.columns());
     this.partitionColumns = partitionColumns;
     this.urlPrefix = write.urlPrefix();
     this.job = job;
@@ -47,7 +46,20 @@ public final class IcebergSink implements ExternalSink {
   }
 
   @Override
+  public List<Integer> fieldsWithoutScale() {
+    return write.fieldsWithoutScale();
+  }
+
+  @Override
+  public void chooseScales(Map<Integer, ScaleRange> measured) {
+    write = CancellableIo.call(() -> write.withScales(measured));
+  }
+
+  @Override
   public ExternalOutput outputOf(int task) {
+    var target =
+        new ExternalSource(
+            write.name().location().withoutCatalog(), ExternalFileFormat.PARQUET, write.columns());
     return new ExternalOutput(
         target, "%s%05d".formatted(urlPrefix, task), ".parquet", false, "", partitionColumns);
   }
@@ -72,7 +84,7 @@ public final class IcebergSink implements ExternalSink {
         write.describe(files, job, provisional.map(ProvisionalTable::name).orElse(write.name()));
     var snapshot =
         new Publication.IcebergSnapshot(
-            target.location().name(),
+            write.name().location().name(),
             urlPrefix,
             files.stream().mapToLong(WrittenObject::rows).sum(),
             commit.name().path(),

@@ -15,6 +15,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.external.ExternalRowWriter;
@@ -25,6 +26,7 @@ import io.stowage.storage.write.TableWriteResult;
 import io.stowage.storage.write.TableWriter;
 import io.stowage.storage.write.WrittenFile;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -92,7 +94,8 @@ public final class StageTaskRunner implements CloseableResource {
               files.stream().map(WrittenFile::file).toList(),
               output.written().summaries(),
               metrics.timer().work(),
-              output.objects());
+              output.objects(),
+              output.scales());
       return new TaskResult(report, files);
     }
   }
@@ -111,9 +114,10 @@ public final class StageTaskRunner implements CloseableResource {
       long fingerprint,
       List<List<Value>> sample,
       TableWriteResult written,
-      List<WrittenObject> objects) {
+      List<WrittenObject> objects,
+      Map<Integer, ScaleRange> scales) {
     Output(long fingerprint, List<List<Value>> sample, TableWriteResult written) {
-      this(fingerprint, sample, written, List.of());
+      this(fingerprint, sample, written, List.of(), Map.of());
     }
   }
 
@@ -133,12 +137,14 @@ public final class StageTaskRunner implements CloseableResource {
             ColumnConstraintChecker.check(batch, plan.write().fields());
             writer.write(batch);
           });
-      return new Output(0, List.of(), new TableWriteResult(List.of(), List.of()), writer.finish());
+      return new Output(
+          0, List.of(), new TableWriteResult(List.of(), List.of()), writer.finish(), Map.of());
     }
   }
 
   private Output materialize(BatchOperator rows, Consumer<Batch> holder) {
     OutputChecksum fingerprint = new OutputChecksum();
+    OutputScales scales = new OutputScales(rows.types());
     PartitionKeySampler sample =
         new PartitionKeySampler(
             stage.sampling().orElse(new Stage.Sampling(List.of(), 0)), rows.columns());
@@ -148,10 +154,15 @@ public final class StageTaskRunner implements CloseableResource {
         batch -> {
           fingerprint.add(batch);
           sample.add(batch);
+          scales.add(batch);
           holder.accept(batch);
         });
     return new Output(
-        fingerprint.value(), sample.keys(), new TableWriteResult(List.of(), List.of()));
+        fingerprint.value(),
+        sample.keys(),
+        new TableWriteResult(List.of(), List.of()),
+        List.of(),
+        scales.byPosition());
   }
 
   private Output delete(Task task, BatchOperator rowIds, TaskContext context) {

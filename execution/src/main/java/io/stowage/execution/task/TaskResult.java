@@ -29,6 +29,7 @@ public record TaskResult(TaskReport report, List<WrittenFile> written) {
         held,
         report.summaries(),
         report.work(),
-        report.objects());
+        report.objects(),
+        report.scales());
   }
 }

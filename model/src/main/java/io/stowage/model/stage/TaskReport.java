@@ -3,8 +3,10 @@ package io.stowage.model.stage;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.type.DataSize;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The measurements and results of a finished task.
@@ -20,6 +22,7 @@ import java.util.List;
  * @param work an entry for each operator that the task ran; none from a worker of a release before
  *     cluster version 4
  * @param objects the files written outside the cluster
+ * @param scales by position, for the columns of a materialized output whose types leave them open
  */
 public record TaskReport(
     int task,
@@ -30,7 +33,8 @@ public record TaskReport(
     List<DataFile> files,
     List<WrittenFieldStatistics> summaries,
     List<OperatorWork> work,
-    List<WrittenObject> objects) {
+    List<WrittenObject> objects,
+    Map<Integer, ScaleRange> scales) {
   public TaskReport {
     nodes = OperatorOutputSizes.copyOf(nodes);
     sample = List.copyOf(sample);
@@ -38,6 +42,7 @@ public record TaskReport(
     summaries = List.copyOf(summaries);
     work = List.copyOf(work);
     objects = List.copyOf(objects);
+    scales = Map.copyOf(scales);
   }
 
   /** The report of a task whose operators were not timed, and that wrote no external file. */
@@ -49,12 +54,31 @@ public record TaskReport(
       List<List<Value>> sample,
       List<DataFile> files,
       List<WrittenFieldStatistics> summaries) {
-    this(task, nodes, counters, fingerprint, sample, files, summaries, List.of(), List.of());
+    this(
+        task,
+        nodes,
+        counters,
+        fingerprint,
+        sample,
+        files,
+        summaries,
+        List.of(),
+        List.of(),
+        Map.of());
   }
 
   public TaskReport plus(TaskCounters more) {
     return new TaskReport(
-        task, nodes, counters.plus(more), fingerprint, sample, files, summaries, work, objects);
+        task,
+        nodes,
+        counters.plus(more),
+        fingerprint,
+        sample,
+        files,
+        summaries,
+        work,
+        objects,
+        scales);
   }
 
   /** All that the task produced. */

@@ -14,8 +14,11 @@ import io.stowage.model.stage.TaskReport;
 import io.stowage.model.stage.WrittenFieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The outcomes of tasks, to and from messages. */
@@ -85,6 +88,16 @@ public final class TaskOutcomeCodec {
             .addAllObjects(each(report.objects(), ExternalMessageCodec::encode))
             .addAllSample(each(report.sample(), ExpressionEncoder::row))
             .addAllFiles(each(report.files(), TableMessageCodec::encode));
+    report
+        .scales()
+        .forEach(
+            (position, range) ->
+                message.putScales(
+                    position,
+                    StageProto.ScaleRange.newBuilder()
+                        .setFewest(range.fewest())
+                        .setMost(range.most())
+                        .build()));
     for (OperatorWork work : report.work()) {
       message
           .addTimedNodes(work.node())
@@ -127,7 +140,12 @@ public final class TaskOutcomeCodec {
                         message.getNodeMicros(i),
                         message.getNodeSpilledBytes(i)))
             .toList(),
-        each(message.getObjectsList(), ExternalMessageCodec::decode));
+        each(message.getObjectsList(), ExternalMessageCodec::decode),
+        message.getScalesMap().entrySet().stream()
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey,
+                    it -> new ScaleRange(it.getValue().getFewest(), it.getValue().getMost()))));
   }
 
   static StageProto.TaskCounters encode(TaskCounters counters) {

@@ -6,6 +6,7 @@ import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
@@ -46,14 +47,9 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
   }
 
   static ColumnStorageType of(DataType type, boolean narrow) {
-    return takesScaleOfValues(type)
+    return ScaleRange.isMeasuredFor(type)
         ? new ColumnStorageType(type, true, NO_SCALE)
         : new ColumnStorageType(type, narrow, type.scale());
-  }
-
-  /** Whether it is a NUMERIC for which each file has its own scale. */
-  static boolean takesScaleOfValues(DataType type) {
-    return type instanceof NumericType numeric && !numeric.isFixedWidth();
   }
 
   /** The form for a file whose next page is this one. Only one without a scale changes. */
@@ -61,7 +57,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
     if (scale != NO_SCALE || page.nullCount() == page.size()) {
       return this;
     }
-    int largest = ((NumericVector) page).largestScale();
+    int largest = ((NumericVector) page).scaleRange().most();
     return new ColumnStorageType(sqlType, true, Math.min(largest, NARROW_DIGITS));
   }
 
@@ -72,7 +68,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
     }
     return numbers.hasOneScale()
         && numbers.scale() == scale
-        && (!takesScaleOfValues(sqlType) || fitsNarrowForm(numbers));
+        && (!ScaleRange.isMeasuredFor(sqlType) || fitsNarrowForm(numbers));
   }
 
   public ParquetPhysicalType physicalType() {
@@ -96,7 +92,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
 
   /** False if a vector's values need the full form of the type. */
   public boolean holds(Vector vector) {
-    return !narrow || takesScaleOfValues(sqlType) || fitsNarrowForm(vector);
+    return !narrow || ScaleRange.isMeasuredFor(sqlType) || fitsNarrowForm(vector);
   }
 
   private boolean fitsNarrowForm(Vector vector) {
@@ -155,14 +151,14 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
 
   void write(ByteSink out) {
     out.putByte(narrow ? 1 : 0);
-    if (takesScaleOfValues(sqlType)) {
+    if (ScaleRange.isMeasuredFor(sqlType)) {
       out.putSignedVarint(scale);
     }
   }
 
   static ColumnStorageType read(DataType type, ByteSource in) {
     boolean narrow = in.takeByte() == 1;
-    return takesScaleOfValues(type)
+    return ScaleRange.isMeasuredFor(type)
         ? new ColumnStorageType(type, narrow, (int) in.takeSignedVarint())
         : of(type, narrow);
   }

@@ -1,6 +1,7 @@
 package io.stowage.storage.format;
 
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import java.math.BigDecimal;
@@ -21,7 +22,7 @@ final class StatisticsValueCodec {
       case Value.Real(double real) when type.equals(DataType.REAL) ->
           littleEndian(Float.floatToIntBits((float) real), Float.BYTES);
       case Value.Real(double real) -> littleEndian(Double.doubleToLongBits(real), Long.BYTES);
-      case Value.Exact(BigDecimal exact) when ColumnStorageType.takesScaleOfValues(type) ->
+      case Value.Exact(BigDecimal exact) when ScaleRange.isMeasuredFor(type) ->
           encodeWithScale(exact);
       case Value.Exact(BigDecimal exact) -> encodeDecimal(type, exact.unscaledValue());
       case Value.Binary binary -> binary.bytes();
@@ -30,7 +31,7 @@ final class StatisticsValueCodec {
   }
 
   static Value decode(DataType type, byte[] bytes) {
-    if (ColumnStorageType.takesScaleOfValues(type)) {
+    if (ScaleRange.isMeasuredFor(type)) {
       return new Value.Exact(new BigDecimal(new BigInteger(bytes, 1, bytes.length - 1), bytes[0]));
     }
     return switch (ParquetPhysicalType.of(type)) {

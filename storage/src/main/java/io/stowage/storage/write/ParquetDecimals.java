@@ -50,7 +50,7 @@ final class ParquetDecimals {
       BigDecimal number = numbers.decimal(row);
       whole = Math.max(whole, number.precision() - number.scale());
     }
-    int places = Math.max(numbers.largestScale(), field.type().scale());
+    int places = Math.max(numbers.scaleRange().most(), field.type().scale());
     String need = "values that need a DECIMAL(%d,%d)".formatted(whole + places, places);
     int fitting = Math.min(places, DataType.MAX_PRECISION - whole - SPARE_DIGITS);
     return refusal(

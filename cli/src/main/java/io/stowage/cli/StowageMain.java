@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
  */
 @Command(
     name = "stowage",
+    versionProvider = ReleaseVersionProvider.class,
     description =
         "Distributed batch SQL that reuses the partitioning and order its data already has.",
     subcommands = {
@@ -73,6 +74,9 @@ public final class StowageMain {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the release's version.")
+  boolean version;
 
   public static void main(String[] args) {
     // The driver gives its session this zone, and no answer may depend on the client's machine.

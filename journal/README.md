@@ -2,7 +2,11 @@
 
 Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. This page lists
 the entries by subject, and then [the open problems](#open-problems). [ARCHITECTURE.md](../ARCHITECTURE.md#terms) defines the system's
-terms. The entries also use these:
+terms.
+
+Language models wrote this system and this journal. Every author, developer, tester, reviewer or second reader in it is a model, working apart from the one whose work it checks, and no review here is a person's.
+
+The entries also use these terms:
 
 | Term | Meaning |
 |---|---|
@@ -128,11 +132,11 @@ terms. The entries also use these:
 - [What the fixes cost](cost-of-fixes.md). The night before and after the fixes of bugs, and an upgrade between the two builds.
 - [Where the documents promised less](weaker-promises.md). Each weaker promise is kept, shown to be impossible, or listed as an open bug.
 - [The final audit](final-audit.md). The promises and the changed tests were compared with those from before the fixes, and the documents with the code.
-- [The outside check](outside-check.md). People who had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
+- [The outside check](outside-check.md). Models that had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
 - [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
 
 ### Maintenance
-- [Readability](readability.md). Comments were rewritten and classes renamed in the field's own terms, and an engineer who had not seen the code then tried the documents.
+- [Readability](readability.md). Comments were rewritten and classes renamed in the field's own terms, and a model that had not seen the code then tried the documents.
 
 ### Benchmarks
 - [The freight workload](freight-workload.md). Every system generates the same tables from SQL, and runs 40 job templates that reuse all, some or none of their layouts.

@@ -1,6 +1,6 @@
 # The final audit
 
-Somebody who wrote none of the system compared the promises and the tests with those of 9b87dbd5, from before the fixes, and the documents with the code.
+A model that wrote none of the system compared the promises and the tests with those of 9b87dbd5, from before the fixes, and the documents with the code.
 
 ## The promises
 Every changed line of [guarantees.md](../docs/guarantees.md) and [security.md](../docs/security.md) was read. No promise was removed. Most changes add one, or take an exception away:

@@ -1,6 +1,6 @@
 # An outside check of the promises
 
-**In short.** People who had not written the code checked the promises with clients of their own, and reviewed every changed fault
+**In short.** Models that had not written the code checked the promises with clients of their own, and reviewed every changed fault
 test.
 
 The project's own tests share its authors' blind spots. This check listed the promises from the design, the interface and `docs/`,
@@ -95,7 +95,7 @@ No run gave a wrong answer or lost a confirmed write.
 | (k) Nested NOT IN and self-joined WITH must now succeed | Yes. They go deeper than what was refused, and the first counts its scans. But the refusal that was left passed however long it took: finding 6. |
 
 ## The second check: full links, racks and write errors
-This one was made after the work on slow networks, again by someone who had written none of the code. Its client is kept in
+This one was made after the work on slow networks, again by a model that had written none of the code. Its client is kept in
 [`scripts/outside-check`](../scripts/outside-check/README.md), so anyone can repeat it. It starts its nodes with `stowage node`, since `up` cannot
 name racks: three catalog members, two coordinators, and six workers in racks of four and two. The machine was busy, so times say little.
 
@@ -165,7 +165,7 @@ was repeated but is not counted in `system.jobs`.
 | `ClusterLifecycleTest`, `TaskRecoveryTest`, `ReplicaMaintenanceTest`, `SocketEngineTest`, `MembershipServiceTest` | Yes. They gained cases or arguments, and a worker must now lack ANTLR where it had to lack Calcite. |
 
 ## The third check: second layouts, compaction and absent racks
-This one too was made by someone who had written none of the code. The client has a third scenario, `layouts`. The machine's load
+This one too was made by a model that had written none of the code. The client has a third scenario, `layouts`. The machine's load
 average was 60 to 120 on 32 cores, so times say little.
 
 ### The promises
@@ -241,7 +241,7 @@ that have been idle for half an hour; and what the second check left out, apart 
 | `PoisonJobsTest` (3620b460) | Yes. Its fake death could not be told from a broken connection, and now also misses a ping. No assertion moved. Nothing tests a death that is confirmed by a new incarnation. |
 
 ## The fourth check: changes of rows, transactions, files and stored joins
-This one too was made by someone who had written none of the code. The client has a fourth scenario, `changes`. The machine's load
+This one too was made by a model that had written none of the code. The client has a fourth scenario, `changes`. The machine's load
 average was 60 to 90 on 32 cores, so times say little, and the runs are short.
 
 ### The promises

@@ -1,7 +1,7 @@
 # The promise check
 
 [The check](../scripts/promise-check/README.md) records what clients send and get back while nodes fail under load, and judges the record against
-[the promises of 9b87dbd5](../docs/promises.md). It was written by somebody who wrote none of the system. Every run is listed, also those that failed.
+[the promises of 9b87dbd5](../docs/promises.md). It was written by a model that wrote none of the system. Every run is listed, also those that failed.
 
 | Commit | Seed | Faults | Requests | Result |
 |---|---|---|---|---|

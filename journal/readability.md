@@ -3,15 +3,15 @@
 ## The problem
 The code had a vocabulary of its own. A job passed through classes called `Life`, `Office`, `Docket`, `Site` and `Harvest`, and over sixty
 class names were used twice. The comments were rewritten first. Then about 1,500 classes and 700 members were renamed in one step (commit
-50208543), with a compiler-based tool. The authors cannot judge the result, so an engineer who had not seen the code tried it.
+50208543), with a compiler-based tool. The authors cannot judge the result, so a model that had not seen the code tried it.
 
 ## The trial
-The engineer started from the documents, but also searched for an existing aggregate, and read the plan printer to learn its notation.
+That model started from the documents, but also searched for an existing aggregate, and read the plan printer to learn its notation.
 Times are from a busy machine, and are mostly builds.
 
 | Task | Time | Result |
 |---|---|---|
-| Say what 50 randomly drawn classes do, from their names alone | 1 minute | 43 right, graded by the same engineer against the classes' comments |
+| Say what 50 randomly drawn classes do, from their names alone | 1 minute | 43 right, graded by the same model against the classes' comments |
 | Add `bit_and` and `bit_or`, by CONTRIBUTING.md | 12 minutes, with reading | Worked at the first build, also through partial aggregation and over windows |
 | Explain the exchanges of a join of three tables on a local cluster, and remove them | 3 minutes | EXPLAIN accounted for the one exchange and for those it skipped. Nothing said how to remove it. |
 
@@ -31,8 +31,8 @@ customers it shuffled 10.2 MB. A second layout of `orders` by customer changed n
 | Five names misled: `SecondLayoutChecks`, `ResultAndWriteChecks`, `StoreFileReader`, `SqlTypeName`, `SharedSubplanRewriter` | They are now `SecondLayoutCoverageVerifier`, `SinkOperatorVerifier`, `LocalFileReader`, `ParsedTypeName` and `SharedSubplanPushdown` |
 
 ## A second pass over the names
-The aim was 45 of 50. So another engineer compared every one of the 1,388 top-level classes with its comment, and 146 more were renamed, with their tests.
-A third, who had seen none of this, was given a new random 50 and **got 46 right**, again graded by that engineer against the comments. With samples of
+The aim was 45 of 50. So another model compared every one of the 1,388 top-level classes with its comment, and 146 more were renamed, with their tests.
+A third, which had seen none of this, was given a new random 50 and **got 46 right**, again graded by that model against the comments. With samples of
 this size, 43 and 46 are not far apart.
 
 ## What is left

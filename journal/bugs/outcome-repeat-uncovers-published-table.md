@@ -19,5 +19,5 @@ Planning refuses every statement that needs more of it than its name. The list i
 
 **Cost.** As after the first sending, the name is taken until the session drops it. A placeholder for a view reads nothing, so no CASCADE takes it along, and it must be dropped by name. Listings show placeholders. No format changes.
 
-**Checked by somebody else,** on a real cluster. The script holds. So did 17 more cases: chains of three views, renames of views and tables before, within and after the repeat, swaps, replaced views, and DROP with CASCADE.
+**Checked by another model,** on a real cluster. The script holds. So did 17 more cases: chains of three views, renames of views and tables before, within and after the repeat, swaps, replaced views, and DROP with CASCADE.
 The repeat's session always got 42P01, and the published table was untouched.

@@ -10,7 +10,7 @@
 
 **Fix.** A job's record keeps its timeout among its settings, and whoever resumes the job sets the timer again. The time starts anew, so that no two clocks are compared.
 
-**Checked by somebody else,** who found nothing. One coordinator was killed under three running CREATE TABLE AS. Those with a timeout of 10 minutes and with none were resumed and published the right count,
+**Checked by another model,** which found nothing. One coordinator was killed under three running CREATE TABLE AS. Those with a timeout of 10 minutes and with none were resumed and published the right count,
 and their repeats with a timeout of 30 s succeeded. An endless one with 8 s was `cancelled` with 57014 within 18 s of the kill, and left no table. A write and a transaction that were sent under their keys
 with timeouts of 60 s, 5 s and none got no 22023, and ran once. Not tried: a second takeover, a timeout that strikes while a resumed job publishes, and writes to a URL.
 

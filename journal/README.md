@@ -43,6 +43,7 @@ The entries also use these terms:
 
 ### Execution
 - [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
+- [Real types](real-types.md). A type may be held as another, and the binder adds a key where equal values differ in their bytes.
 - [Operators and memory](operators-and-memory.md). Operators pull batches, and spill when a reservation would exceed twice the memory that it leaves free.
 - [Bounded memory](bounded-memory.md). Batches, expressions and rows are limited in bytes, so that no statement can exhaust a worker.
 - [The hash table](hash-table.md). Keys of any types are packed into a few words, so one table serves all joins and aggregates without generated code.
@@ -181,7 +182,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md). Broken promise: until the upgrade to cluster version 5 is finalized, system.jobs shows a write that was rolled back as done.
 - [`sql-old-view-lists-former-type`](bugs/sql-old-view-lists-former-type.md). Broken promise: a view of the release before version 5 with `date_trunc` of a DATE, or with a root, power or logarithm of a DECIMAL, is listed in the catalogs with its former type, while its rows come in the present one.
 - [`sql-rare-parameters-fail`](bugs/sql-rare-parameters-fail.md). Broken promise: asyncpg cannot prepare `read_csv($1)`, and in a JDBC transaction `power(n, ?)` of a DECIMAL fails with 0A000 once the statement has run five times, if an exponent gives its result another type.
-- [`sql-written-spaces-differ`](bugs/sql-written-spaces-differ.md). Broken promise: a written value that is longer than its VARCHAR(n) only by spaces fails with 22001, where PostgreSQL cuts them off.
+- [`sql-written-spaces-differ`](bugs/sql-written-spaces-differ.md). A written value that was longer than its VARCHAR(n) only by spaces failed.
 
 ### The catalog's log
 - [`raft-candidate-never-stands-again`](bugs/raft-candidate-never-stands-again.md). A candidate that could not write its term never stood again.

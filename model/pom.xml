@@ -10,4 +10,11 @@
 
   <artifactId>stowage-model</artifactId>
   <description>Types, expressions, layouts and plans: the immutable values that every module shares.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,6 +1,6 @@
 # Trailing spaces of written values are kept where PostgreSQL cuts them
 
-**Scripts.** `sql-written-spaces-differ`, which has been narrowed to what is open.
+**Scripts.** None. [Real types](../real-types.md) closed what was open, and `stored-texts.sql` of `ScriptsAgreeWithPostgresTest` tests it.
 
 **Found by.** A review of [the fix for parameters beside a CHAR(n)](sql-parameter-is-typed-at-each-use.md), and a review of the fixes to SQL.
 

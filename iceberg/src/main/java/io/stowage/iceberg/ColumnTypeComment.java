@@ -1,32 +1,37 @@
 package io.stowage.iceberg;
 
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.CharacterType;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.RoundedTimeType;
 import io.stowage.model.type.Value;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
-import org.apache.iceberg.types.Type;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Types;
 
 /**
- * Iceberg has neither CHAR(n) nor a NUMERIC without a scale, so such a column says what it is in
- * its comment. That is part of the schema, and so follows the column through renames and snapshots.
+ * Iceberg has no CHAR(n), json, jsonb, TIMESTAMP(p) or NUMERIC without a scale, so such a column
+ * says what it is in its comment. That is part of the schema, and so follows the column through
+ * renames and snapshots.
  */
 final class ColumnTypeComment {
   private static final Pattern NUMERIC =
       Pattern.compile("Stowage: NUMERIC, shown with (\\d\\d?) or more places(, exact|, rounded)?");
   private static final Pattern CHAR = Pattern.compile("Stowage: CHAR\\(([1-9]\\d{0,8})\\)");
-  private static final String ANY_CHAR = "Stowage: BPCHAR";
+  private static final String PREFIX = "Stowage: ";
 
   private ColumnTypeComment() {}
 
-  static Optional<String> of(FieldConstraints rules) {
-    if (rules.padded()) {
-      return Optional.of(
-          rules.length().isPresent()
-              ? "Stowage: CHAR(" + rules.length().getAsInt() + ")"
-              : ANY_CHAR);
+  static Optional<String> of(Field field) {
+    DataType type = field.type();
+    if (!type.equals(type.heldAs()) && !type.unmodified().equals(CharacterType.VARCHAR)) {
+      return Optional.of(PREFIX + type);
     }
+    FieldConstraints rules = field.rules();
     boolean isUsual = rules.rounded() == FieldConstraints.isUsuallyRounded(rules.fewestPlaces());
     String origin = isUsual ? "" : rules.rounded() ? ", rounded" : ", exact";
     return rules.fewestPlaces().stream()
@@ -34,17 +39,34 @@ final class ColumnTypeComment {
         .findAny();
   }
 
-  /** What the column's comment says of its type, if anything. */
-  static FieldConstraints read(Types.NestedField column) {
+  /** A field of the column's own type, with what the column's comment says of that. */
+  static Field applyTo(Field field, Types.NestedField column) {
     String comment = column.doc() == null ? "" : column.doc();
-    boolean isString = column.type().typeId() == Type.TypeID.STRING;
-    OptionalInt length = isString ? number(CHAR, comment) : OptionalInt.empty();
+    return field
+        .withType(
+            typesHeldAs(field.type(), comment)
+                .filter(type -> comment.equals(PREFIX + type))
+                .findAny()
+                .orElse(field.type()))
+        .withRules(rulesOf(column, comment));
+  }
+
+  private static Stream<DataType> typesHeldAs(DataType held, String comment) {
+    if (held.equals(DataType.TEXT)) {
+      return Stream.concat(
+          Stream.of(CharacterType.BPCHAR, DataType.JSON, DataType.JSONB),
+          number(CHAR, comment).stream().mapToObj(CharacterType::character));
+    }
+    return IntStream.rangeClosed(0, RoundedTimeType.MOST_PLACES)
+        .filter(_ -> RoundedTimeType.hasSeconds(held.kind()))
+        .mapToObj(places -> new RoundedTimeType(held.kind(), places));
+  }
+
+  private static FieldConstraints rulesOf(Types.NestedField column, String comment) {
     var rules =
         new FieldConstraints(
             false,
-            length,
             Value.NULL,
-            length.isPresent() || (isString && comment.equals(ANY_CHAR)),
             column.type() instanceof Types.DecimalType decimal
                 ? number(NUMERIC, comment).stream()
                     .filter(places -> places <= decimal.scale())

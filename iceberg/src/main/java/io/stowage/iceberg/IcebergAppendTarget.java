@@ -51,16 +51,18 @@ public final class IcebergAppendTarget {
   }
 
   public List<Field> fields() {
-    return columns.all().stream()
-        .map(
-            column ->
-                new Field(
-                    column.name(),
-                    IcebergTypes.toSql(column.type()).orElseThrow(),
-                    ColumnTypeComment.read(column)
-                        .withRequired(column.isRequired())
-                        .withFallback(IcebergTypes.toSql(column.type(), column.writeDefault()))))
-        .toList();
+    return columns.all().stream().map(IcebergAppendTarget::fieldOf).toList();
+  }
+
+  private static Field fieldOf(Types.NestedField column) {
+    Field field =
+        ColumnTypeComment.applyTo(
+            new Field(column.name(), IcebergTypes.toSql(column.type()).orElseThrow()), column);
+    return field.withRules(
+        field
+            .rules()
+            .withRequired(column.isRequired())
+            .withFallback(IcebergTypes.toSql(column.type(), column.writeDefault())));
   }
 
   /** The fields of the spec, apart from those that are always NULL. */

@@ -66,7 +66,7 @@ final class IcebergColumns {
   /** As queries see them. */
   List<Field> fields() {
     return columns.stream()
-        .map(column -> external(column, null).field().withRules(ColumnTypeComment.read(column)))
+        .map(column -> ColumnTypeComment.applyTo(external(column, null).field(), column))
         .toList();
   }
 
@@ -79,7 +79,6 @@ final class IcebergColumns {
         OptionalInt.of(column.fieldId()),
         false,
         false,
-        OptionalInt.empty(),
         new ExternalColumn.IcebergDetails(
             namesOf(column),
             type.isPresent() ? IcebergTypes.toSql(column.type(), whereMissing) : Value.NULL,

@@ -78,10 +78,7 @@ record IcebergTableCreator(
       }
       columns.add(
           Types.NestedField.optional(
-              columns.size() + 1,
-              field.name(),
-              type,
-              ColumnTypeComment.of(field.rules()).orElse(null)));
+              columns.size() + 1, field.name(), type, ColumnTypeComment.of(field).orElse(null)));
     }
     return new Schema(columns);
   }
@@ -97,8 +94,7 @@ record IcebergTableCreator(
     return new Field(
         field.name(),
         type,
-        new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.of(shown))
-            .withRounded(false));
+        new FieldConstraints(false, Value.NULL, OptionalInt.of(shown)).withRounded(false));
   }
 
   private static PartitionSpec specOf(LogicalWrite write, Schema schema) {

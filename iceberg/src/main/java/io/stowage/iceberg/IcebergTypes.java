@@ -1,5 +1,7 @@
 package io.stowage.iceberg;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -40,7 +42,8 @@ final class IcebergTypes {
           case STRING, UNKNOWN -> DataType.TEXT;
           case UUID -> DataType.UUID;
           case FIXED, BINARY -> DataType.BYTEA;
-          case TIME, GEOMETRY, GEOGRAPHY, STRUCT, LIST, MAP, VARIANT -> null;
+          case TIME -> DataType.TIME;
+          case GEOMETRY, GEOGRAPHY, STRUCT, LIST, MAP, VARIANT -> null;
         });
   }
 
@@ -51,7 +54,12 @@ final class IcebergTypes {
       case BIGINT -> Types.LongType.get();
       case DOUBLE -> Types.DoubleType.get();
       case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
-      case TEXT -> Types.StringType.get();
+      case TIME -> Types.TimeType.get();
+      case INTERVAL ->
+          throw new StowageException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "Iceberg has no type for an INTERVAL; cast the column to TEXT, or take EXTRACT(EPOCH FROM ...) of it");
+      case TEXT, JSON, JSONB -> Types.StringType.get();
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> Types.TimestampType.withoutZone();
       case TIMESTAMPTZ -> Types.TimestampType.withZone();
@@ -67,7 +75,8 @@ final class IcebergTypes {
    */
   static boolean isExact(Type type) {
     return switch (type.typeId()) {
-      case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING, BINARY -> true;
+      case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP, STRING, BINARY ->
+          true;
       default -> false;
     };
   }

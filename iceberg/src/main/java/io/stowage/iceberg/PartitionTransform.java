@@ -48,8 +48,8 @@ public sealed interface PartitionTransform {
     @Override
     public Expr floorOf(Expr source) {
       Literal step = Literal.bigint(width);
-      if (source.type().equals(DataType.TEXT)) {
-        return FunctionCall.of(ScalarFunction.LEFT, DataType.TEXT, source, step);
+      if (source.type().isText()) {
+        return FunctionCall.of(ScalarFunction.LEFT, source.type(), source, step);
       }
       Expr signed = FunctionCall.of(ScalarFunction.MODULO, DataType.BIGINT, source, step);
       Expr positive = FunctionCall.of(ScalarFunction.ADD, DataType.BIGINT, signed, step);

@@ -3,6 +3,7 @@ package io.stowage.iceberg;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.external.WrittenObject;
 import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -83,6 +84,14 @@ final class WrittenFileConverter {
     for (int i = 0; i < file.fields().size(); i++) {
       Types.NestedField column = target.columns().all().get(i);
       FieldStatistics field = file.fields().get(i);
+      if (column.type().typeId() == Type.TypeID.TIME
+          && field.max().equals(new Value.Whole(Interval.MICROS_PER_DAY))) {
+        throw target
+            .name()
+            .error(
+                SqlState.DATETIME_FIELD_OVERFLOW,
+                "cannot hold the TIME 24:00:00; cast the column to TEXT");
+      }
       MetricsModes.MetricsMode mode = metricsConfig.columnMode(column.fieldId());
       if (mode instanceof MetricsModes.None) {
         continue;

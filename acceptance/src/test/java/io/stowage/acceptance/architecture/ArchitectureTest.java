@@ -17,6 +17,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +82,8 @@ final class ArchitectureTest {
                       "java.nio.file..",
                       "java.nio.channels..",
                       "java.sql..")
-                  .and(not(belongToAnyOf(Serializable.class))))
+                  // The JSON parser declares IOException although it reads a String.
+                  .and(not(belongToAnyOf(Serializable.class, IOException.class))))
           .orShould(ACCESS_STANDARD_STREAMS);
 
   @ArchTest

@@ -32,7 +32,8 @@ final class ReferenceDatabases implements AutoCloseable {
 
   void define(TinyRandomTable table) throws SQLException {
     postgres.define(table.plainDefinition());
-    duckDb.define(table.plainDefinition());
+    duckDb.define(
+        table.plainDefinition().stream().map(sql -> sql.replaceAll("(?i)jsonb", "text")).toList());
   }
 
   ReferenceDatabase postgres() {

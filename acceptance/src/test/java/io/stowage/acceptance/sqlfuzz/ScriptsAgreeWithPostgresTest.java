@@ -1,6 +1,7 @@
 package io.stowage.acceptance.sqlfuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
@@ -17,6 +18,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -79,6 +81,9 @@ class ScriptsAgreeWithPostgresTest {
     "numeric.sql, false",
     "char.sql, false",
     "intervals.sql, false",
+    "stored-intervals.sql, false",
+    "stored-texts.sql, false",
+    "times.sql, false",
     "patterns.sql, false",
     "subquery-order.sql, false",
     "columns.sql, false"
@@ -136,6 +141,42 @@ class ScriptsAgreeWithPostgresTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {TEXT, BINARY})
+  void parametersAndCopyFitTheirColumns(String options) throws Exception {
+    try (Connection ours = connect(options);
+        Connection theirs = postgres.connect(options)) {
+      assertThat(fitted(ours)).isEqualTo(fitted(theirs));
+    }
+  }
+
+  private static String fitted(Connection connection) throws Exception {
+    outcome(
+        connection,
+        "CREATE TEMPORARY TABLE fitted (v varchar(2), c char(3), t time(1), s timestamp(0), i interval, j json, b jsonb)");
+    String line = "ab  |a    |10:00:00.25|2024-01-01 00:00:00.5|1 mon -90 min|[ 1]|[ 1]";
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO fitted VALUES (?, ?, ?, ?, ?, ?, ?)")) {
+      List<String> values = Splitter.on('|').splitToList(line);
+      for (int i = 0; i < values.size(); i++) {
+        insert.setObject(i + 1, values.get(i), Types.OTHER);
+      }
+      insert.executeUpdate();
+    }
+    CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
+    String copyIn = "COPY fitted FROM STDIN (DELIMITER '|')";
+    copy.copyIn(copyIn, new StringReader(line));
+    StringWriter out = new StringWriter();
+    for (String bad :
+        List.of(line.replace("ab ", "abc"), line.replace("mon", "moon"), line + "]")) {
+      out.write(
+          assertThrows(SQLException.class, () -> copy.copyIn(copyIn, new StringReader(bad)))
+              .getSQLState());
+    }
+    copy.copyOut("COPY fitted TO STDOUT", out);
+    return out + outcome(connection, "SELECT *, c = 'a' FROM fitted");
+  }
+
   /** PostgreSQL finds no type for this parameter. */
   @Test
   void isNullLeavesAParameterToItsLaterUses() throws Exception {
@@ -151,7 +192,7 @@ class ScriptsAgreeWithPostgresTest {
       delimiter = '|',
       textBlock =
           """
-          GROUPING SETS ((code), (code::text))         | error 0A000
+          GROUPING SETS ((code), (code::text))         | [1, 1]
           GROUPING SETS ((n), (n::numeric))            | error 0A000
           ROLLUP (k, coalesce(k))                      | error 0A000
           CUBE (length(code), char_length(code))       | error 0A000
@@ -243,7 +284,7 @@ class ScriptsAgreeWithPostgresTest {
       header.add(
           columns.getColumnLabel(c)
               + (columns.unwrap(PGResultSetMetaData.class).getFormat(c) == 1 ? " binary " : " ")
-              + columns.getColumnTypeName(c).replaceFirst("jsonb?|varchar|bpchar", "text"));
+              + columns.getColumnTypeName(c));
     }
     List<String> rows = new ArrayList<>();
     while (result.next()) {

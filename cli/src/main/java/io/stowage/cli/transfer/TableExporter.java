@@ -114,7 +114,14 @@ public final class TableExporter {
               : DataType.TIMESTAMP;
       case Types.REAL -> DataType.REAL;
       case Types.BINARY -> DataType.BYTEA;
-      case Types.OTHER -> DataType.UUID;
+      case Types.TIME -> DataType.TIME;
+      case Types.OTHER ->
+          switch (columns.getColumnTypeName(column)) {
+            case "interval" -> DataType.INTERVAL;
+            case "json" -> DataType.JSON;
+            case "jsonb" -> DataType.JSONB;
+            default -> DataType.UUID;
+          };
       default -> DataType.TEXT;
     };
   }

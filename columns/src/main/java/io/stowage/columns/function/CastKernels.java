@@ -65,7 +65,7 @@ final class CastKernels {
   private static Optional<ScalarKernel> convert(DataType from, DataType to) {
     boolean toExact = to.isInteger() || to.kind() == DataType.Kind.DECIMAL;
     return switch (from.kind()) {
-      case TEXT -> Optional.of(inUtc(in -> parse(in.texts(0), to)));
+      case TEXT, JSON, JSONB -> Optional.of(inUtc(in -> parse(in.texts(0), to)));
       case BOOLEAN -> when(to.isInteger(), in -> in.vector(0));
       case SMALLINT, INTEGER, BIGINT, DECIMAL ->
           when(toExact, in -> new DecimalArithmetic(in.vector(0), from.scale()).to(to))
@@ -106,7 +106,13 @@ final class CastKernels {
       case DATE -> when(to.isDateOrTime(), NumericKernels.whole(DateTimeArithmetic::toTimestamp));
       case TIMESTAMP, TIMESTAMPTZ ->
           when(to.equals(DataType.DATE), NumericKernels.whole(DateTimeArithmetic::toDate))
-              .or(() -> when(to.isDateOrTime(), in -> in.vector(0)));
+              .or(() -> when(to.isDateOrTime(), in -> in.vector(0)))
+              .or(
+                  () ->
+                      when(
+                          to.equals(DataType.TIME),
+                          NumericKernels.whole(DateTimeArithmetic::toTime)));
+      case TIME, INTERVAL -> IntervalKernels.cast(from, to);
       case UUID, BYTEA, BYTES -> Optional.empty();
     };
   }

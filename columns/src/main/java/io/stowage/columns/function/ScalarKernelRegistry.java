@@ -15,7 +15,6 @@ import io.stowage.columns.number.DecimalPowers;
 import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
-import io.stowage.columns.text.JsonText;
 import io.stowage.columns.text.SubstringFunctions;
 import io.stowage.columns.text.TextTransformFunctions;
 import io.stowage.columns.text.Utf8Slice;
@@ -28,6 +27,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.json.JsonText;
 import io.stowage.model.type.DataType;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -54,7 +54,7 @@ public final class ScalarKernelRegistry {
   private static ScalarKernel overUnscaledValues(FunctionCall call) {
     return switch (call.function()) {
       case NOT -> whole(truth -> truth ^ 1);
-      case CAST -> CastKernels.between(call.argument(0).type(), call.type());
+      case CAST -> CastKernels.between(call.argument(0).type().heldAs(), call.type().heldAs());
 
       case EXACT_CAST -> CastKernels.exact(call.argument(0).type(), call.type());
       case ADD -> arithmetic(call, DecimalArithmetic::add, DoubleArithmetic::add);
@@ -178,6 +178,23 @@ public final class ScalarKernelRegistry {
           returningLong(
               (in, i) ->
                   DateTimeArithmetic.makeDate(in.longs(0)[i], in.longs(1)[i], in.longs(2)[i]));
+      case FIT -> in -> DeclaredTypeFitter.fit(in.vector(0), call.type());
+      case AGE,
+          ADD_INTERVAL,
+          ADD_TO_TIME,
+          MAKE_INTERVAL,
+          INTERVAL_OF_DIFFERENCE,
+          INTERVAL_KEY,
+          INTERVAL_MONTHS,
+          INTERVAL_DAYS,
+          INTERVAL_MICROS,
+          INTERVAL_EPOCH,
+          INTERVAL_ADD,
+          INTERVAL_MULTIPLY,
+          INTERVAL_DIVIDE,
+          JUSTIFY_HOURS,
+          JUSTIFY_DAYS ->
+          IntervalKernels.of(call);
       case TO_CHAR -> PatternMatchKernels.toChar();
       case TO_LOCAL_TIME -> new TimeZoneKernels().toLocalTime();
       case FROM_LOCAL_TIME -> new TimeZoneKernels().fromLocalTime();

@@ -22,6 +22,10 @@ public final class DateTimeArithmetic {
     return Math.floorDiv(timestamp, DAY);
   }
 
+  public static long toTime(long timestamp) {
+    return Math.floorMod(timestamp, DAY);
+  }
+
   public static long toTimestamp(long day) {
     if (day < FIRST_DAY || day > Long.MAX_VALUE / DAY) {
       throw outOfRange("timestamp");

@@ -171,7 +171,9 @@ public final class TextVector extends Vector {
 
   @Override
   Value presentValue(int row, DataType type) {
-    return type.equals(DataType.BYTEA) || type.equals(DataType.UUID)
+    return type.equals(DataType.BYTEA)
+            || type.equals(DataType.UUID)
+            || type.kind() == DataType.Kind.INTERVAL
         ? Value.Binary.of(bytes(), start(row), end(row))
         : new Value.Text(string(row));
   }

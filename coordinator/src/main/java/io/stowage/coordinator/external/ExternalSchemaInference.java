@@ -285,7 +285,7 @@ final class ExternalSchemaInference {
                 && (to.isInteger() || to.equals(DataType.DOUBLE))
                 && from.width() < to.width())
             || (from.equals(DataType.REAL) && to.equals(DataType.DOUBLE))
-            || (from.equals(DataType.BYTEA) && to.equals(DataType.TEXT))
+            || ((from.equals(DataType.BYTEA) || from.isJson()) && to.equals(DataType.TEXT))
             || (from.equals(DataType.DATE) && to.equals(DataType.TIMESTAMP))
             || (from.isDateOrTime() && to.equals(DataType.TIMESTAMPTZ));
     return fits ? Optional.of(to) : Optional.empty();

@@ -138,7 +138,7 @@ final class IcebergExternalTable implements ExternalTable {
       List<Field> fields, List<ExternalFile> files, long bytes) {
     long rows = files.stream().mapToLong(ExternalFile::rows).sum();
     long fixedBytes = rows * fields.stream().mapToLong(field -> field.type().width()).sum();
-    long texts = fields.stream().filter(field -> field.type().equals(DataType.TEXT)).count();
+    long texts = fields.stream().filter(field -> field.type().isText()).count();
     long textBytes =
         Math.max(
             rows * LEAST_TEXT_BYTES, (bytes * COMPRESSION_RATIO - fixedBytes) / Math.max(1, texts));
@@ -149,7 +149,7 @@ final class IcebergExternalTable implements ExternalTable {
                 type ->
                     new FieldStatistics(
                         0,
-                        rows * type.width() + (type.equals(DataType.TEXT) ? textBytes : 0),
+                        rows * type.width() + (type.isText() ? textBytes : 0),
                         type.equals(DataType.BOOLEAN) ? 2 : Math.ceilDiv(rows, ROWS_PER_VALUE),
                         Value.NULL,
                         Value.NULL,

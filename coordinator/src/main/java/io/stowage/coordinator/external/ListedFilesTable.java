@@ -18,6 +18,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
@@ -192,15 +193,16 @@ final class ListedFilesTable implements ExternalTable {
     DataType type =
         declared
             .map(ParsedTypeName::type)
+            // A VARCHAR(n) is read as TEXT, which changes no value.
+            .map(it -> it.unmodified().equals(CharacterType.VARCHAR) ? DataType.TEXT : it)
             .or(() -> inFiles)
             .or(() -> inFolders)
             .orElse(DataType.TEXT);
     boolean guessed = isInferred && inFolders.isEmpty() && needsChecks(stored, inFiles);
     inferred(stored).ifPresent(column -> noteReading(name, stored, column, type));
-    // A VARCHAR(n) is read as TEXT, which changes no value.
     Field field =
         declared
-            .filter(it -> it.padded() || it.bare())
+            .filter(ParsedTypeName::bare)
             .map(it -> new ColumnDefinition(name, it, false, Optional.empty()).field())
             .orElseGet(() -> new Field(name, type));
     fields.add(field);
@@ -211,9 +213,6 @@ final class ListedFilesTable implements ExternalTable {
             OptionalInt.empty(),
             guessed,
             isExact || options.unrounded().contains(name),
-            field.rules().padded()
-                ? OptionalInt.of(field.rules().length().orElse(Integer.MAX_VALUE))
-                : OptionalInt.empty(),
             ExternalColumn.IcebergDetails.NONE));
   }
 
@@ -299,9 +298,6 @@ final class ListedFilesTable implements ExternalTable {
   }
 
   private static Value parse(ExternalColumn column, String text) {
-    if (column.charLength().isPresent()) {
-      return new Value.Text(column.asChar(text));
-    }
     return column.unrounded()
         ? ValueTextFormat.parseExactly(column.type(), text)
         : ValueTextFormat.parse(column.type(), text);
@@ -312,7 +308,7 @@ final class ListedFilesTable implements ExternalTable {
     for (ExternalColumn column : columns) {
       int field = statistics.size();
       double text =
-          column.type().equals(DataType.TEXT)
+          column.type().isText()
               ? Math.max(LEAST_TEXT_BYTES, schema.bytesPerRow(column.name()))
               : 0;
       long distinct =

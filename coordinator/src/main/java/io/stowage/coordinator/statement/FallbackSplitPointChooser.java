@@ -4,6 +4,7 @@ import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.Optional;
@@ -45,11 +46,16 @@ final class FallbackSplitPointChooser {
       case UUID, BYTEA -> new Value.Binary("80" + "00".repeat(DataType.UUID_BYTES - 1));
       case DOUBLE, REAL -> new Value.Real(0);
       case DECIMAL -> new Value.Exact(BigDecimal.ZERO);
-      case TEXT, BYTES -> new Value.Text(" ");
+      case TIME -> new Value.Whole(12 * Interval.MICROS_PER_HOUR);
+      case INTERVAL -> Interval.ZERO.value();
+      case TEXT, JSON, JSONB, BYTES -> new Value.Text(" ");
     };
   }
 
   private static boolean fits(Value value, DataType type) {
+    if (value instanceof Value.Whole(long micros) && type.equals(DataType.TIME)) {
+      return 0 <= micros && micros <= Interval.MICROS_PER_DAY;
+    }
     if (value instanceof Value.Real(double real) && type.equals(DataType.REAL)) {
       return (float) real == real;
     }

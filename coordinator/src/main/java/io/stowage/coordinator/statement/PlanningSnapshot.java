@@ -24,7 +24,6 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
@@ -181,19 +180,9 @@ public record PlanningSnapshot(
   /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */
   public List<Field> inputFields(SqlStatement statement) {
     TableChangeBuilder.rejectView(statement, tables);
-    List<Field> fields =
-        statement instanceof SqlStatement.CopyIn copy
-            ? binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList()
-            : ((SqlStatement.CreateTableFrom) statement).definition().fields();
-    // These are loaded as TEXT. On the way into the table, a CHAR(n) loses its trailing spaces, and
-    // a jsonb is normalized.
-    return fields.stream()
-        .map(
-            field ->
-                field.rules().padded() || field.rules().jsonb()
-                    ? field.withRules(FieldConstraints.NONE)
-                    : field)
-        .toList();
+    return statement instanceof SqlStatement.CopyIn copy
+        ? binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList()
+        : ((SqlStatement.CreateTableFrom) statement).definition().fields();
   }
 
   ClusterShape cluster() {

@@ -39,8 +39,9 @@ class ColumnConstraintsTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void aTableMadeFromAQueryHasNoRules() {
-    client.run(CREATE + "; CREATE TABLE u AS TABLE t; INSERT INTO u VALUES (NULL, 'long')");
-    assertThat(client.run("SELECT code FROM u WHERE n IS NULL")).isEqualTo("long");
+  void aTableMadeFromAQueryKeepsTypesButNoConstraints() {
+    client.run(CREATE + "; CREATE TABLE u AS TABLE t; INSERT INTO u VALUES (NULL, 'ab  ')");
+    assertThat(client.run("SELECT code FROM u WHERE n IS NULL")).isEqualTo("ab");
+    assertThat(client.error("INSERT INTO u VALUES (1, 'long')")).startsWith("22001");
   }
 }

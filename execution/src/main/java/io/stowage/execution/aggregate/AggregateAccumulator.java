@@ -23,11 +23,13 @@ public abstract sealed class AggregateAccumulator
     return switch (call.function()) {
       case COUNT -> new CountAccumulator();
       case SUM ->
-          type.equals(DataType.DOUBLE)
-              ? new DoubleSumAccumulator()
-              : type instanceof NumericType numeric
-                  ? new NumericSumAccumulator(numeric)
-                  : new IntegerSumAccumulator(type);
+          type.equals(DataType.INTERVAL)
+              ? new IntervalSumAccumulator()
+              : type.equals(DataType.DOUBLE)
+                  ? new DoubleSumAccumulator()
+                  : type instanceof NumericType numeric
+                      ? new NumericSumAccumulator(numeric)
+                      : new IntegerSumAccumulator(type);
       case MIN, BOOL_AND -> extremum(type, false);
       case MAX, BOOL_OR -> extremum(type, true);
       case BIT_AND -> BitwiseAccumulator.and(type);

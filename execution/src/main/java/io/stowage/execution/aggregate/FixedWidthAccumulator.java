@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * empty group are zero.
  */
 abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
-    permits BitwiseAccumulator, CountAccumulator, IntegerSumAccumulator, MinMaxAccumulator {
+    permits BitwiseAccumulator,
+        CountAccumulator,
+        IntegerSumAccumulator,
+        IntervalSumAccumulator,
+        MinMaxAccumulator {
   private final int cellsPerGroup;
   private final int stateWidth;
   long[] cells = new long[0];

@@ -73,7 +73,7 @@ final class PartitionKeySampler {
   }
 
   private static Value prefixOf(TextVector text, int row, DataType type) {
-    return type.equals(DataType.TEXT)
+    return type.isText()
         ? new Value.Text(Utf8Slice.at(text, row).take(LONGEST_TEXT).toString())
         : Value.Binary.of(
             text.bytes(),

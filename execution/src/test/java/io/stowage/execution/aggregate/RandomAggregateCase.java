@@ -90,7 +90,19 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
                   AggregateFunction.BIT_AND,
                   AggregateFunction.BIT_OR);
           case DECIMAL -> List.of(AggregateFunction.SUM, AggregateFunction.SUM);
-          case TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, REAL, UUID, BYTEA, BYTES -> List.of();
+          case TEXT,
+              DATE,
+              TIMESTAMP,
+              TIMESTAMPTZ,
+              REAL,
+              UUID,
+              BYTEA,
+              BYTES,
+              TIME,
+              INTERVAL,
+              JSON,
+              JSONB ->
+              List.of();
         });
     AggregateFunction function = samples.pick(functions);
     DataType result = type;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.pgtype.PgArrayText;
@@ -26,6 +26,8 @@ public final class PgBinaryFormat {
   private static final long EPOCH_DAYS = LocalDate.of(2000, 1, 1).toEpochDay();
   private static final long EPOCH_MICROS = TimeUnit.DAYS.toMicros(EPOCH_DAYS);
 
+  private static final byte JSONB_VERSION = 1;
+
   private PgBinaryFormat() {}
 
   public static byte[] fromText(PgType type, byte[] text) {
@@ -36,7 +38,10 @@ public final class PgBinaryFormat {
               .map(element -> element.map(value -> fromText(type.element(), value.getBytes(UTF_8))))
               .toList());
     }
-    if (type.dataType().equals(DataType.TEXT)) {
+    if (type.is(PgBaseType.JSONB)) {
+      return ByteBuffer.allocate(1 + text.length).put(JSONB_VERSION).put(text).array();
+    }
+    if (type.dataType().isText()) {
       return text;
     }
     String written = new String(text, UTF_8);
@@ -46,6 +51,7 @@ public final class PgBinaryFormat {
     return switch (ValueTextFormat.parse(type.dataType(), written)) {
       case Value.Real(double real) when type.is(PgBaseType.FLOAT4) ->
           bigEndian(Float.floatToIntBits((float) real), type.size());
+      case Value.Binary span when type.is(PgBaseType.INTERVAL) -> bytesOf(Interval.of(span));
       case Value.Binary binary -> binary.bytes();
       case Value.Real(double real) -> bigEndian(Double.doubleToRawLongBits(real), type.size());
       case Value.Whole(long whole) -> bigEndian(whole - epoch(type), type.size());
@@ -58,13 +64,29 @@ public final class PgBinaryFormat {
     if (type.isArray()) {
       return UTF_8.encode(PgArrayText.format(elementsAsText(type, bytes)));
     }
-    if (!type.dataType().equals(DataType.TEXT)
-        && type.size() > 0
-        && bytes.remaining() != type.size()) {
+    if (!type.dataType().isText() && type.size() > 0 && bytes.remaining() != type.size()) {
       throw malformed(type);
     }
     return switch (type.base()) {
-      case TEXT, BPCHAR, VARCHAR, CHAR, NAME, UNKNOWN -> bytes;
+      case TEXT, BPCHAR, VARCHAR, CHAR, NAME, UNKNOWN, JSON -> bytes;
+      case JSONB -> {
+        if (!bytes.hasRemaining() || bytes.get() != JSONB_VERSION) {
+          throw malformed(type);
+        }
+        yield bytes;
+      }
+      case TIME -> {
+        long micros = bytes.getLong();
+        if (micros < 0 || micros > Interval.MICROS_PER_DAY) {
+          throw malformed(type);
+        }
+        yield text(type, new Value.Whole(micros));
+      }
+      case INTERVAL -> {
+        long micros = bytes.getLong();
+        int days = bytes.getInt();
+        yield text(type, new Interval(bytes.getInt(), days, micros).value());
+      }
       case BOOL -> text(type, Value.of(bytes.get() != 0));
       case INT2 -> text(type, new Value.Whole(bytes.getShort()));
       case INT4, DATE -> text(type, whole(type, bytes.getInt()));
@@ -83,6 +105,14 @@ public final class PgBinaryFormat {
     return PgArrayCodec.decode(type.base(), bytes).orElseThrow(() -> malformed(type)).stream()
         .map(element -> element.map(value -> FrontendMessage.text(toText(type.element(), value))))
         .toList();
+  }
+
+  private static byte[] bytesOf(Interval interval) {
+    return ByteBuffer.allocate(PgBaseType.INTERVAL.size())
+        .putLong(interval.micros())
+        .putInt(interval.days())
+        .putInt(interval.months())
+        .array();
   }
 
   private static Value remainderOf(ByteBuffer buffer) {

@@ -35,8 +35,14 @@ public enum ScalarFunction {
   GREATEST,
   /** As {@link #GREATEST}. */
   LEAST,
-  /** One value, converted to the call's type. */
+  /**
+   * One value, converted to the call's type. If the two types are held alike, it stays as it is.
+   */
   CAST,
+  /**
+   * A value that is held as those of the call's type are: what a column of that type stores for it.
+   */
+  FIT,
   /** A number or a TEXT, converted to the call's DECIMAL type. It fails rather than round. */
   EXACT_CAST,
 
@@ -160,6 +166,31 @@ public enum ScalarFunction {
   MAKE_DATE,
   /** A TIMESTAMP and a literal pattern. */
   TO_CHAR,
+  /** Two TIMESTAMPs: the INTERVAL by which the first is later, in months, days and time. */
+  AGE,
+  /** A TIMESTAMP and an INTERVAL. */
+  ADD_INTERVAL,
+  /** A TIME and an INTERVAL. The clock wraps around. */
+  ADD_TO_TIME,
+  /** Integers of months, days and microseconds. */
+  MAKE_INTERVAL,
+  /** The microseconds between two moments: an INTERVAL of days and time. */
+  INTERVAL_OF_DIFFERENCE,
+  /** An INTERVAL: the one that all those which equal it have as their key. */
+  INTERVAL_KEY,
+  /** These three give the parts of an INTERVAL, as BIGINTs. */
+  INTERVAL_MONTHS,
+  INTERVAL_DAYS,
+  INTERVAL_MICROS,
+  /** An INTERVAL: all its microseconds, with 365.25 days for a year. */
+  INTERVAL_EPOCH,
+  INTERVAL_ADD,
+  /** An INTERVAL, and an integer or a DOUBLE. */
+  INTERVAL_MULTIPLY,
+  /** An INTERVAL and a DOUBLE. */
+  INTERVAL_DIVIDE,
+  JUSTIFY_HOURS,
+  JUSTIFY_DAYS,
   /** A TIMESTAMPTZ and the name of a zone: the TIMESTAMP that the clocks show there. */
   TO_LOCAL_TIME,
   /** A TIMESTAMP and the name of a zone: the TIMESTAMPTZ at which the clocks show it there. */

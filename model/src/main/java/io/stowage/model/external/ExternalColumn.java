@@ -1,7 +1,5 @@
 package io.stowage.model.external;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
@@ -17,7 +15,6 @@ import java.util.OptionalInt;
  * @param guessed whether the type was inferred from only some rows of text. The other rows are then
  *     held to the rules of the inference, so that {@code 007} is not silently read as 7.
  * @param unrounded whether a number that its DECIMAL type would have to round is an error
- * @param charLength present for a CHAR(n), whose values lose their trailing spaces
  */
 public record ExternalColumn(
     String name,
@@ -25,7 +22,6 @@ public record ExternalColumn(
     OptionalInt fieldId,
     boolean guessed,
     boolean unrounded,
-    OptionalInt charLength,
     IcebergDetails iceberg) {
   /**
    * What only Iceberg's schemas say about a column.
@@ -46,7 +42,7 @@ public record ExternalColumn(
   }
 
   public ExternalColumn(String name, DataType type, OptionalInt fieldId) {
-    this(name, type, fieldId, false, false, OptionalInt.empty(), IcebergDetails.NONE);
+    this(name, type, fieldId, false, false, IcebergDetails.NONE);
   }
 
   public ExternalColumn(String name, DataType type) {
@@ -59,27 +55,9 @@ public record ExternalColumn(
         : iceberg.mappedNames().contains(stored);
   }
 
-  /** A text as a value of this CHAR(n) column. */
-  public String asChar(String text) {
-    int end = text.length();
-    while (end > 0 && text.charAt(end - 1) == ' ') {
-      end--;
-    }
-    int most = charLength.orElseThrow();
-    if (text.codePointCount(0, end) > most) {
-      throw new StowageException(
-          SqlState.STRING_DATA_RIGHT_TRUNCATION,
-          "a value is too long for CHAR(%d)".formatted(most));
-    }
-    return text.substring(0, end);
-  }
-
   public Field field() {
     return unrounded
-        ? new Field(
-            name,
-            type,
-            new FieldConstraints(false, OptionalInt.empty(), Value.NULL, false, OptionalInt.of(0)))
+        ? new Field(name, type, new FieldConstraints(false, Value.NULL, OptionalInt.of(0)))
         : new Field(name, type);
   }
 }

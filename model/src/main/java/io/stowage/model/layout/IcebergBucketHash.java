@@ -42,8 +42,9 @@ public record IcebergBucketHash(int modulus) implements HashFunction {
   public static boolean accepts(DataType type) {
     return switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT, TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, UUID, BYTEA -> true;
+      case TIME, JSON, JSONB -> true;
       case DECIMAL -> ((NumericType) type).isFixedWidth();
-      case BOOLEAN, DOUBLE, REAL, BYTES -> false;
+      case BOOLEAN, DOUBLE, REAL, BYTES, INTERVAL -> false;
     };
   }
 

@@ -86,9 +86,9 @@ final class ExpressionPrinter {
       case BOOLEAN -> literal.equals(Literal.TRUE) ? "TRUE" : "FALSE";
       case SMALLINT, INTEGER, BIGINT, DOUBLE, REAL, DECIMAL ->
           ValueTextFormat.format(type, literal.value());
-      case TEXT, BYTES ->
+      case TEXT, JSON, JSONB, BYTES ->
           "'" + ValueTextFormat.format(type, literal.value()).replace("'", "''") + "'";
-      case DATE, TIMESTAMP, TIMESTAMPTZ, UUID, BYTEA ->
+      case DATE, TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL, UUID, BYTEA ->
           type + " '" + ValueTextFormat.format(type, literal.value()) + "'";
     };
   }
@@ -106,6 +106,7 @@ final class ExpressionPrinter {
       case IN -> subject(call) + " IN (" + list(arguments.subList(1, arguments.size())) + ")";
       case LIKE -> subject(call) + " LIKE " + of(call.argument(1)) + escape(call.argument(2));
       case CAST -> "CAST(" + of(call.argument(0)) + " AS " + call.type() + ")";
+      case FIT -> "fit(" + of(call.argument(0)) + " AS " + call.type() + ")";
       case CASE -> choice(arguments);
       default -> lowerCase(call.function()) + "(" + list(arguments) + ")";
     };

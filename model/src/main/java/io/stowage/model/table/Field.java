@@ -32,6 +32,10 @@ public record Field(
     return new Field(other, type, rules, identity);
   }
 
+  public Field withType(DataType other) {
+    return new Field(name, other, rules, identity);
+  }
+
   public Field withRules(FieldConstraints other) {
     return new Field(name, type, other, identity);
   }

@@ -40,7 +40,7 @@ public record TableJoin(String partner, List<FieldPair> keys) {
   public static boolean equalKeysAreIdentical(DataType type) {
     return switch (type.keyType().kind()) {
       case DECIMAL -> !type.equalValuesMayDiffer();
-      case BIGINT, BOOLEAN, TEXT, DATE, TIMESTAMP -> true;
+      case BIGINT, BOOLEAN, TEXT, DATE, TIME, TIMESTAMP -> true;
       default -> false;
     };
   }

@@ -5,7 +5,8 @@ package io.stowage.model.type;
  * parameter may itself be a type. {@link #kind} says what the values mean, and {@link #form} how
  * they are held.
  */
-public sealed interface DataType permits DataType.Simple, NumericType {
+public sealed interface DataType
+    permits DataType.Simple, NumericType, CharacterType, RoundedTimeType {
   int MAX_PRECISION = 38;
 
   /** A product or quotient is rounded to fewer places than this only if the query asks for it. */
@@ -24,6 +25,10 @@ public sealed interface DataType permits DataType.Simple, NumericType {
   DataType UUID = new Simple(Kind.UUID);
   DataType BYTEA = new Simple(Kind.BYTEA);
   DataType BYTES = new Simple(Kind.BYTES);
+  DataType TIME = new Simple(Kind.TIME);
+  DataType INTERVAL = new Simple(Kind.INTERVAL);
+  DataType JSON = new Simple(Kind.JSON);
+  DataType JSONB = new Simple(Kind.JSONB);
 
   /** The length of every UUID. */
   int UUID_BYTES = 16;
@@ -37,6 +42,7 @@ public sealed interface DataType permits DataType.Simple, NumericType {
     DOUBLE(PhysicalForm.DOUBLE, 8),
     /** See {@link NumericType}. */
     DECIMAL(PhysicalForm.NUMERIC, 16),
+    /** Also a {@link CharacterType}. */
     TEXT(PhysicalForm.BYTES, 4),
     /** Days since 1970-01-01. */
     DATE(PhysicalForm.LONG, 4),
@@ -51,7 +57,15 @@ public sealed interface DataType permits DataType.Simple, NumericType {
     /** Any bytes. */
     BYTEA(PhysicalForm.BYTES, 4),
     /** The opaque state of a partial aggregate. No table or query result has this type. */
-    BYTES(PhysicalForm.BYTES, 4);
+    BYTES(PhysicalForm.BYTES, 4),
+    /** Microseconds since midnight, up to and including 24:00:00. */
+    TIME(PhysicalForm.LONG, 8),
+    /** See {@link Interval}. */
+    INTERVAL(PhysicalForm.BYTES, 4),
+    /** A JSON text as it was written. */
+    JSON(PhysicalForm.BYTES, 4),
+    /** A JSON text as PostgreSQL's jsonb writes it. */
+    JSONB(PhysicalForm.BYTES, 4);
 
     private final PhysicalForm form;
     private final int width;
@@ -134,6 +148,29 @@ public sealed interface DataType permits DataType.Simple, NumericType {
     return 0;
   }
 
+  /**
+   * The type that has all of this one's values, held in the same way: TEXT for a VARCHAR(n) or a
+   * jsonb, and TIMESTAMP for a TIMESTAMP(p). Files and kernels know only those. A CAST between two
+   * types that are held alike changes no value.
+   */
+  default DataType heldAs() {
+    return isJson() ? TEXT : this;
+  }
+
+  /** This type without a declared length, or places of seconds. */
+  default DataType unmodified() {
+    return this;
+  }
+
+  default boolean isJson() {
+    return kind() == Kind.JSON || kind() == Kind.JSONB;
+  }
+
+  /** Whether its values are texts, as those of a VARCHAR or a json are too. */
+  default boolean isText() {
+    return kind() == Kind.TEXT || isJson();
+  }
+
   default boolean isInteger() {
     return kind() == Kind.SMALLINT || kind() == Kind.INTEGER || kind() == Kind.BIGINT;
   }
@@ -164,6 +201,7 @@ public sealed interface DataType permits DataType.Simple, NumericType {
             || (!equalValuesMayDiffer() && scale() <= target.scale()));
   }
 
+  /** Whether it is a point on the calendar, which a TIME is not. */
   default boolean isDateOrTime() {
     return kind() == Kind.DATE || kind() == Kind.TIMESTAMP || kind() == Kind.TIMESTAMPTZ;
   }
@@ -178,7 +216,7 @@ public sealed interface DataType permits DataType.Simple, NumericType {
    * join, and share a scheme, without a cast.
    */
   default DataType keyType() {
-    return isInteger() ? BIGINT : this;
+    return isInteger() ? BIGINT : heldAs();
   }
 
   /**

@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses and formats dates and timestamps in PostgreSQL's ISO style. */
+/** Parses and formats dates, times and timestamps in PostgreSQL's ISO style. */
 final class DateTimeTextFormat {
   private static final long MICROS_PER_SECOND = 1_000_000;
   private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
@@ -43,6 +43,10 @@ final class DateTimeTextFormat {
   private static final Pattern COMPACT_DATE =
       Pattern.compile("^(\\d{4}|\\d\\d)(\\d\\d)(\\d\\d)(?![\\d/.-])");
 
+  private static final Pattern COMPACT_TIME =
+      Pattern.compile("^(\\d\\d)(\\d\\d)(\\d\\d)?(?![\\d:/])(?!-\\d\\d?-)");
+  private static final Pattern CLOCK = Pattern.compile("^[Tt]?(?=\\d\\d?:)");
+
   private DateTimeTextFormat() {}
 
   /** A date and a time of day. The match is kept for the sake of any zone that followed them. */
@@ -53,16 +57,31 @@ final class DateTimeTextFormat {
   }
 
   static long parseDate(String text) {
-    return withoutZone("date", text).day();
+    return withoutZone("date", text, text).day();
   }
 
   static long parseTimestamp(String text) {
-    return microsOf(withoutZone("timestamp", text), text);
+    return microsOf(withoutZone("timestamp", text, text), text);
+  }
+
+  /** A date before the time of day has no effect. */
+  static long parseTime(String text) {
+    if (text.trim().equalsIgnoreCase("allballs")) {
+      return 0;
+    }
+    String clock =
+        COMPACT_TIME
+            .matcher(text.trim())
+            .replaceFirst(time -> time.group(3) == null ? "$1:$2" : "$1:$2:$3");
+    if (!clock.contains(":")) {
+      throw invalid("time", text);
+    }
+    return withoutZone("time", CLOCK.matcher(clock).replaceFirst("1970-01-01 "), text).microOfDay();
   }
 
   /** A zone or an offset has no effect, but must be one. */
-  private static Moment withoutZone(String type, String text) {
-    Moment moment = parse(type, text);
+  private static Moment withoutZone(String type, String written, String text) {
+    Moment moment = parse(type, written, text);
     moment
         .parts()
         .filter(parts -> parts.group("sign") != null)
@@ -77,7 +96,7 @@ final class DateTimeTextFormat {
 
   /** A text without a zone or an offset is a time in the zone that is given. */
   static long parseInstant(String text, SqlTimeZone zone) {
-    Moment moment = parse("timestamp with time zone", text);
+    Moment moment = parse("timestamp with time zone", text, text);
     long local = microsOf(moment, text);
     Optional<Matcher> withOffset = moment.parts().filter(parts -> parts.group("sign") != null);
     if (withOffset.isPresent()) {
@@ -113,8 +132,9 @@ final class DateTimeTextFormat {
     }
   }
 
-  private static Moment parse(String type, String text) {
-    String moment = text.trim();
+  /** Errors quote {@code text}. */
+  private static Moment parse(String type, String written, String text) {
+    String moment = written.trim();
     if (isUsual(moment)) {
       return parseUsual(moment, text);
     }
@@ -129,9 +149,7 @@ final class DateTimeTextFormat {
     if (!parts.matches()
         || (parts.group("early") != null && parts.group("late") != null)
         || isUnknownWord(parts.group("zone"))) {
-      throw new StowageException(
-          SqlState.INVALID_DATETIME_FORMAT,
-          "invalid input syntax for type %s: \"%s\"".formatted(type, text));
+      throw invalid(type, text);
     }
     int year = number(parts, "year");
     if (year == 0) {
@@ -244,23 +262,27 @@ final class DateTimeTextFormat {
   }
 
   private static String formatTimestamp(long micros, String offset) {
-    long seconds = Math.floorMod(micros, MICROS_PER_DAY) / MICROS_PER_SECOND;
-    String time =
-        " "
-            + padded(seconds / 3600, 2)
-            + ":"
-            + padded(seconds / 60 % 60, 2)
-            + ":"
-            + padded(seconds % 60, 2);
-    long fraction = Math.floorMod(micros, MICROS_PER_SECOND);
-    if (fraction != 0) {
-      int places = 6;
-      for (; fraction % 10 == 0; fraction /= 10) {
-        places--;
-      }
-      time += "." + padded(fraction, places);
+    return format(
+        Math.floorDiv(micros, MICROS_PER_DAY),
+        " " + formatTime(Math.floorMod(micros, MICROS_PER_DAY)) + offset);
+  }
+
+  static String formatTime(long micros) {
+    return formatClock(micros / Interval.MICROS_PER_HOUR, micros % Interval.MICROS_PER_HOUR);
+  }
+
+  static String formatClock(long hours, long microOfHour) {
+    long seconds = microOfHour / MICROS_PER_SECOND;
+    String time = padded(hours, 2) + ":" + padded(seconds / 60, 2) + ":" + padded(seconds % 60, 2);
+    long fraction = microOfHour % MICROS_PER_SECOND;
+    if (fraction == 0) {
+      return time;
     }
-    return format(Math.floorDiv(micros, MICROS_PER_DAY), time + offset);
+    int places = 6;
+    for (; fraction % 10 == 0; fraction /= 10) {
+      places--;
+    }
+    return time + "." + padded(fraction, places);
   }
 
   private static String format(long day, String time) {
@@ -294,5 +316,11 @@ final class DateTimeTextFormat {
     return new StowageException(
         SqlState.DATETIME_FIELD_OVERFLOW,
         "date/time field value out of range: \"%s\"".formatted(text));
+  }
+
+  private static StowageException invalid(String type, String text) {
+    return new StowageException(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "invalid input syntax for type %s: \"%s\"".formatted(type, text));
   }
 }

@@ -12,7 +12,7 @@ public sealed interface Value {
   /** SQL's NULL, of any type. */
   record Null() implements Value {}
 
-  /** A BOOLEAN (0 or 1), an integer, a DATE, a TIMESTAMP or a TIMESTAMPTZ. */
+  /** A BOOLEAN (0 or 1), an integer, a DATE, a TIME, a TIMESTAMP or a TIMESTAMPTZ. */
   record Whole(long value) implements Value {}
 
   /** A DOUBLE or a REAL, or a NUMERIC that is NaN or an infinity. */
@@ -21,10 +21,10 @@ public sealed interface Value {
   /** A finite NUMERIC. It has its type's scale, if that declares one. */
   record Exact(BigDecimal value) implements Value {}
 
-  /** A TEXT. */
+  /** A TEXT, or a value of a type that is held as one. */
   record Text(String value) implements Value {}
 
-  /** A BYTEA or a UUID, as two lower-case hexadecimal digits for each byte. */
+  /** A BYTEA, a UUID or an {@link Interval}, as two lower-case hexadecimal digits for each byte. */
   record Binary(String hex) implements Value {
     public static Binary of(byte[] bytes, int from, int to) {
       return new Binary(HexFormat.of().formatHex(bytes, from, to));

@@ -2,6 +2,7 @@ package io.stowage.model.type;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.json.JsonText;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
@@ -18,12 +19,33 @@ public final class ValueTextFormat {
 
   /** Reads {@code text} as PostgreSQL's input function for {@code type} does, with its errors. */
   public static Value parse(DataType type, String text) {
-    if (text.length() > LONGEST_SPELLING && !type.isByteString()) {
+    if (text.length() > LONGEST_SPELLING
+        && (!type.isByteString() || type.kind() == DataType.Kind.INTERVAL)) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a text of %d characters is too long to read as %s; the limit is %d"
               .formatted(text.length(), type, LONGEST_SPELLING));
     }
+    return fit(type, parseHeld(type.heldAs(), text));
+  }
+
+  /**
+   * Makes a value of the type that this one is {@linkplain DataType#heldAs held as} into one of
+   * this type, as storing it in a column does.
+   */
+  public static Value fit(DataType type, Value value) {
+    if (value instanceof Value.Text(String text) && !type.equals(DataType.TEXT)) {
+      return new Value.Text(
+          type instanceof CharacterType character
+              ? character.fit(text)
+              : type.equals(DataType.JSONB) ? JsonText.normalized(text) : JsonText.checked(text));
+    }
+    return type instanceof RoundedTimeType time && !(value instanceof Value.Null)
+        ? time.fit(value)
+        : value;
+  }
+
+  private static Value parseHeld(DataType type, String text) {
     return switch (type.kind()) {
       case BOOLEAN -> Value.of(parseBoolean(text));
       case SMALLINT, INTEGER, BIGINT -> new Value.Whole(NumberTextFormat.parseInteger(type, text));
@@ -33,7 +55,9 @@ public final class ValueTextFormat {
       case TIMESTAMP -> new Value.Whole(DateTimeTextFormat.parseTimestamp(text));
       case TIMESTAMPTZ ->
           new Value.Whole(DateTimeTextFormat.parseInstant(text, SqlTimeZone.current()));
-      case TEXT -> new Value.Text(withoutNul(text));
+      case TIME -> new Value.Whole(DateTimeTextFormat.parseTime(text));
+      case INTERVAL -> IntervalParser.parse(text).value();
+      case TEXT, JSON, JSONB -> new Value.Text(withoutNul(text));
       case UUID -> BinaryTextFormat.parseUuid(text);
       case BYTEA -> BinaryTextFormat.parseBytea(text);
       case BYTES -> throw new IllegalArgumentException("BYTES has no text form");
@@ -65,6 +89,8 @@ public final class ValueTextFormat {
       case Value.Real(double real) -> NumberTextFormat.formatFloatingPoint(type, real);
       case Value.Exact(BigDecimal exact) -> exact.toPlainString();
       case Value.Text(String text) -> text;
+      case Value.Binary _ when type.kind() == DataType.Kind.INTERVAL ->
+          Interval.of(value).toString();
       case Value.Binary(String hex) ->
           type.equals(DataType.UUID)
               ? BinaryTextFormat.formatUuid(hex)
@@ -79,7 +105,8 @@ public final class ValueTextFormat {
       case DATE -> DateTimeTextFormat.formatDate(value);
       case TIMESTAMP -> DateTimeTextFormat.formatTimestamp(value);
       case TIMESTAMPTZ -> DateTimeTextFormat.formatInstant(value, SqlTimeZone.current());
-      case DOUBLE, REAL, DECIMAL, TEXT, UUID, BYTEA, BYTES ->
+      case TIME -> DateTimeTextFormat.formatTime(value);
+      case DOUBLE, REAL, DECIMAL, TEXT, UUID, BYTEA, BYTES, INTERVAL, JSON, JSONB ->
           throw new IllegalArgumentException("a whole number is no " + type);
     };
   }

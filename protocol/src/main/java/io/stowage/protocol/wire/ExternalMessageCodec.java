@@ -144,7 +144,7 @@ final class ExternalMessageCodec {
             .setInitialValue(ValueMessageCodec.encode(column.iceberg().initialValue()))
             .setInstant(column.iceberg().instant());
     column.fieldId().ifPresent(message::setFieldId);
-    column.charLength().ifPresent(message::setCharLength);
+
     return message.build();
   }
 
@@ -155,7 +155,6 @@ final class ExternalMessageCodec {
         message.hasFieldId() ? OptionalInt.of(message.getFieldId()) : OptionalInt.empty(),
         message.getGuessed(),
         message.getUnrounded(),
-        message.hasCharLength() ? OptionalInt.of(message.getCharLength()) : OptionalInt.empty(),
         new ExternalColumn.IcebergDetails(
             message.getMappedNamesList(),
             ValueMessageCodec.decode(message.getInitialValue()),

@@ -13,6 +13,8 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.CharacterType;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.HashMap;
 import java.util.List;
@@ -31,8 +33,6 @@ public final class TableMessageCodec {
             .setName(field.name())
             .setType(ValueMessageCodec.encode(field.type()))
             .setRequired(field.rules().required())
-            .setPadded(field.rules().padded())
-            .setJsonb(field.rules().jsonb())
             .setFallback(ValueMessageCodec.encode(field.rules().fallback()));
     field
         .rules()
@@ -43,7 +43,7 @@ public final class TableMessageCodec {
                     .getZonedDefaultBuilder()
                     .setValue(ValueMessageCodec.encode(written.value()))
                     .setType(ValueMessageCodec.encode(written.type())));
-    field.rules().length().ifPresent(message::setLength);
+
     field.rules().fewestPlaces().ifPresent(message::setFewestPlaces);
     if (field.rules().rounded()
         != FieldConstraints.isUsuallyRounded(field.rules().fewestPlaces())) {
@@ -66,9 +66,7 @@ public final class TableMessageCodec {
     var rules =
         new FieldConstraints(
             message.getRequired(),
-            message.hasLength() ? OptionalInt.of(message.getLength()) : OptionalInt.empty(),
             message.hasFallback() ? ValueMessageCodec.decode(message.getFallback()) : Value.NULL,
-            message.getPadded(),
             fewestPlaces,
             message.hasZonedDefault()
                 ? Optional.of(
@@ -78,8 +76,7 @@ public final class TableMessageCodec {
                 : Optional.empty(),
             message.hasRounded()
                 ? message.getRounded()
-                : FieldConstraints.isUsuallyRounded(fewestPlaces),
-            message.getJsonb());
+                : FieldConstraints.isUsuallyRounded(fewestPlaces));
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(
@@ -87,8 +84,20 @@ public final class TableMessageCodec {
                     message.getIdentity().getId(),
                     ValueMessageCodec.decode(message.getIdentity().getInitialValue())))
             : Optional.empty();
-    return new Field(
-        message.getName(), ValueMessageCodec.decode(message.getType()), rules, identity);
+    return new Field(message.getName(), typeOf(message), rules, identity);
+  }
+
+  /** Versions up to 5 stored a VARCHAR, a CHAR or a jsonb as a TEXT with these marks. */
+  private static DataType typeOf(ModelProto.Field message) {
+    if (message.getJsonb()) {
+      return DataType.JSONB;
+    }
+    if (!message.hasLength() && !message.getPadded()) {
+      return ValueMessageCodec.decode(message.getType());
+    }
+    boolean isLimited = message.hasLength() && message.getLength() != Integer.MAX_VALUE;
+    return new CharacterType(
+        message.getPadded(), isLimited ? OptionalInt.of(message.getLength()) : OptionalInt.empty());
   }
 
   public static ModelProto.FieldStatistics encode(FieldStatistics statistics) {

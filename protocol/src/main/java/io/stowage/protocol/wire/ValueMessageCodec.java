@@ -3,14 +3,17 @@ package io.stowage.protocol.wire;
 import com.google.protobuf.ByteString;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.RoundedTimeType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
 
 /** Values and their types, to and from messages. */
@@ -66,7 +69,13 @@ public final class ValueMessageCodec {
   }
 
   public static ModelProto.DataType encode(DataType type) {
-    return ModelProto.DataType.newBuilder()
+    var message = ModelProto.DataType.newBuilder();
+    if (type instanceof CharacterType(boolean padded, OptionalInt length)) {
+      length.ifPresent(message.getCharacterBuilder().setPadded(padded)::setLength);
+    } else if (type instanceof RoundedTimeType time) {
+      message.setPlacesOfSeconds(time.places());
+    }
+    return message
         .setKind(ModelProto.DataType.Kind.valueOf(type.kind().name()))
         .setPrecision(type.precision())
         .setScale(type.scale())
@@ -74,10 +83,16 @@ public final class ValueMessageCodec {
   }
 
   public static DataType decode(ModelProto.DataType message) {
-    return DataType.of(
-        DataType.Kind.valueOf(message.getKind().name()),
-        message.getPrecision(),
-        message.getScale());
+    if (message.hasCharacter()) {
+      var character = message.getCharacter();
+      return new CharacterType(
+          character.getPadded(),
+          character.hasLength() ? OptionalInt.of(character.getLength()) : OptionalInt.empty());
+    }
+    DataType.Kind kind = DataType.Kind.valueOf(message.getKind().name());
+    return message.hasPlacesOfSeconds()
+        ? new RoundedTimeType(kind, message.getPlacesOfSeconds())
+        : DataType.of(kind, message.getPrecision(), message.getScale());
   }
 
   public static ModelProto.SortDirection encode(SortDirection direction) {

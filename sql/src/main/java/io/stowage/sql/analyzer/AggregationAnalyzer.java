@@ -21,8 +21,8 @@ import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
-import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.RoundedDecimals;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
@@ -127,7 +127,7 @@ final class AggregationAnalyzer {
   void keepPartsOf(BoundExpression key, Expr grouped) {
     for (Expr part : key.parts()) {
       if (!keys.containsKey(part) && part.columns().findAny().isPresent()) {
-        // Two INTERVALs may have the same days, and a grouping set only one of them.
+        // A grouping set may lack the key.
         partsOfKeys.merge(
             part,
             ConditionalFunctionResolver.when(
@@ -218,7 +218,7 @@ final class AggregationAnalyzer {
   BoundExpression groupingFunction(List<BoundExpression> arguments) {
     List<Integer> positions = new ArrayList<>();
     for (BoundExpression argument : arguments) {
-      Integer position = firstKeyWithValue.get(IntervalArithmetic.groupable(argument));
+      Integer position = firstKeyWithValue.get(ComparisonKeys.groupable(argument));
       if (position == null) {
         throw new StowageException(
             SqlState.GROUPING_ERROR, "the arguments of GROUPING must be in GROUP BY");

@@ -61,6 +61,8 @@ public record BindingEnvironment(
           Optional.of(BoundExpression.of(timestamp(STATEMENT_START.orElse(now))));
       case "localtimestamp" ->
           Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.TIMESTAMP)));
+      case "localtime" ->
+          Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.TIME)));
       case "current_date" ->
           Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.DATE)));
       case "current_user", "session_user", "current_role" ->

@@ -5,7 +5,6 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.table.Field;
-import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.syntax.ExpressionSyntax;
@@ -13,9 +12,9 @@ import io.stowage.sql.typing.ArrayTyping;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.CatalogTypeCasts;
 import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
-import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -82,7 +81,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
       case ExpressionSyntax.Operation operation ->
           call(operation.function(), bind(operation.operands()));
       case ExpressionSyntax.FunctionCall call -> new FunctionCallBinder(this, call).bind();
-      case ExpressionSyntax.Cast cast -> cast(bind(cast.operand()), cast.type());
+      case ExpressionSyntax.Cast cast -> TypeCoercion.cast(bind(cast.operand()), cast.type());
       case ExpressionSyntax.PgCast cast -> cast(cast);
       case ExpressionSyntax.ArrayOfList array ->
           new BoundExpression.ArrayElements(bind(array.elements()));
@@ -120,11 +119,6 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
     };
   }
 
-  private static BoundExpression cast(BoundExpression value, Optional<ParsedTypeName> type) {
-    return type.map(name -> TypeCoercion.cast(value, name))
-        .orElseGet(() -> ScalarFunctionResolver.call("interval", value));
-  }
-
   private BoundExpression cast(ExpressionSyntax.PgCast cast) {
     PgType type = cast.type();
     if (type.base().isOidAlias()) {
@@ -152,8 +146,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
 
   /** A quoted string after CASE is a TEXT, also against a CHAR(n). */
   private static BoundExpression matches(BoundExpression subject, BoundExpression when) {
-    boolean isText =
-        subject instanceof BoundExpression.Untyped && when.detail() instanceof TypeDetail.Padded;
+    boolean isText = subject instanceof BoundExpression.Untyped && PaddedText.isPadded(when);
     return ScalarFunctionResolver.call(
         "=", isText ? BoundExpression.of(subject.value()) : subject, when);
   }

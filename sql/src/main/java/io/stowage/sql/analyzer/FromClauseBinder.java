@@ -21,6 +21,7 @@ import io.stowage.sql.syntax.FromClauseItem.Alias;
 import io.stowage.sql.syntax.FromClauseItem.JoinCriteria;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import io.stowage.sql.typing.TypeDetail;
@@ -251,7 +252,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
             !(either instanceof BoundExpression.Typed(Expr value, TypeDetail detail))
                 || (side.of(pair).value().is(value.type().kind())
                     && (!either.is(DataType.Kind.TEXT)
-                        || side.of(pair).value().detail().equals(detail)));
+                        || (side.of(pair).value().detail().equals(detail)
+                            && side.of(pair).value().value().type().equals(value.type()))));
     JoinSide side =
         kind == JoinKind.RIGHT
                 || (kind == JoinKind.INNER
@@ -260,9 +262,7 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
             ? JoinSide.RIGHT
             : JoinSide.LEFT;
     BoundExpression own = side.of(pair).value();
-    if (isWidest.test(side)
-        || (own.detail() instanceof TypeDetail.Padded
-            && either.detail() instanceof TypeDetail.Padded)) {
+    if (isWidest.test(side) || (PaddedText.isPadded(own) && PaddedText.isPadded(either))) {
       return side.of(pair);
     }
     BoundExpression widened = BoundExpression.of(TypeCoercion.to(own, either.value().type()));

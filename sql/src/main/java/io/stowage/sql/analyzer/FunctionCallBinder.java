@@ -12,6 +12,7 @@ import io.stowage.sql.syntax.OrderByItem;
 import io.stowage.sql.syntax.WindowSpecification;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.DeclaredTypeCasts;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
       throw error(SqlState.UNDEFINED_FUNCTION, name + " takes no WITHIN GROUP");
     }
     BoundExpression result = call.over().map(this::windowed).orElseGet(this::aggregate);
-    return result.with(result.detail().computed());
+    return DeclaredTypeCasts.unmodified(result).with(result.detail().computed());
   }
 
   private BoundExpression scalar(String name) {

@@ -11,9 +11,8 @@ import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
-import io.stowage.sql.typing.IntervalArithmetic;
-import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,15 +55,13 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
               .get(values.size())
               .value()
               .token()
-              .locateErrors(() -> IntervalArithmetic.groupable(value)));
+              .locateErrors(() -> ComparisonKeys.groupable(value)));
     }
     if (severalSets) {
       requireDistinguishable(clause, keys, values);
     }
     aggregation.groupBy(
-        values,
-        keys.stream().map(key -> IntervalArithmetic.groupable(key.value())).toList(),
-        clause);
+        values, keys.stream().map(key -> ComparisonKeys.groupable(key.value())).toList(), clause);
     for (int i = 0; i < values.size(); i++) {
       BoundKey key = keys.get(i);
       if (severalSets && values.get(i) instanceof Literal constant) {
@@ -72,9 +69,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
             whereGrouped(key.value(), aggregation.key(constant).orElseThrow());
         outputOfConstant(key, clause.keys().get(i).value())
             .ifPresent(output -> list.replace(output, grouped));
-      } else if (key.value() instanceof BoundExpression.Interval
-          || key.value().detail() == TypeDetail.Simple.JSONB
-          || PaddedText.holdsSpaces(key.value())) {
+      } else if (ComparisonKeys.isNeeded(key.value())) {
         aggregation.keepPartsOf(terms.get(i), values.get(i));
       }
     }
@@ -141,11 +136,8 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
 
   /** A constant that is NULL where its key is. The key alone may lack its spaces or its zeros. */
   private static BoundExpression whereGrouped(BoundExpression constant, Expr key) {
-    if (constant instanceof BoundExpression.Interval interval) {
-      return new BoundExpression.Interval(interval.months(), key, interval.days());
-    }
     Expr value =
-        IntervalArithmetic.groupable(constant).equals(constant.value())
+        ComparisonKeys.groupable(constant).equals(constant.value())
             ? key
             : ConditionalFunctionResolver.when(
                 ConditionalFunctionResolver.isNotNull(key), constant.value());

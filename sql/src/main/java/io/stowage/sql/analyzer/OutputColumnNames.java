@@ -29,9 +29,6 @@ public final class OutputColumnNames {
       case ExpressionSyntax.FunctionCall call -> Optional.of(call.name());
       case ExpressionSyntax.Exists _ -> Optional.of("exists");
       case ExpressionSyntax.Cast cast -> given(cast.operand());
-      case ExpressionSyntax.Operation cast when cast.function().startsWith("::") ->
-          given(cast.operands().getFirst())
-              .or(() -> Optional.of(cast.function().substring("::".length())));
       case ExpressionSyntax.PgCast cast -> given(cast.operand());
       case ExpressionSyntax.Subscript subscript -> given(subscript.array());
       case ExpressionSyntax.FieldSelection field -> Optional.of(field.token().value());
@@ -60,8 +57,7 @@ public final class OutputColumnNames {
 
   private static Optional<String> ofKind(ExpressionSyntax value) {
     if (value instanceof ExpressionSyntax.Cast cast) {
-      return Optional.of(
-          cast.type().map(name -> PgBaseType.of(name.type()).internalName()).orElse("interval"));
+      return Optional.of(PgBaseType.of(cast.type().type()).internalName());
     }
     if (value instanceof ExpressionSyntax.PgCast cast) {
       return Optional.of(cast.type().base().internalName());

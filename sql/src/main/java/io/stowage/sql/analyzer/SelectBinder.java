@@ -17,7 +17,7 @@ import io.stowage.sql.syntax.OrderByItem;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.LiteralTyping;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,7 +149,10 @@ final class SelectBinder {
     List<BoundExpression> fields = project(outputs.stream().map(regrouped).toList());
     boolean inherits = query.orderBy().isEmpty() && !select.distinct();
     List<SortKey> order =
-        inherits ? kept : order(query.orderBy(), sortKeys.stream().map(regrouped).toList());
+        inherits
+            ? kept
+            : order(
+                query.orderBy(), sortKeys.stream().map(regrouped).toList(), distinctOn.isEmpty());
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn.stream().map(regrouped).toList(), order);
     }
@@ -190,13 +193,13 @@ final class SelectBinder {
     List<BoundExpression> columns = plan.columns(fields);
     List<Column> keys =
         columns.stream()
-            .map(field -> plan.column(IntervalArithmetic.groupable(field)))
+            .map(field -> plan.column(ComparisonKeys.groupable(field)))
             .distinct()
             .toList();
     GroupByPlanner distinct =
         new GroupByPlanner(
             plan, keys.isEmpty() ? List.of(plan.column(Literal.TRUE)) : List.copyOf(keys));
-    // Equal INTERVALs may differ in their days and CHARs in their spaces. Those of any row will do.
+    // Values with the same key may differ, and the least of them is shown.
     Map<Expr, Column> ofAnyRow = new HashMap<>();
     keys.forEach(key -> ofAnyRow.put(key, key));
     List<BoundExpression> kept =
@@ -228,11 +231,17 @@ final class SelectBinder {
     }
   }
 
-  private List<SortKey> order(List<OrderByItem> written, List<BoundExpression> keys) {
+  private List<SortKey> order(
+      List<OrderByItem> written, List<BoundExpression> keys, boolean mayBreakTies) {
     Map<Column, SortKey> order = new LinkedHashMap<>();
     for (int i = 0; i < keys.size(); i++) {
       if (!keys.get(i).isConstant()) {
-        Column column = keyColumn(keys.get(i));
+        Column column =
+            keyColumn(
+                keys.get(i),
+                mayBreakTies && i == keys.size() - 1
+                    ? ComparisonKeys::ordering
+                    : ComparisonKeys::sortable);
         order.putIfAbsent(column, new SortKey(column, written.get(i).direction()));
       }
     }
@@ -241,7 +250,10 @@ final class SelectBinder {
 
   private void keepFirstOfEach(List<BoundExpression> keys, List<SortKey> order) {
     List<Column> columns =
-        keys.stream().filter(key -> !key.isConstant()).map(this::keyColumn).toList();
+        keys.stream()
+            .filter(key -> !key.isConstant())
+            .map(key -> keyColumn(key, ComparisonKeys::sortable))
+            .toList();
     Expr number = WindowPlanner.rowNumber(plan, columns, order);
     plan.filter(List.of(FunctionCall.predicate(ScalarFunction.EQUAL, number, Literal.bigint(1))));
   }
@@ -276,9 +288,9 @@ final class SelectBinder {
     return count;
   }
 
-  private Column keyColumn(BoundExpression key) {
+  private Column keyColumn(BoundExpression key, Function<BoundExpression, Expr> comparable) {
     return plan.column(
-        IntervalArithmetic.sortable(key.map(value -> column(value, OutputColumnNames.UNNAMED))));
+        comparable.apply(key.map(value -> column(value, OutputColumnNames.UNNAMED))));
   }
 
   private Column column(Expr value, String name) {

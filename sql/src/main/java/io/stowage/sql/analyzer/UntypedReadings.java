@@ -160,7 +160,7 @@ public final class UntypedReadings {
     return first != later
         && (TEXTS.contains(first)
             ? TEXTS.contains(later)
-            : !first.type().dataType().equals(DataType.TEXT));
+            : first.dataType().kind() != DataType.Kind.TEXT);
   }
 
   /**

@@ -20,7 +20,7 @@ import io.stowage.sql.syntax.WindowSpecification.FrameBound;
 import io.stowage.sql.syntax.WindowSpecification.FrameClause;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.Variances;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -67,7 +67,7 @@ final class WindowFunctionAnalyzer {
           keys.stream()
               .map(reading)
               .filter(key -> !key.isConstant())
-              .map(key -> plan.column(IntervalArithmetic.sortable(key)))
+              .map(key -> plan.column(ComparisonKeys.sortable(key)))
               .toList(),
           usesInputOrder
               ? inputOrder
@@ -75,7 +75,7 @@ final class WindowFunctionAnalyzer {
                   .mapToObj(
                       i ->
                           new SortKey(
-                              plan.column(IntervalArithmetic.sortable(reading.apply(order.get(i)))),
+                              plan.column(ComparisonKeys.sortable(reading.apply(order.get(i)))),
                               directions.get(i)))
                   .toList());
     }

@@ -75,13 +75,6 @@ public final class ColumnActionBinder {
   private void add(ColumnAction.AddColumn add) {
     Field field = add.definition().field().withName(unusedName(add.column()));
     Value initial = field.rules().fallback();
-    if (initial instanceof Value.Text(String text)
-        && text.codePoints().count() > field.rules().length().orElse(Integer.MAX_VALUE)) {
-      throw add.column()
-          .error(
-              SqlState.STRING_DATA_RIGHT_TRUNCATION,
-              "the DEFAULT is too long for column \"%s\"".formatted(field.name()));
-    }
     fields.add(
         field.withIdentity(
             Optional.of(FieldIdentity.added(table.layoutVersion(), fields.size(), initial))));

@@ -13,6 +13,8 @@ import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
+import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.LayoutClauses.OrderedColumn;
@@ -137,7 +139,16 @@ record LayoutBinder(
       throw invalid(written.get(types.size()), "a bound has more values than there are keys");
     }
     return new RoutingPoint(
-        IntStream.range(0, written.size()).mapToObj(i -> written.get(i).as(types.get(i))).toList());
+        IntStream.range(0, written.size())
+            .mapToObj(i -> leastOfEqual(written.get(i).as(types.get(i)), types.get(i)))
+            .toList());
+  }
+
+  /** So that {@code 1 day} and {@code 24 hours} lie on the same side of a bound. */
+  private static Value leastOfEqual(Value value, DataType type) {
+    return type.equals(DataType.INTERVAL) && !value.equals(Value.NULL)
+        ? Interval.of(value).key().value()
+        : value;
   }
 
   private List<DataType> types(List<Integer> keys) {

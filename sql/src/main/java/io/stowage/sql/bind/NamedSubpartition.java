@@ -10,8 +10,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.statement.UntypedConstant;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.IntervalArithmetic;
-import io.stowage.sql.typing.TypeDetail;
+import io.stowage.sql.typing.ComparisonKeys;
 import java.util.List;
 
 /**
@@ -19,16 +18,17 @@ import java.util.List;
  * expression equals the value, as it would in a WHERE. Files record values as clients see them, so
  * {@code 'DE'} names the files of a CHAR(3) that have {@code 'DE '}.
  */
-public record NamedSubpartition(Literal value, TypeDetail detail) {
+public record NamedSubpartition(Literal value) {
   public static NamedSubpartition of(
       UntypedConstant written, Subpartitioning by, List<Field> fields, ClusterShape cluster) {
-    TypeDetail detail =
-        by.type().equals(DataType.TEXT)
-            ? new SubpartitioningBinder(fields, cluster).detailOf(by)
-            : TypeDetail.Simple.NONE;
+    DataType type =
+        by.type().isText()
+            ? new SubpartitioningBinder(fields, cluster).declaredTypeOf(by).unmodified()
+            : by.type();
     return new NamedSubpartition(
-        new Literal(written.exactlyAs(by.type()), by.type()),
-        detail instanceof TypeDetail.Padded ? TypeDetail.Padded.ANY_LENGTH : detail);
+        new Literal(
+            written.exactlyAs(by.type().heldAs()),
+            type.equals(DataType.JSON) ? DataType.TEXT : type));
   }
 
   public boolean has(DataFile file) {
@@ -36,7 +36,6 @@ public record NamedSubpartition(Literal value, TypeDetail detail) {
   }
 
   private Expr key(Value of) {
-    return IntervalArithmetic.groupable(
-        BoundExpression.of(new Literal(of, value.type())).with(detail));
+    return ComparisonKeys.groupable(BoundExpression.of(new Literal(of, value.type())));
   }
 }

@@ -49,17 +49,17 @@ import java.util.stream.Stream;
  * that stores them in a table with its layout.
  */
 record SinkOperatorBuilder(ClusterShape cluster) {
-  /**
-   * Sends the rows to the client. There is no INTERVAL column type, so an interval is sent as text.
-   */
+  /** Sends the rows to the client. */
   LogicalQuery result(AnalyzedQuery query) {
-    List<Column> columns =
-        columns(
-            query,
-            field ->
-                field instanceof BoundExpression.Interval
-                    ? TypeCoercion.to(field, DataType.TEXT)
-                    : PaddedText.shown(field).value());
+    return result(query, columns(query, PaddedText::sent));
+  }
+
+  /** The rows that a DELETE, UPDATE or MERGE changes, as the table will hold them. */
+  LogicalQuery changedRows(AnalyzedQuery query) {
+    return result(query, columns(query));
+  }
+
+  private LogicalQuery result(AnalyzedQuery query, List<Column> columns) {
     List<Field> fields = new ArrayList<>(fields(query.names(), columns));
     for (int i = 0; i < fields.size(); i++) {
       if (query.fields().get(i).detail() instanceof TypeDetail.OpenScale) {
@@ -112,20 +112,8 @@ record SinkOperatorBuilder(ClusterShape cluster) {
   private Field tableField(
       String name, BoundExpression value, Supplier<MagnitudeEstimator> magnitudes) {
     DataType type = value.value().type();
-    if (value.detail() instanceof TypeDetail.Padded padded) {
-      OptionalInt length = padded.isDeclared() ? padded.length() : OptionalInt.empty();
-      return new Field(
-          name, type, new FieldConstraints(false, length, Value.NULL, true, OptionalInt.empty()));
-    }
     if (value.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC) {
       return new Field(name, type, FieldConstraints.NONE.withRounded(true));
-    }
-    if (value.detail() == TypeDetail.Simple.JSONB) {
-      return new Field(name, type, FieldConstraints.JSONB);
-    }
-    if (value.detail() == TypeDetail.Simple.VARCHAR) {
-      return new Field(
-          name, type, new FieldConstraints(false, FieldConstraints.ANY_LENGTH, Value.NULL));
     }
     return type.kind() == DataType.Kind.DECIMAL
             && value.detail() != TypeDetail.Simple.DECLARED_SCALE
@@ -137,12 +125,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
   }
 
   private static FieldConstraints ofOpenScale(BoundExpression number) {
-    return new FieldConstraints(
-        false,
-        OptionalInt.empty(),
-        Value.NULL,
-        false,
-        OptionalInt.of(TypeDetail.fewestPlaces(number)));
+    return new FieldConstraints(false, Value.NULL, OptionalInt.of(TypeDetail.fewestPlaces(number)));
   }
 
   /** Writes the rows as a table that has the URL for its name. One task writes a single file. */

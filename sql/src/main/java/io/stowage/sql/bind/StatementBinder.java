@@ -16,7 +16,9 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.analyzer.UniqueKeyEffects;
@@ -155,14 +157,12 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
     if (type.isArray()) {
       return ArrayTyping.cast(parameter, type.base().type().array());
     }
-    return BoundExpression.of(TypeCoercion.typedLike(parameter, type.dataType()))
-        .with(
-            switch (type.base()) {
-              case BPCHAR -> TypeDetail.Padded.ANY_LENGTH;
-              case VARCHAR -> TypeDetail.Simple.VARCHAR;
-              case NAME -> TypeDetail.Simple.NAME;
-              default -> TypeDetail.Simple.NONE;
-            });
+    DataType held = type.dataType();
+    return BoundExpression.of(
+            held.isText()
+                ? TypeCoercion.to(parameter, held)
+                : TypeCoercion.typedLike(parameter, held))
+        .with(type.is(PgBaseType.NAME) ? TypeDetail.Simple.NAME : TypeDetail.Simple.NONE);
   }
 
   /**
@@ -277,7 +277,7 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
         Table table = tables.get(change.table());
         yield withClientErrors(
             change.body().tokens().getFirst(),
-            () -> roots.result(AnalyzedQuery.of(change.syntax(), table, environment)));
+            () -> roots.changedRows(AnalyzedQuery.of(change.syntax(), table, environment)));
       }
       case SqlStatement.SetLayout alter -> {
         Table table = tables.get(alter.table());
@@ -324,14 +324,13 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       case ParameterValue.Untyped(Optional<String> text) -> BoundExpression.Untyped.of(text);
       // Drivers declare their strings as VARCHAR.
       case ParameterValue.Typed(Literal literal) ->
-          BoundExpression.of(literal)
-              .with(
-                  literal.type().equals(DataType.TEXT)
-                      ? TypeDetail.Simple.VARCHAR
-                      : TypeDetail.Simple.NONE);
+          BoundExpression.of(
+              literal.type().equals(DataType.TEXT)
+                  ? new Literal(literal.value(), CharacterType.VARCHAR)
+                  : literal);
       case ParameterValue.Text(String text) -> BoundExpression.text(text);
       case ParameterValue.Padded(String text) ->
-          BoundExpression.text(text).with(TypeDetail.Padded.ANY_LENGTH);
+          BoundExpression.of(new Literal(new Value.Text(text), CharacterType.BPCHAR));
       case ParameterValue.TypedArray(PgType type, String text) ->
           ArrayTyping.cast(BoundExpression.text(text), type);
     };

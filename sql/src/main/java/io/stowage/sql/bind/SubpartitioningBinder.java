@@ -20,14 +20,15 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import io.stowage.sql.typing.TimeZoneFunctionSignatures;
-import io.stowage.sql.typing.TypeDetail;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
   private static final int MOST_TOKENS = 200;
   private static final Set<String> SESSION_VALUES =
       SqlToken.words(
-          "now transaction_timestamp statement_timestamp current_date current_timestamp localtimestamp current_user session_user current_role current_schema");
+          "now transaction_timestamp statement_timestamp current_date current_timestamp localtime localtimestamp current_user session_user current_role current_schema");
   private static final Set<String> BEFORE_TYPE_NAME = SqlToken.words(":: as");
 
   /** The last token only marks the end of the expression. */
@@ -78,6 +79,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
     if (expression.type().isFloatingPoint()) {
       throw invalid(first, "cannot be a floating-point number; cast it to an integer");
     }
+    expression = ExpressionSimplifier.withoutLabel(expression);
     // A month of DATEs is the same in every zone, and so must its subpartition's value be.
     expression = TimeZoneFunctionSignatures.truncatedDate(expression).orElse(expression);
 
@@ -93,8 +95,8 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
         FunctionHistory.hasChanged(expression));
   }
 
-  /** What SQL's type of a stored expression says beyond the type of its values. */
-  TypeDetail detailOf(Subpartitioning stored) {
+  /** SQL's type of a stored expression, which itself has the type that this one is held as. */
+  DataType declaredTypeOf(Subpartitioning stored) {
     String text = "SELECT " + stored.sql(field -> SqlIdentifiers.quote(fields.get(field).name()));
     try {
       List<SqlToken> tokens =
@@ -105,10 +107,11 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
               List.of())
           .fields()
           .getFirst()
-          .detail();
+          .value()
+          .type();
     } catch (StowageException e) {
-      // Only an older release accepted this expression, and that knew no such details.
-      return TypeDetail.Simple.NONE;
+      // Only an older release accepted this expression.
+      return stored.type();
     }
   }
 

@@ -97,10 +97,7 @@ record ExpressionInterpreter(
           operation(operation.function(), compile(operation.operands()));
       case ExpressionSyntax.FunctionCall call -> call(call);
       case ExpressionSyntax.Cast cast ->
-          types()
-              .cast(
-                  compile(cast.operand()),
-                  PgType.of(cast.type().orElseThrow(() -> token.unsupported("an INTERVAL here"))));
+          types().cast(compile(cast.operand()), PgType.of(cast.type()));
       case ExpressionSyntax.PgCast(_, ExpressionSyntax.ArrayOfList list, PgType type)
           when type.isArray() && !list.elements().isEmpty() ->
           arrays()

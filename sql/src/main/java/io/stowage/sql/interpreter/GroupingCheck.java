@@ -144,8 +144,7 @@ final class GroupingCheck {
           shape(call.name(), call.arguments());
       case ExpressionSyntax.Comparison comparison ->
           shape(comparison.operator(), List.of(comparison.left(), comparison.right()));
-      case ExpressionSyntax.Cast cast ->
-          shape(cast.type().map(PgType::of), List.of(cast.operand()));
+      case ExpressionSyntax.Cast cast -> shape(PgType.of(cast.type()), List.of(cast.operand()));
       case ExpressionSyntax.PgCast cast -> shape(cast.type(), List.of(cast.operand()));
       case ExpressionSyntax.AnyOfList any ->
           shape(List.of(any.operator(), shape(any.left())), any.candidates());

@@ -112,7 +112,11 @@ record InterpretedAggregate(
         PgType.of(
             summed.kind() == DataType.Kind.DECIMAL || summed.kind() == DataType.Kind.BIGINT
                 ? DataType.decimal(DataType.MAX_PRECISION, summed.scale())
-                : summed.isInteger() ? DataType.BIGINT : DataType.DOUBLE);
+                : summed.isInteger()
+                    ? DataType.BIGINT
+                    : summed.equals(DataType.INTERVAL) || summed.equals(DataType.TIME)
+                        ? DataType.INTERVAL
+                        : DataType.DOUBLE);
     RowVariable pair = new RowVariable(0);
     InterpretedExpression plus =
         KernelCall.of(

@@ -31,17 +31,9 @@ final class KernelCall {
     return of(arguments, bound -> ScalarFunctionResolver.apply(function, bound));
   }
 
-  /** Here every CHAR is held with its spaces. */
   private static BoundExpression standIn(Expr value, PgType type) {
     return BoundExpression.of(value)
-        .with(
-            switch (type.isArray() ? PgBaseType.TEXT : type.base()) {
-              case BPCHAR -> TypeDetail.Padded.ANY_LENGTH;
-              case VARCHAR -> TypeDetail.Simple.VARCHAR;
-              case CHAR -> TypeDetail.Simple.SINGLE_BYTE;
-              default ->
-                  type.equals(PgType.JSONB) ? TypeDetail.Simple.JSONB : TypeDetail.Simple.NONE;
-            });
+        .with(type.is(PgBaseType.CHAR) ? TypeDetail.Simple.SINGLE_BYTE : TypeDetail.Simple.NONE);
   }
 
   /** {@code binder} builds an expression from stand-ins for the arguments. */
@@ -66,9 +58,9 @@ final class KernelCall {
       }
     }
     BoundExpression result = binder.apply(bound);
-    Expr call = PaddedText.shown(result).value();
-    PgType resultType =
-        result.detail() == TypeDetail.Simple.JSONB ? PgType.JSONB : PgType.of(call.type());
+    // Here every CHAR is held with its spaces.
+    Expr call = PaddedText.sent(result);
+    PgType resultType = PgType.of(call.type());
     if (call instanceof Literal literal) {
       return InterpretedExpression.constant(resultType, literal.value());
     }

@@ -33,9 +33,6 @@ record PgTypeCoercion(VirtualDatabase database) {
     if (to.isArray()) {
       return toArray(value, to);
     }
-    if (to.equals(PgType.JSONB)) {
-      return KernelCall.of("::jsonb", List.of(value));
-    }
     if (to.base().isOidAlias() && isText(from)) {
       return value.map(to, name -> PgValues.of(oidOf(to.base(), PgValues.string(name))));
     }
@@ -47,6 +44,7 @@ record PgTypeCoercion(VirtualDatabase database) {
     InterpretedExpression cast =
         from.dataType().equals(to.dataType())
                 && to.characterLength().isEmpty()
+                && to.placesOfSeconds().isEmpty()
                 && !to.is(PgBaseType.CHAR)
                 && (from.isOid() || !to.isOid())
                 && (!from.is(PgBaseType.BPCHAR) || to.is(PgBaseType.BPCHAR))
@@ -138,7 +136,7 @@ record PgTypeCoercion(VirtualDatabase database) {
         // A constant is not cut or padded to the length of its neighbour.
         .map(
             type ->
-                type.characterLength().isPresent()
+                (type.characterLength().isPresent() || type.placesOfSeconds().isPresent())
                         && types.stream().anyMatch(other -> other.is(PgBaseType.UNKNOWN))
                     ? type.withModifier(PgType.NO_MODIFIER)
                     : type)
@@ -205,6 +203,6 @@ record PgTypeCoercion(VirtualDatabase database) {
   }
 
   private static boolean isText(PgType type) {
-    return type.dataType().equals(DataType.TEXT);
+    return type.dataType().kind() == DataType.Kind.TEXT;
   }
 }

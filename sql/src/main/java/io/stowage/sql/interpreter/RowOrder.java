@@ -1,7 +1,8 @@
 package io.stowage.sql.interpreter;
 
 import com.google.common.base.CharMatcher;
-import io.stowage.columns.text.JsonText;
+import io.stowage.model.json.JsonText;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -41,13 +42,16 @@ final class RowOrder {
 
   /**
    * What counts of a value when it is compared: all but the trailing spaces of a CHAR and the sign
-   * of a zero, and the key of a jsonb.
+   * of a zero, and the key of a jsonb or an INTERVAL.
    */
   static Value key(Value value, PgType type) {
     if (value instanceof Value.Real(double number)) {
       return new Value.Real(number + 0.0);
     }
-    if (type.equals(PgType.JSONB) && value instanceof Value.Text(String json)) {
+    if (type.is(PgBaseType.INTERVAL) && value instanceof Value.Binary) {
+      return Interval.of(value).key().value();
+    }
+    if (type.is(PgBaseType.JSONB) && value instanceof Value.Text(String json)) {
       return new Value.Text(JsonText.sortKey(json));
     }
     return type.is(PgBaseType.BPCHAR) && value instanceof Value.Text(String text)

@@ -1,8 +1,9 @@
 package io.stowage.sql.lexer;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.RoundedTimeType;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -10,26 +11,19 @@ import java.util.Set;
  * A type as it was written.
  *
  * @param bare whether it is a DECIMAL without precision, which a cast fits to its argument
- * @param length the most characters that a VARCHAR(n) or CHAR(n) holds
- * @param padded whether it is a CHAR(n)
  */
-public record ParsedTypeName(DataType type, boolean bare, OptionalInt length, boolean padded) {
+public record ParsedTypeName(DataType type, boolean bare) {
   /** What a DECIMAL without precision is where no value says otherwise. */
   public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 16);
 
-  /** A CHAR of any length. */
-  public static final ParsedTypeName ANY_CHAR =
-      new ParsedTypeName(DataType.TEXT, false, OptionalInt.empty(), true);
+  private static final Set<String> INTERVAL_FIELDS =
+      SqlToken.words("year month day hour minute second");
 
   private static final String KNOWN =
-      "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL, TEXT, BYTEA, UUID, DATE, TIMESTAMP and TIMESTAMPTZ";
-
-  public ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
-    this(type, bare, length, false);
-  }
+      "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, TEXT, VARCHAR, CHAR, BYTEA, UUID, JSON, JSONB, DATE, TIME, TIMESTAMP, TIMESTAMPTZ and INTERVAL";
 
   public static ParsedTypeName of(DataType type) {
-    return new ParsedTypeName(type, false, OptionalInt.empty());
+    return new ParsedTypeName(type, false);
   }
 
   public static ParsedTypeName parse(TokenCursor tokens) {
@@ -42,24 +36,24 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length, bo
       case "bigint", "int8" -> of(DataType.BIGINT);
       case "double", "float", "float8" -> real(tokens);
       case "decimal", "numeric", "dec" -> decimal(tokens);
-      case "text" -> text(tokens, OptionalInt.empty(), false);
-      case "varchar" -> text(tokens, FieldConstraints.ANY_LENGTH, false);
-      case "bpchar" -> text(tokens, OptionalInt.empty(), true);
+      case "text" -> of(DataType.TEXT);
+      case "varchar" -> text(tokens, CharacterType.VARCHAR);
+      case "bpchar" -> text(tokens, CharacterType.BPCHAR);
       case "char", "character" ->
-          tokens.accept("varying")
-              ? text(tokens, FieldConstraints.ANY_LENGTH, false)
-              : text(tokens, OptionalInt.of(1), true);
+          text(
+              tokens,
+              tokens.accept("varying") ? CharacterType.VARCHAR : CharacterType.character(1));
       case "date" -> of(DataType.DATE);
-      case "timestamp" -> timestamp(tokens, DataType.TIMESTAMP);
-      case "timestamptz" -> timestamp(tokens, DataType.TIMESTAMPTZ);
+      case "time" -> withSeconds(tokens, DataType.TIME);
+      case "timestamp" -> withSeconds(tokens, DataType.TIMESTAMP);
+      case "timestamptz" -> withSeconds(tokens, DataType.TIMESTAMPTZ);
+      case "interval" -> withSeconds(tokens, DataType.INTERVAL);
       case "real", "float4" -> of(DataType.REAL);
       case "uuid" -> of(DataType.UUID);
       case "bytea" -> of(DataType.BYTEA);
-      case "json", "jsonb" ->
-          throw name.unsupported(
-              "a column of the type " + name.value(),
-              "store it as TEXT, and cast that where it is read");
-      case "time", "interval", "bit", "serial", "bigserial" ->
+      case "json" -> of(DataType.JSON);
+      case "jsonb" -> of(DataType.JSONB);
+      case "timetz", "bit", "serial", "bigserial" ->
           throw name.unsupported("the type " + name.value(), KNOWN);
       default ->
           throw name.error(
@@ -87,7 +81,7 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length, bo
 
   private static ParsedTypeName decimal(TokenCursor tokens) {
     if (!tokens.accept("(")) {
-      return new ParsedTypeName(BARE_DECIMAL, true, OptionalInt.empty());
+      return new ParsedTypeName(BARE_DECIMAL, true);
     }
     int precision = tokens.integer("a DECIMAL's precision", 1, DataType.MAX_PRECISION);
     int scale = tokens.accept(",") ? tokens.integer("this DECIMAL's scale", 0, precision) : 0;
@@ -95,28 +89,39 @@ public record ParsedTypeName(DataType type, boolean bare, OptionalInt length, bo
     return of(DataType.decimal(precision, scale));
   }
 
-  private static ParsedTypeName text(TokenCursor tokens, OptionalInt usualLength, boolean padded) {
+  private static ParsedTypeName text(TokenCursor tokens, CharacterType usual) {
     if (!tokens.accept("(")) {
-      return new ParsedTypeName(DataType.TEXT, false, usualLength, padded);
+      return of(usual);
     }
     int length = tokens.integer("a length", 1, Integer.MAX_VALUE);
     tokens.expect(")");
-    return new ParsedTypeName(DataType.TEXT, false, OptionalInt.of(length), padded);
+    return of(new CharacterType(usual.padded(), OptionalInt.of(length)));
   }
 
-  private static ParsedTypeName timestamp(TokenCursor tokens, DataType usual) {
+  private static ParsedTypeName withSeconds(TokenCursor tokens, DataType usual) {
+    if (usual.equals(DataType.INTERVAL) && tokens.peek().isOneOf(INTERVAL_FIELDS)) {
+      throw tokens
+          .peek()
+          .unsupported(
+              "a unit in the type INTERVAL", "leave it out, or write n * INTERVAL '1 day'");
+    }
+    OptionalInt places = OptionalInt.empty();
     if (tokens.accept("(")) {
-      if (tokens.integer("a TIMESTAMP's precision", 0, 6) < 6) {
-        throw tokens
-            .peek(-1)
-            .unsupported("a TIMESTAMP coarser than microseconds", "use date_trunc");
-      }
+      // As in PostgreSQL, more places than there are stand for all of them.
+      places =
+          OptionalInt.of(
+              Math.min(
+                  tokens.integer("a precision", 0, Integer.MAX_VALUE),
+                  RoundedTimeType.MOST_PLACES));
       tokens.expect(")");
     }
-    if (tokens.accept("with", "time", "zone")) {
-      return of(DataType.TIMESTAMPTZ);
+    DataType type = usual;
+    if (usual.isDateOrTime() && tokens.accept("with", "time", "zone")) {
+      type = DataType.TIMESTAMPTZ;
+    } else if (tokens.accept("with", "time", "zone")) {
+      throw tokens.peek(-3).unsupported(usual + " WITH TIME ZONE", "use TIME or TIMESTAMPTZ");
     }
     tokens.accept("without", "time", "zone");
-    return of(usual);
+    return of(places.isPresent() ? new RoundedTimeType(type.kind(), places.getAsInt()) : type);
   }
 }

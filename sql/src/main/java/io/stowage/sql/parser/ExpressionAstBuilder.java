@@ -1,6 +1,8 @@
 package io.stowage.sql.parser;
 
 import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.type.CharacterType;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
@@ -30,6 +32,7 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.InfixContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.IntervalContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.LabelContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.LikeContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NamedCallContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.NegationContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.NestedQueryContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.OperandContext;
@@ -349,15 +352,24 @@ record ExpressionAstBuilder(
         SqlToken type = tokens.last(typed.type());
         // Only here is a CHAR without a length not a CHAR(1).
         yield type.is("char") || type.is("character")
-            ? new ExpressionSyntax.Cast(string, text, Optional.of(ParsedTypeName.ANY_CHAR))
+            ? new ExpressionSyntax.Cast(string, text, ParsedTypeName.of(CharacterType.BPCHAR))
             : cast(string, text, typed.type());
       }
       case IntervalContext interval ->
-          new ExpressionSyntax.Cast(first, text(first, intervalText(interval)), Optional.empty());
+          new ExpressionSyntax.Cast(
+              first, text(first, intervalText(interval)), ParsedTypeName.of(DataType.INTERVAL));
       case ExistsContext exists -> new ExpressionSyntax.Exists(first, nested(exists.subquery()));
       case ScalarSubqueryContext scalar -> nested(scalar.subquery());
       case DefaultValueContext _ -> new ExpressionSyntax.Default(first);
-      case SessionValueContext _ -> FunctionCall.scalar(first, List.of());
+      case SessionValueContext value ->
+          SpecialCallSyntax.sessionValue(
+              first,
+              Optional.ofNullable(value.NUMBER()).map(places -> tokens.at(places.getSymbol())));
+      case NamedCallContext call ->
+          SpecialCallSyntax.withNames(
+              tokens.last(call.functionName()),
+              call.name().stream().map(tokens::first).toList(),
+              all(call.expression()));
       case ExtractContext extract ->
           FunctionCall.scalar(
               first,
@@ -452,23 +464,14 @@ record ExpressionAstBuilder(
   }
 
   private ExpressionSyntax cast(SqlToken at, ExpressionSyntax operand, TypeContext type) {
-    if (type.unit != null) {
-      throw tokens
-          .first(type.unit)
-          .unsupported("a unit in a cast to INTERVAL", "write n * INTERVAL '1 day'");
-    }
-    if (tokens.last(type).is("json") || tokens.last(type).is("jsonb")) {
-      return new Operation(at, "::" + tokens.last(type).value(), List.of(operand));
-    }
     return type.array != null || PgType.acceptCatalogType(tokens.cursor(type)).isPresent()
         ? new ExpressionSyntax.PgCast(at, operand, PgType.parse(tokens.cursor(type)))
         : new ExpressionSyntax.Cast(at, operand, type(type));
   }
 
-  private Optional<ParsedTypeName> type(TypeContext written) {
+  private ParsedTypeName type(TypeContext written) {
     TokenCursor cursor = tokens.cursor(written);
-    Optional<ParsedTypeName> type =
-        cursor.accept("interval") ? Optional.empty() : Optional.of(ParsedTypeName.parse(cursor));
+    ParsedTypeName type = ParsedTypeName.parse(cursor);
     cursor.expectEnd();
     return type;
   }

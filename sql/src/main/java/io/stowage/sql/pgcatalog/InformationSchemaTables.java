@@ -141,8 +141,11 @@ record InformationSchemaTables(PgObjectDirectory objects) {
   }
 
   private static Optional<Integer> datetimePrecision(PgType type) {
-    return Optional.of(type.is(PgBaseType.DATE) ? 0 : PLACES_OF_TIMESTAMP)
-        .filter(_ -> !type.isArray() && type.base().category() == 'D');
+    return Optional.of(
+            type.is(PgBaseType.DATE) ? 0 : type.placesOfSeconds().orElse(PLACES_OF_TIMESTAMP))
+        .filter(
+            _ ->
+                !type.isArray() && (type.base().category() == 'D' || type.is(PgBaseType.INTERVAL)));
   }
 
   private static String yesOrNo(boolean truth) {

@@ -1,5 +1,6 @@
 package io.stowage.sql.pgtype;
 
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import java.util.Locale;
 
@@ -18,11 +19,15 @@ public enum PgBaseType {
   /** A parameter gets its precision and scale from its value. These stand in until then. */
   NUMERIC(1700, 1231, "numeric", -1, 'N', DataType.decimal(18, 6)),
   TEXT(25, 1009, "text", -1, 'S', DataType.TEXT),
-  BPCHAR(1042, 1014, "character", -1, 'S', DataType.TEXT),
-  VARCHAR(1043, 1015, "character varying", -1, 'S', DataType.TEXT),
+  BPCHAR(1042, 1014, "character", -1, 'S', CharacterType.BPCHAR),
+  VARCHAR(1043, 1015, "character varying", -1, 'S', CharacterType.VARCHAR),
   DATE(1082, 1182, "date", 4, 'D', DataType.DATE),
   TIMESTAMP(1114, 1115, "timestamp without time zone", 8, 'D', DataType.TIMESTAMP),
   TIMESTAMPTZ(1184, 1185, "timestamp with time zone", 8, 'D', DataType.TIMESTAMPTZ),
+  TIME(1083, 1183, "time without time zone", 8, 'D', DataType.TIME),
+  INTERVAL(1186, 1187, "interval", 16, 'T', DataType.INTERVAL),
+  JSON(114, 199, "json", -1, 'U', DataType.JSON),
+  JSONB(3802, 3807, "jsonb", -1, 'U', DataType.JSONB),
   UUID(2950, 2951, "uuid", 16, 'U', DataType.UUID),
   BYTEA(17, 1001, "bytea", -1, 'U', DataType.BYTEA),
   OID(26, 1028, "oid", 4, 'N', DataType.BIGINT),
@@ -43,7 +48,7 @@ public enum PgBaseType {
   private final int size;
   private final char category;
 
-  @SuppressWarnings("ImmutableEnumChecker") // A record of an enum and two numbers.
+  @SuppressWarnings("ImmutableEnumChecker") // Every type is immutable.
   private final DataType dataType;
 
   PgBaseType(int oid, int arrayOid, String sqlName, int size, char category, DataType dataType) {
@@ -63,7 +68,11 @@ public enum PgBaseType {
       case BIGINT -> INT8;
       case DOUBLE -> FLOAT8;
       case DECIMAL -> NUMERIC;
-      case TEXT -> TEXT;
+      case TEXT -> type instanceof CharacterType text ? text.padded() ? BPCHAR : VARCHAR : TEXT;
+      case TIME -> TIME;
+      case INTERVAL -> INTERVAL;
+      case JSON -> JSON;
+      case JSONB -> JSONB;
       case DATE -> DATE;
       case TIMESTAMP -> TIMESTAMP;
       case TIMESTAMPTZ -> TIMESTAMPTZ;

@@ -1,8 +1,9 @@
 package io.stowage.sql.pgtype;
 
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.RoundedTimeType;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
@@ -18,12 +19,21 @@ import java.util.stream.Stream;
 public record PgType(PgBaseType base, boolean isArray, int modifier) {
   public static final int NO_MODIFIER = -1;
 
-  /** A jsonb in a query of the catalogs. It is a TEXT to clients, as that of a job is. */
-  public static final PgType JSONB = new PgType(PgBaseType.TEXT, false, 0);
-
   private static final int MODIFIER_OFFSET = 4;
 
+  /** What the modifier of an INTERVAL has beside its places, if it may have every field. */
+  private static final int ALL_FIELDS = 0x7FFF << 16;
+
   public static PgType of(DataType type) {
+    if (type instanceof CharacterType(_, OptionalInt length) && length.isPresent()) {
+      return PgBaseType.of(type).type().withModifier(length.getAsInt() + MODIFIER_OFFSET);
+    }
+    if (type instanceof RoundedTimeType(DataType.Kind kind, int places)) {
+      return PgBaseType.of(type)
+          .type()
+          .withModifier(kind == DataType.Kind.INTERVAL ? ALL_FIELDS | places : places);
+    }
+
     return new PgType(
         PgBaseType.of(type),
         false,
@@ -34,30 +44,16 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
 
   /** The type of a table's column, as it was declared. */
   public static PgType of(Field field) {
-    return of(
-        new ParsedTypeName(
-            field.type(),
-            field.rules().fewestPlaces().isPresent(),
-            field.rules().length(),
-            field.rules().padded()));
+    return of(new ParsedTypeName(field.type(), field.rules().fewestPlaces().isPresent()));
   }
 
   public static PgType of(ParsedTypeName name) {
-    if (FieldConstraints.limits(name.length())) {
-      return new PgType(
-          name.padded() ? PgBaseType.BPCHAR : PgBaseType.VARCHAR,
-          false,
-          name.length().getAsInt() + MODIFIER_OFFSET);
-    }
-    if (name.padded()) {
-      return PgBaseType.BPCHAR.type();
-    }
     return name.bare() ? PgBaseType.NUMERIC.type() : of(name.type());
   }
 
   /** Reads a type's name, which may be that of an array or of a type that only catalogs have. */
   public static PgType parse(TokenCursor tokens) {
-    PgType element = acceptCatalogType(tokens).orElseGet(() -> parseOrdinaryType(tokens));
+    PgType element = acceptCatalogType(tokens).orElseGet(() -> of(ParsedTypeName.parse(tokens)));
     return tokens.accept("[", "]") ? element.array() : element;
   }
 
@@ -74,12 +70,6 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
             .findFirst();
     type.ifPresent(_ -> tokens.take());
     return type;
-  }
-
-  private static PgType parseOrdinaryType(TokenCursor tokens) {
-    boolean isVarchar = tokens.peek().is("varchar") || tokens.peek(1).is("varying");
-    PgType type = of(ParsedTypeName.parse(tokens));
-    return isVarchar ? new PgType(PgBaseType.VARCHAR, false, type.modifier) : type;
   }
 
   /** Every type, without modifiers. */
@@ -123,7 +113,7 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     return new PgType(base, isArray, other);
   }
 
-  /** The type that holds its values here. */
+  /** The type that holds its values here, which has no length or places of seconds. */
   public DataType dataType() {
     if (isArray) {
       return DataType.TEXT;
@@ -135,13 +125,20 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
 
   /** The target of a cast to this type, which must not be an array. */
   public ParsedTypeName castTarget() {
-    return new ParsedTypeName(
-        dataType(),
-        base == PgBaseType.NUMERIC && !hasModifier(),
-        base == PgBaseType.VARCHAR && !hasModifier()
-            ? FieldConstraints.ANY_LENGTH
-            : characterLength(),
-        base == PgBaseType.BPCHAR);
+    DataType type = dataType();
+    if (type instanceof CharacterType text) {
+      type = new CharacterType(text.padded(), characterLength());
+    } else if (placesOfSeconds().isPresent()) {
+      type = new RoundedTimeType(type.kind(), placesOfSeconds().getAsInt());
+    }
+    return new ParsedTypeName(type, base == PgBaseType.NUMERIC && !hasModifier());
+  }
+
+  /** The p of a TIMESTAMP(p). */
+  public OptionalInt placesOfSeconds() {
+    return RoundedTimeType.hasSeconds(base.dataType().kind()) && hasModifier()
+        ? OptionalInt.of(modifier & 0xFFFF)
+        : OptionalInt.empty();
   }
 
   /** The n of a VARCHAR(n). */
@@ -158,11 +155,15 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     if (base == PgBaseType.NUMERIC && hasModifier()) {
       size = "(%d,%d)".formatted(precision(), scale());
     }
-    return base.sqlName() + size + (isArray ? "[]" : "");
+    String name =
+        placesOfSeconds().isPresent()
+            ? base.sqlName().replaceFirst("^\\w+", "$0(" + placesOfSeconds().getAsInt() + ")")
+            : base.sqlName() + size;
+    return name + (isArray ? "[]" : "");
   }
 
   public boolean hasModifier() {
-    return modifier >= MODIFIER_OFFSET;
+    return modifier >= (RoundedTimeType.hasSeconds(base.dataType().kind()) ? 0 : MODIFIER_OFFSET);
   }
 
   private int precision() {

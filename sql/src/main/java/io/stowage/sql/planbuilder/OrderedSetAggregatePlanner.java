@@ -13,11 +13,10 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
-import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.JsonFunctionSignatures;
 import io.stowage.sql.typing.LiteralTyping;
-import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
@@ -48,11 +47,6 @@ public final class OrderedSetAggregatePlanner {
 
   /** The last arguments of {@link #apply}, for WITHIN GROUP (ORDER BY value). */
   public static List<BoundExpression> sortedBy(BoundExpression value, SortDirection direction) {
-    if (PaddedText.holdsSpaces(value)) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "WITHIN GROUP cannot order CHARs of mixed lengths; cast them to CHAR(n) or TEXT");
-    }
     return direction.descending() ? List.of(value, DESCENDING) : List.of(value);
   }
 
@@ -86,18 +80,25 @@ public final class OrderedSetAggregatePlanner {
     BoundExpression sorted = arguments.get(position);
     JsonFunctionSignatures.refuseAsText(name, sorted);
     return switch (name) {
-      case "mode" ->
-          IntervalArithmetic.unified(
-              List.of(sorted), values -> over.apply(values.getFirst()).mode());
-      case "percentile_disc" ->
-          IntervalArithmetic.unified(
-              List.of(sorted), values -> over.apply(values.getFirst()).discrete(fraction));
-      default ->
-          continuous(
-              sorted instanceof BoundExpression.Interval ? sorted : call("+", sorted),
-              over,
-              fraction);
+      case "mode" -> picked(sorted, value -> over.apply(value).mode(keyOf(sorted, filter)));
+      case "percentile_disc" -> picked(sorted, value -> over.apply(value).discrete(fraction));
+      default -> continuous(call("+", sorted), over, fraction);
     };
+  }
+
+  private static BoundExpression picked(BoundExpression sorted, Function<Expr, Expr> pick) {
+    return TypeCoercion.unified(
+        List.of(sorted),
+        values -> ComparisonKeys.extreme(values, keys -> pick.apply(keys.getFirst())));
+  }
+
+  /** What equal values have in common, if that is not the value itself. */
+  private static Optional<Expr> keyOf(BoundExpression sorted, Optional<Expr> filter) {
+    return Optional.of(sorted)
+        .filter(ComparisonKeys::isNeeded)
+        .map(ComparisonKeys::groupable)
+        .map(
+            key -> filter.map(passes -> ConditionalFunctionResolver.when(passes, key)).orElse(key));
   }
 
   private static BoundExpression fraction(BoundExpression written) {
@@ -127,14 +128,14 @@ public final class OrderedSetAggregatePlanner {
       BoundExpression fraction) {
     List<Expr> neighbours = new ArrayList<>();
     BoundExpression lower =
-        IntervalArithmetic.unified(
+        TypeCoercion.unified(
             List.of(sorted),
             values -> {
               neighbours.addAll(over.apply(values.getFirst()).neighbours(fraction));
               return neighbours.getFirst();
             });
-    BoundExpression upper = IntervalArithmetic.unified(List.of(sorted), _ -> neighbours.get(1));
-    if (!(sorted instanceof BoundExpression.Interval)) {
+    BoundExpression upper = TypeCoercion.unified(List.of(sorted), _ -> neighbours.get(1));
+    if (!sorted.is(DataType.Kind.INTERVAL)) {
       lower = BoundExpression.of(TypeCoercion.to(lower, DataType.DOUBLE));
       upper = BoundExpression.of(TypeCoercion.to(upper, DataType.DOUBLE));
     }
@@ -159,9 +160,10 @@ public final class OrderedSetAggregatePlanner {
         grouping.accumulator().min(call("-", position, call("floor", position)).value()));
   }
 
-  private Expr mode() {
+  private Expr mode(Optional<Expr> key) {
+    Column peers = key.map(input::column).orElse(order.column());
     BoundExpression repeats =
-        count(Stream.concat(grouping.onlySet().stream(), Stream.of(order.column())).toList());
+        count(Stream.concat(grouping.onlySet().stream(), Stream.of(peers)).toList());
     SortKey mostFirst = new SortKey(input.column(repeats.value()), SortDirection.DESC);
     return at(number(List.of(mostFirst, order)), whole(1)).value();
   }

@@ -16,9 +16,8 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.typing.AggregateFunctionResolver.Accumulator;
 import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
-import io.stowage.sql.typing.IntervalArithmetic;
-import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
 import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
@@ -69,20 +68,12 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
   }
 
   private static List<Column> keys(LogicalPlanBuilder plan, List<BoundExpression> fields) {
-    return fields.stream()
-        .map(field -> variesWhenEqual(field) ? IntervalArithmetic.groupable(field) : field.value())
-        .map(plan::column)
-        .toList();
-  }
-
-  /** Equal CHARs may differ in their spaces, and equal values of jsonb in their trailing zeros. */
-  private static boolean variesWhenEqual(BoundExpression field) {
-    return PaddedText.holdsSpaces(field) || field.detail() == TypeDetail.Simple.JSONB;
+    return fields.stream().map(ComparisonKeys::groupable).map(plan::column).toList();
   }
 
   private static List<BoundExpression> ofAnyRow(List<BoundExpression> fields, Accumulator rows) {
     return fields.stream()
-        .map(field -> variesWhenEqual(field) ? field.map(rows::min) : field)
+        .map(field -> ComparisonKeys.isNeeded(field) ? field.map(rows::min) : field)
         .toList();
   }
 

@@ -4,21 +4,25 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.Intervals;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -84,17 +88,22 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
     Field bound = new Field(BOUND, ofInstants ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP);
     BoundExpression first = BoundExpression.of(TypeCoercion.assign(arguments.getFirst(), bound));
     BoundExpression last = BoundExpression.of(TypeCoercion.assign(arguments.get(1), bound));
-    BoundExpression.Interval step = IntervalArithmetic.require(arguments.getLast());
-    OptionalLong stride =
-        LiteralTyping.whole(
-            BoundExpression.of(IntervalArithmetic.length(step)), "the step of generate_series");
+    Optional<Interval> known =
+        Intervals.constant(arguments.getLast(), "the step of generate_series");
+    Interval stride = known.orElse(Interval.ZERO);
+    BoundExpression step = BoundExpression.of(new Literal(stride.value(), DataType.INTERVAL));
     BoundExpression distance =
         BoundExpression.of(
-            IntervalArithmetic.length(ScalarFunctionResolver.call("-", last, first)));
-    long count = count(OptionalLong.of(0), LiteralTyping.whole(distance, bound.name()), stride);
-    if ((step.hasMonths() || (step.hasDays() && IntervalArithmetic.hasUnevenDays(bound.type())))
+            FunctionCall.of(
+                ScalarFunction.DIFFERENCE, DataType.BIGINT, last.value(), first.value()));
+    long count =
+        count(
+            OptionalLong.of(0),
+            LiteralTyping.whole(distance, bound.name()),
+            known.stream().mapToLong(it -> it.key().dayAndTimeMicros()).findAny());
+    if ((stride.months() != 0 || (stride.days() != 0 && Intervals.hasUnevenDays(bound.type())))
         && count > 0) {
-      return calendar(name, first, last, step, stride.orElse(0) > 0 ? "<=" : ">=");
+      return calendar(name, first, last, step, stride.key().dayAndTimeMicros() > 0 ? "<=" : ">=");
     }
     return steps(name, first, step, count);
   }
@@ -131,7 +140,7 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
       String name,
       BoundExpression first,
       BoundExpression last,
-      BoundExpression.Interval step,
+      BoundExpression step,
       String within) {
     List<List<Value>> rows = new ArrayList<>();
     for (BoundExpression time = first;
@@ -154,7 +163,7 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
   }
 
   private static boolean isTime(BoundExpression term) {
-    return term instanceof BoundExpression.Interval
+    return term.is(DataType.Kind.INTERVAL)
         || term.is(DataType.Kind.DATE)
         || term.is(DataType.Kind.TIMESTAMP)
         || term.is(DataType.Kind.TIMESTAMPTZ);

@@ -16,10 +16,11 @@ import io.stowage.model.layout.Routing;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ExampleConstants;
-import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.Intervals;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
@@ -32,6 +33,8 @@ import java.util.OptionalLong;
 /** Builds the window functions that share one PARTITION BY and ORDER BY. */
 public final class WindowPlanner {
   private static final Literal MICROS_PER_DAY = LiteralTyping.number("86400000000.0");
+
+  private static final String OFFSET = "a frame's offset";
 
   private final LogicalPlanBuilder input;
   private final List<Column> keys;
@@ -84,17 +87,14 @@ public final class WindowPlanner {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED, "RANGE with an offset cannot be ordered by " + key);
     }
-    boolean isTime = key.isDateOrTime();
-    BoundExpression amount =
-        isTime
-            ? BoundExpression.of(IntervalArithmetic.micros(IntervalArithmetic.require(distance)))
-            : distance;
+    boolean isTime = key.isDateOrTime() || key.kind() == DataType.Kind.TIME;
+    BoundExpression amount = isTime ? BoundExpression.of(microsOf(distance, key)) : distance;
     if (key.equals(DataType.DATE)) {
       amount = ScalarFunctionResolver.call("/", amount, BoundExpression.of(MICROS_PER_DAY));
     }
     Field field =
         new Field(
-            "a frame's offset",
+            OFFSET,
             isTime
                 ? DataType.BIGINT
                 : key.isFloatingPoint() ? DataType.DOUBLE : Routing.keyTypeWithScale(key));
@@ -116,12 +116,19 @@ public final class WindowPlanner {
         ScalarFunctionResolver.call(sign < 0 ? "-" : "+", offset).value(), field.name());
   }
 
+  /** As in PostgreSQL, days and months mean nothing to a TIME. */
+  private static Literal microsOf(BoundExpression distance, DataType key) {
+    return key.isDateOrTime()
+        ? Intervals.constantMicros(distance, OFFSET)
+        : Intervals.constant(distance, OFFSET)
+            .map(known -> Literal.bigint(known.micros()))
+            .orElse(Literal.nullOf(DataType.BIGINT));
+  }
+
   /** The days in a RANGE's {@link #offset} that may have other than 24 hours. */
   public long unevenDays(BoundExpression distance) {
-    return IntervalArithmetic.hasUnevenDays(order.getFirst().column().type())
-        ? LiteralTyping.whole(
-                BoundExpression.of(IntervalArithmetic.require(distance).days()), "a frame's offset")
-            .orElse(0)
+    return Intervals.hasUnevenDays(order.getFirst().column().type())
+        ? Intervals.constant(distance, OFFSET).map(Interval::days).orElse(0)
         : 0;
   }
 
@@ -142,7 +149,7 @@ public final class WindowPlanner {
         arguments.size() > 1
             ? LiteralTyping.whole(arguments.get(1), "the offset of " + function)
             : OptionalLong.of(1);
-    return IntervalArithmetic.unified(
+    return TypeCoercion.unified(
         List.of(
             arguments.getFirst(),
             arguments.size() == 3 ? arguments.getLast() : BoundExpression.Untyped.NULL),

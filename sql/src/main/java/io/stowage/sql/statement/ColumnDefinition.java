@@ -17,11 +17,7 @@ public record ColumnDefinition(
   public Field field() {
     FieldConstraints rules =
         new FieldConstraints(
-            required,
-            type.length(),
-            Value.NULL,
-            type.padded(),
-            type.bare() ? OptionalInt.of(0) : OptionalInt.empty());
+            required, Value.NULL, type.bare() ? OptionalInt.of(0) : OptionalInt.empty());
     Field field = new Field(name, type.type(), rules);
     return byDefault.map(value -> value.asDefaultOf(field)).orElse(field);
   }

@@ -56,7 +56,7 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
   public Value exactlyAs(DataType type) {
     Value value = as(type);
     BoundExpression key = BoundExpression.of(new Literal(value, type));
-    if (!type.equals(DataType.TEXT)
+    if (!type.isText()
         && token.locateErrors(() -> ScalarFunctionResolver.holds("<>", key, keyTerm()))) {
       throw token.error(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -72,21 +72,9 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
 
   /** The field with this as its DEFAULT. */
   public Field asDefaultOf(Field field) {
-    Value value = withoutExcessSpaces(token.locateErrors(() -> valueOf(term(), field)), field);
+    Value value = token.locateErrors(() -> valueOf(term(), field));
     return field.withRules(
         field.rules().withFallback(value).withZonedDefault(beforeZonedCast(field.type())));
-  }
-
-  /** As in PostgreSQL, a text may be longer than a VARCHAR(n) by spaces, which are cut off. */
-  private static Value withoutExcessSpaces(Value value, Field field) {
-    int most = field.rules().length().orElse(Integer.MAX_VALUE);
-    if (value instanceof Value.Text(String whole) && whole.codePoints().count() > most) {
-      int end = whole.offsetByCodePoints(0, most);
-      if (whole.substring(end).chars().allMatch(c -> c == ' ')) {
-        return new Value.Text(whole.substring(0, end));
-      }
-    }
-    return value;
   }
 
   /** The constant, if it is cast to or from a TIMESTAMPTZ on its way into the column. */
@@ -94,13 +82,15 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
     if (casts.size() > 1 && casts.getLast().type().equals(column)) {
       return new UntypedConstant(token, text, List.of(casts.getFirst())).beforeZonedCast(column);
     }
-    if (casts.isEmpty()
-        || casts.getLast().type().equals(DataType.TIMESTAMPTZ)
-            == column.equals(DataType.TIMESTAMPTZ)) {
+    if (casts.isEmpty() || isInstant(casts.getLast().type()) == isInstant(column)) {
       return Optional.empty();
     }
     Literal written = LiteralTyping.require(term().value(), "a DEFAULT");
     return Optional.of(new FieldConstraints.ZonedDefault(written.value(), written.type()));
+  }
+
+  private static boolean isInstant(DataType type) {
+    return type.kind() == DataType.Kind.TIMESTAMPTZ;
   }
 
   private static Value valueOf(BoundExpression term, Field field) {

@@ -62,8 +62,8 @@ public sealed interface ExpressionSyntax {
     }
   }
 
-  /** A cast. Without a type it is one to INTERVAL, which no column can have. */
-  record Cast(SqlToken token, ExpressionSyntax operand, Optional<ParsedTypeName> type)
+  /** A cast to a type that a column can have. */
+  record Cast(SqlToken token, ExpressionSyntax operand, ParsedTypeName type)
       implements ExpressionSyntax {}
 
   /** A cast to an array, or to a type that only PostgreSQL's catalogs have. */

@@ -6,6 +6,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.SortDirection;
@@ -62,7 +63,7 @@ public final class AggregateFunctionResolver {
           switch (type.kind()) {
             case SMALLINT, INTEGER -> DataType.BIGINT;
             case BIGINT, DECIMAL -> DataType.decimal(DataType.MAX_PRECISION, type.scale());
-            default -> type;
+            default -> type.heldAs();
           };
       return add(AggregateFunction.SUM, Optional.of(number), widened);
     }
@@ -109,9 +110,8 @@ public final class AggregateFunctionResolver {
     if (a.size() == 0) {
       return BoundExpression.of(into.count(Optional.empty()));
     }
-    if (a.get(0) instanceof BoundExpression.Interval interval
-        && Set.of("count", "sum", "avg", "min", "max").contains(name)) {
-      return ofIntervals(name, interval, into);
+    if (isTotalOfIntervals(a)) {
+      return BoundExpression.of(Intervals.total(a, into, false));
     }
     if (name.equals("min") || name.equals("max")) {
       JsonFunctionSignatures.refuseAsText(name, a.get(0));
@@ -121,7 +121,7 @@ public final class AggregateFunctionResolver {
     }
     Expr result =
         switch (name) {
-          case "count" -> into.count(Optional.of(IntervalArithmetic.groupable(a.get(0))));
+          case "count" -> into.count(Optional.of(a.get(0).value()));
           case "sum" -> into.sum(a.number(0));
           case "avg" -> average(a.real(0), into);
           case "min", "any_value" -> extreme(a.get(0), into::min);
@@ -137,30 +137,32 @@ public final class AggregateFunctionResolver {
           ? BoundExpression.of(result).with(TypeDetail.Simple.APPROXIMATE_NUMERIC)
           : a.approximateResult(result);
     }
-    return a.get(0).detail() instanceof TypeDetail.Padded padded
-        ? BoundExpression.of(result).with(padded)
-        : a.decimalResult(result, Math::max);
+    return a.decimalResult(
+        PaddedText.isVarchar(a.get(0)) ? DeclaredTypeCasts.asHeld(result) : result, Math::max);
   }
 
   /** As {@link #apply}, for an accumulator that leaves out the duplicates of each argument. */
   public static BoundExpression applyToDistinct(
       String name, List<BoundExpression> arguments, Accumulator into) {
-    if (Set.of("sum", "avg").contains(name)
-        && arguments.size() == 1
-        && arguments.getFirst() instanceof BoundExpression.Interval interval
-        && interval.hasDays()) {
-      BoundExpression.Interval total = IntervalArithmetic.distinctTotal(interval, into);
-      return name.equals("sum")
-          ? total
-          : IntervalArithmetic.scaled(
-              total, ScalarFunction.DIVIDE, into.count(Optional.of(interval.micros())));
+    FunctionArguments a = new FunctionArguments(name, arguments);
+    if (isTotalOfIntervals(a)) {
+      return BoundExpression.of(Intervals.total(a, into, true));
     }
-    return apply(name, arguments, into);
+    return name.equals("count") && a.size() == 1
+        ? BoundExpression.of(into.count(Optional.of(ComparisonKeys.groupable(a.get(0)))))
+        : apply(name, arguments, into);
+  }
+
+  private static boolean isTotalOfIntervals(FunctionArguments a) {
+    return Set.of("sum", "avg").contains(a.function())
+        && a.size() == 1
+        && (a.get(0).is(Kind.INTERVAL) || a.get(0).is(Kind.TIME));
   }
 
   private static Expr extreme(BoundExpression term, UnaryOperator<Expr> aggregate) {
-    return PaddedText.holdsSpaces(term)
-        ? PaddedText.extreme(List.of(term.value()), values -> aggregate.apply(values.getFirst()))
+    return term.value().type().equals(CharacterType.BPCHAR)
+        ? ComparisonKeys.extreme(
+            List.of(term.value()), values -> aggregate.apply(values.getFirst()))
         : RoundedDecimals.aggregate(term.value(), aggregate);
   }
 
@@ -189,41 +191,13 @@ public final class AggregateFunctionResolver {
         TypeDetail.Simple.QUOTIENT);
   }
 
-  private static BoundExpression ofIntervals(
-      String name, BoundExpression.Interval interval, Accumulator into) {
-    Optional<Expr> micros = Optional.of(IntervalArithmetic.micros(interval));
-    return switch (name) {
-      case "count" -> BoundExpression.of(into.count(micros));
-      case "min" ->
-          IntervalArithmetic.unified(List.of(interval), values -> into.min(values.getFirst()));
-      case "max" ->
-          IntervalArithmetic.unified(List.of(interval), values -> into.max(values.getFirst()));
-      case "sum" -> total(interval, into);
-      default ->
-          IntervalArithmetic.scaled(
-              total(interval, into), ScalarFunction.DIVIDE, into.count(micros));
-    };
-  }
-
-  private static BoundExpression.Interval total(
-      BoundExpression.Interval interval, Accumulator into) {
-    UnaryOperator<Expr> sum = part -> TypeCoercion.to(into.sum(part), DataType.BIGINT);
-    Expr days =
-        interval.hasDays()
-            ? sum.apply(
-                ConditionalFunctionResolver.when(
-                    ConditionalFunctionResolver.isNotNull(interval.micros()), interval.days()))
-            : interval.days();
-    return new BoundExpression.Interval(interval.months(), sum.apply(interval.micros()), days);
-  }
-
   /** An argument for {@code string_agg}, after its value and delimiter, that orders the values. */
   public static BoundExpression sortKey(BoundExpression value, SortDirection direction) {
     Expr key =
         FunctionCall.of(
             ScalarFunction.SORT_KEY,
             DataType.BYTEA,
-            IntervalArithmetic.sortable(value),
+            ComparisonKeys.sortable(value),
             direction.descending() ? Literal.TRUE : Literal.FALSE);
     Value ofNull = Value.Binary.of((byte) (direction.nullsFirst() ? 0 : 2));
     return BoundExpression.of(

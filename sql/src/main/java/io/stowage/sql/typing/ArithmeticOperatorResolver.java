@@ -8,12 +8,9 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import java.util.List;
-import java.util.regex.Pattern;
 
-/** The arithmetic operators, on numbers and on time. */
+/** The arithmetic operators, on numbers. */
 final class ArithmeticOperatorResolver {
-  private static final Pattern DATE = Pattern.compile("^\\s*\\d+[-/]\\d+[-/]\\d");
-
   private ArithmeticOperatorResolver() {}
 
   static void define(FunctionRegistry table) {
@@ -21,10 +18,13 @@ final class ArithmeticOperatorResolver {
         "+",
         1,
         2,
-        a -> a.size() == 1 ? a.decimalResult(a.number(0), Math::max) : add(withIntervals(a)));
-    table.term("-", 1, 2, a -> a.size() == 1 ? negate(a) : subtract(withIntervals(a)));
-    table.term("*", 2, 2, ArithmeticOperatorResolver::multiply);
-    table.term("/", 2, 2, ArithmeticOperatorResolver::divide);
+        a ->
+            a.size() == 1
+                ? a.decimalResult(a.number(0), Math::max)
+                : numbers(ScalarFunction.ADD, a));
+    table.term("-", 1, 2, a -> a.size() == 1 ? negate(a) : numbers(ScalarFunction.SUBTRACT, a));
+    table.term("*", 2, 2, a -> numbers(ScalarFunction.MULTIPLY, a));
+    table.term("/", 2, 2, a -> numbers(ScalarFunction.DIVIDE, a));
     table.term("%", 2, 2, a -> numbers(ScalarFunction.MODULO, a));
     table.alias("mod", "%");
     table.expr("&", 2, 2, a -> bits(ScalarFunction.BIT_AND, a));
@@ -118,100 +118,10 @@ final class ArithmeticOperatorResolver {
         : OpenScaleDecimals.product(product, factors.terms());
   }
 
-  /**
-   * A quoted string beside an INTERVAL is one too, as in PostgreSQL. One that begins as a date, and
-   * so is an error there, is left to be read as a TIMESTAMP.
-   */
-  private static FunctionArguments withIntervals(FunctionArguments a) {
-    if (a.terms().stream().noneMatch(BoundExpression.Interval.class::isInstance)) {
-      return a;
-    }
-    return new FunctionArguments(
-        a.function(),
-        a.terms().stream()
-            .map(
-                term ->
-                    term instanceof BoundExpression.Untyped untyped
-                            && untyped.text().filter(DATE.asPredicate().negate()).isPresent()
-                        ? IntervalArithmetic.require(term)
-                        : term)
-            .toList());
-  }
-
-  private static BoundExpression add(FunctionArguments a) {
-    int time =
-        isTime(a.get(0)) || !(isTime(a.get(1)) || a.get(1) instanceof BoundExpression.Interval)
-            ? 0
-            : 1;
-    BoundExpression other = a.get(1 - time);
-    if (a.get(0) instanceof BoundExpression.Interval left
-        && a.get(1) instanceof BoundExpression.Interval right) {
-      return IntervalArithmetic.plus(left, right);
-    }
-    if (a.get(time) instanceof BoundExpression.Interval interval) {
-      return BoundExpression.of(IntervalArithmetic.after(a.moment(1 - time), interval));
-    }
-    if (!isTime(a.get(time))) {
-      return numbers(ScalarFunction.ADD, a);
-    }
-    if (a.get(time).is(Kind.DATE) && !(other instanceof BoundExpression.Interval)) {
-      return BoundExpression.of(
-          FunctionCall.of(
-              ScalarFunction.ADD_DAYS, DataType.DATE, a.time(time), a.integer(1 - time)));
-    }
-    return BoundExpression.of(
-        IntervalArithmetic.after(
-            a.moment(time), IntervalArithmetic.of(other).orElseThrow(a::mismatch)));
-  }
-
-  private static BoundExpression subtract(FunctionArguments a) {
-    if (a.get(1) instanceof BoundExpression.Interval interval) {
-      return add(
-          new FunctionArguments(
-              "-", List.of(a.get(0), interval.map(ArithmeticOperatorResolver::negate))));
-    }
-    if (!isTime(a.get(0)) && !isTime(a.get(1))) {
-      return numbers(ScalarFunction.SUBTRACT, a);
-    }
-    List<Expr> pair = a.pair();
-    if (pair.stream().allMatch(side -> side.type().kind() == Kind.DATE)) {
-      return BoundExpression.of(
-          new FunctionCall(ScalarFunction.DIFFERENCE, pair, DataType.INTEGER));
-    }
-    if (a.get(0).is(Kind.DATE) && TypeCoercion.isNumber(pair.getLast().type())) {
-      return BoundExpression.of(
-          FunctionCall.of(ScalarFunction.ADD_DAYS, DataType.DATE, a.time(0), negate(a.integer(1))));
-    }
-    return IntervalArithmetic.ofDifference(
-        new FunctionCall(ScalarFunction.DIFFERENCE, a.moments(0, 1), DataType.BIGINT));
-  }
-
-  private static BoundExpression multiply(FunctionArguments a) {
-    for (int side = 0; side < 2; side++) {
-      if (a.get(side) instanceof BoundExpression.Interval interval) {
-        // Months take no fraction, but a NUMERIC without a scale may well hold whole numbers.
-        boolean mustBeWhole = interval.hasMonths() && a.get(1 - side).detail().mayBeWhole();
-        return IntervalArithmetic.scaled(
-            interval,
-            ScalarFunction.MULTIPLY,
-            mustBeWhole ? a.integer(1 - side) : a.number(1 - side));
-      }
-    }
-    return numbers(ScalarFunction.MULTIPLY, a);
-  }
-
-  private static BoundExpression divide(FunctionArguments a) {
-    return a.get(0) instanceof BoundExpression.Interval interval
-        ? IntervalArithmetic.scaled(interval, ScalarFunction.DIVIDE, a.real(1))
-        : numbers(ScalarFunction.DIVIDE, a);
-  }
-
   private static BoundExpression negate(FunctionArguments a) {
-    return a.get(0) instanceof BoundExpression.Interval interval
-        ? interval.map(ArithmeticOperatorResolver::negate)
-        : a.get(0).detail() == TypeDetail.Simple.WIDE_LITERAL
-            ? a.get(0).map(ArithmeticOperatorResolver::negate)
-            : a.decimalResult(negate(a.number(0)), Math::max);
+    return a.get(0).detail() == TypeDetail.Simple.WIDE_LITERAL
+        ? a.get(0).map(ArithmeticOperatorResolver::negate)
+        : a.decimalResult(negate(a.number(0)), Math::max);
   }
 
   static Expr negate(Expr number) {
@@ -229,9 +139,5 @@ final class ArithmeticOperatorResolver {
 
   private static Expr shift(ScalarFunction function, FunctionArguments a) {
     return FunctionCall.of(function, a.integer(0).type(), a.integer(0), a.integer(1));
-  }
-
-  private static boolean isTime(BoundExpression term) {
-    return term.is(Kind.DATE) || term.is(Kind.TIMESTAMP) || term.is(Kind.TIMESTAMPTZ);
   }
 }

@@ -33,7 +33,7 @@ public final class ArrayTyping {
           parse(BoundExpression.Untyped.of(Optional.of(text)));
       case BoundExpression.Typed(Literal(Value.Null _, DataType _), _) ->
           List.of(BoundExpression.Untyped.NULL);
-      case BoundExpression.Typed _, BoundExpression.Interval _ ->
+      case BoundExpression.Typed _ ->
           throw new StowageException(
               SqlState.DATATYPE_MISMATCH,
               "expected ARRAY[...], a string such as '{1,2}' or a parameter, but got a value of type "
@@ -50,7 +50,7 @@ public final class ArrayTyping {
     if (elements.isEmpty() || !(array instanceof BoundExpression.ArrayElements)) {
       return elements;
     }
-    if (!sought.is(DataType.Kind.TEXT) || JsonFunctionSignatures.isJsonb(sought)) {
+    if (!sought.is(DataType.Kind.TEXT)) {
       return TypeCoercion.inList(BoundExpression.Untyped.NULL, elements, _ -> true);
     }
     TypeDetail detail = TypeDetail.common(elements, DataType.TEXT);

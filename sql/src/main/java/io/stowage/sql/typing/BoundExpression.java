@@ -5,7 +5,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
@@ -16,14 +15,12 @@ import io.stowage.sql.pgtype.PgType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * A SQL expression whose names are resolved. Besides an ordinary typed expression, it may be an
- * untyped constant, an interval or an array. Those exist only during binding, and never reach a
- * plan.
+ * untyped constant or an array. Those exist only during binding, and never reach a plan.
  */
 public sealed interface BoundExpression {
 
@@ -59,45 +56,10 @@ public sealed interface BoundExpression {
     }
 
     Literal as(DataType type) {
-      onTyped.ifPresent(listener -> listener.accept(PgType.of(type)));
+      onTyped.ifPresent(listener -> listener.accept(PgType.of(type.unmodified())));
       SqlTimeZone zone = writtenIn.orElseGet(SqlTimeZone::current);
       return new Literal(
           text.map(t -> zone.apply(() -> ValueTextFormat.parse(type, t))).orElse(Value.NULL), type);
-    }
-  }
-
-  /**
-   * An INTERVAL, as BIGINTs.
-   *
-   * @param micros all but the months, with 24 hours for a day. The interval is NULL where this is,
-   *     whatever the other parts are.
-   * @param days how many days of the calendar are among those. They are shown apart from the hours,
-   *     and keep the time on the clock when they are added to a TIMESTAMPTZ.
-   */
-  record Interval(Expr months, Expr micros, Expr days) implements BoundExpression {
-    static final Literal ZERO = Literal.bigint(0);
-
-    public boolean hasDays() {
-      return !days.equals(ZERO);
-    }
-
-    /** The microseconds beside the days, which may be more than 24 hours. */
-    Expr time() {
-      return hasDays()
-          ? ArithmeticOperatorResolver.numbers(
-              ScalarFunction.SUBTRACT,
-              micros,
-              ArithmeticOperatorResolver.numbers(
-                  ScalarFunction.MULTIPLY, days, Literal.bigint(IntervalArithmetic.DAY)))
-          : micros;
-    }
-
-    static Interval ofMicros(Expr micros) {
-      return new Interval(ZERO, micros, ZERO);
-    }
-
-    public boolean hasMonths() {
-      return !months.equals(ZERO);
     }
   }
 
@@ -156,10 +118,6 @@ public sealed interface BoundExpression {
       case ArrayElements _ ->
           throw new StowageException(
               SqlState.FEATURE_NOT_SUPPORTED, "an array outside ANY and ALL is not supported");
-      case Interval _ ->
-          throw new StowageException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "an INTERVAL cannot be stored, or used here; take EXTRACT(EPOCH FROM ...) of it, or cast it to TEXT");
     };
   }
 
@@ -170,11 +128,6 @@ public sealed interface BoundExpression {
       case Untyped untyped -> untyped;
       case ArrayElements array ->
           new ArrayElements(array.elements().stream().map(element -> element.map(change)).toList());
-      case Interval interval ->
-          new Interval(
-              interval.hasMonths() ? change.apply(interval.months()) : interval.months(),
-              change.apply(interval.micros()),
-              interval.hasDays() ? change.apply(interval.days()) : interval.days());
     };
   }
 
@@ -185,13 +138,6 @@ public sealed interface BoundExpression {
       case Untyped _ -> List.of();
       case ArrayElements array ->
           array.elements().stream().flatMap(element -> element.parts().stream()).toList();
-      case Interval interval ->
-          Stream.of(
-                  Stream.of(interval.months()).filter(_ -> interval.hasMonths()),
-                  Stream.of(interval.micros()),
-                  Stream.of(interval.days()).filter(_ -> interval.hasDays()))
-              .flatMap(Function.identity())
-              .toList();
     };
   }
 
@@ -212,7 +158,6 @@ public sealed interface BoundExpression {
       case Typed typed -> typed.expr().type().toString();
       case Untyped _ -> "unknown";
       case ArrayElements _ -> "array";
-      case Interval _ -> "INTERVAL";
     };
   }
 }

@@ -6,6 +6,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -47,23 +47,19 @@ public final class ComparisonOperatorResolver {
 
   static FunctionCall compare(String operator, BoundExpression left, BoundExpression right) {
     ScalarFunction function = Objects.requireNonNull(OPERATORS.get(operator));
-    if (left instanceof BoundExpression.Interval || right instanceof BoundExpression.Interval) {
-      return FunctionCall.predicate(
-          function, IntervalArithmetic.length(left), IntervalArithmetic.length(right));
-    }
-    if (JsonFunctionSignatures.isJsonb(left) || JsonFunctionSignatures.isJsonb(right)) {
-      Function<BoundExpression, Expr> key =
-          Set.of("<", "<=", ">", ">=").contains(operator)
-              ? JsonFunctionSignatures::sortKey
-              : JsonFunctionSignatures::key;
-      return FunctionCall.predicate(function, key.apply(left), key.apply(right));
+    if (ComparisonKeys.apply(left) || ComparisonKeys.apply(right)) {
+      boolean needsOrder = Set.of("<", "<=", ">", ">=").contains(operator);
+      return new FunctionCall(
+          function,
+          ComparisonKeys.of(new FunctionArguments(operator, List.of(left, right)), needsOrder),
+          DataType.BOOLEAN);
     }
     FunctionArguments arguments =
         new FunctionArguments(
             operator, List.of(comparedWith(left, right), comparedWith(right, left)));
     List<Expr> pair = arguments.pair();
-    Expr b = exactlyAs(pair.getLast(), pair.getFirst().type());
-    Expr a = exactlyAs(pair.getFirst(), b.type());
+    Expr b = exactlyAs(pair.getLast(), pair.getFirst().type().heldAs());
+    Expr a = exactlyAs(pair.getFirst(), b.type().heldAs());
     DataType common = TypeCoercion.ofOperands(a, b).orElseThrow(arguments::mismatch);
     return FunctionCall.predicate(function, comparable(a, common), comparable(b, common));
   }
@@ -96,7 +92,7 @@ public final class ComparisonOperatorResolver {
   }
 
   private static Expr comparable(Expr expr, DataType common) {
-    if (common.isInteger()) {
+    if (common.isInteger() || expr.type().heldAs().equals(common.heldAs())) {
       return expr;
     }
     return TypeCoercion.to(
@@ -123,8 +119,8 @@ public final class ComparisonOperatorResolver {
     if (expr instanceof Literal(Value.Whole(long micros), DataType type)
         && type.kind() == Kind.TIMESTAMP
         && other.kind() == Kind.DATE
-        && micros % IntervalArithmetic.DAY == 0) {
-      return new Literal(new Value.Whole(micros / IntervalArithmetic.DAY), other);
+        && micros % Interval.MICROS_PER_DAY == 0) {
+      return new Literal(new Value.Whole(micros / Interval.MICROS_PER_DAY), other);
     }
     BigDecimal number = LiteralTyping.exact(expr).map(BigDecimal::stripTrailingZeros).orElse(null);
     if (number == null || number.scale() > other.scale()) {

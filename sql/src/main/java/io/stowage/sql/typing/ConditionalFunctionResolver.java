@@ -71,7 +71,7 @@ public final class ConditionalFunctionResolver {
   private static Expr presence(BoundExpression term) {
     // This use settles no type, so $1 IS NULL OR code = $1 still compares CHARs.
     term.describeAs(PgBaseType.UNKNOWN);
-    return term instanceof BoundExpression.Interval interval ? interval.micros() : term.value();
+    return term.value();
   }
 
   private static BoundExpression oneOf(ScalarFunction function, FunctionArguments arguments) {
@@ -80,19 +80,11 @@ public final class ConditionalFunctionResolver {
             values.size() == 1
                 ? values.getFirst()
                 : new FunctionCall(function, values, values.getFirst().type());
-    if (function != ScalarFunction.COALESCE
-        && arguments.terms().stream().anyMatch(JsonFunctionSignatures::isJsonb)) {
-      return IntervalArithmetic.unified(
-          arguments.terms(), values -> JsonFunctionSignatures.extreme(values, pick));
-    }
-    boolean comparesPadded =
-        function != ScalarFunction.COALESCE
-            && arguments.terms().stream()
-                .allMatch(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.TEXT))
-            && TypeDetail.common(arguments.terms(), DataType.TEXT)
-                .equals(TypeDetail.Padded.ANY_LENGTH);
-    return IntervalArithmetic.unified(
-        arguments.terms(), comparesPadded ? values -> PaddedText.extreme(values, pick) : pick);
+    return TypeCoercion.unified(
+        arguments.terms(),
+        function == ScalarFunction.COALESCE
+            ? pick
+            : values -> ComparisonKeys.extreme(values, pick));
   }
 
   private static BoundExpression choose(FunctionArguments arguments) {
@@ -112,24 +104,7 @@ public final class ConditionalFunctionResolver {
           List<Expr> all = IntStream.rangeClosed(0, last).mapToObj(argument).toList();
           return new FunctionCall(ScalarFunction.CASE, all, values.getFirst().type());
         };
-    if (results.stream().noneMatch(BoundExpression.Interval.class::isInstance)) {
-      return IntervalArithmetic.unified(results, pick);
-    }
-    // The choice does not depend on the values, so it can be made for each part on its own.
-    List<BoundExpression.Interval> spans =
-        results.stream().map(IntervalArithmetic::require).toList();
-    Expr micros = pick.apply(spans.stream().map(BoundExpression.Interval::micros).toList());
-    Function<Function<BoundExpression.Interval, Expr>, Expr> chosen =
-        part -> {
-          List<Expr> parts = spans.stream().map(part).toList();
-          return parts.stream().allMatch(BoundExpression.Interval.ZERO::equals)
-              ? BoundExpression.Interval.ZERO
-              : pick.apply(parts);
-        };
-    return new BoundExpression.Interval(
-        chosen.apply(BoundExpression.Interval::months),
-        micros,
-        chosen.apply(BoundExpression.Interval::days));
+    return TypeCoercion.unified(results, pick);
   }
 
   private static BoundExpression nullIf(FunctionArguments arguments) {
@@ -147,16 +122,16 @@ public final class ConditionalFunctionResolver {
       value =
           BoundExpression.of(TypeCoercion.to(number, DecimalTypeRules.typeOf(number)))
               .with(value.detail());
-    } else if (value instanceof BoundExpression.Untyped && JsonFunctionSignatures.isJsonb(other)) {
-      value = ScalarFunctionResolver.call("::jsonb", value);
     } else if (other.is(DataType.Kind.TEXT) || value.is(DataType.Kind.TEXT)) {
       value = PaddedText.asOperand(value, other);
     } else if (value instanceof BoundExpression.Untyped
         && other instanceof BoundExpression.Typed(Expr typed, _)) {
       value = BoundExpression.of(TypeCoercion.typedLike(value, typed.type()));
     }
-    return choose(
-            new FunctionArguments("nullif", List.of(equal, BoundExpression.Untyped.NULL, value)))
+    Expr kept = value.value();
+    return BoundExpression.of(
+            FunctionCall.of(
+                ScalarFunction.CASE, kept.type(), equal.value(), Literal.nullOf(kept.type()), kept))
         .with(value.detail());
   }
 }

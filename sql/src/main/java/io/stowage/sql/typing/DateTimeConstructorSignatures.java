@@ -7,9 +7,11 @@ import static io.stowage.sql.typing.ScalarFunctionResolver.call;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -18,7 +20,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Declares the SQL functions that construct dates, timestamps and intervals. */
+/** Declares the SQL functions that construct dates, times and timestamps. */
 final class DateTimeConstructorSignatures {
   private static final long SECONDS_TO_2000 = 946_684_800;
 
@@ -51,35 +53,42 @@ final class DateTimeConstructorSignatures {
         a -> a.size() == 1 ? fromEpoch(a) : TypeCoercion.to(fromText(a), DataType.TIMESTAMPTZ));
     table.expr("to_date", 2, 2, a -> TypeCoercion.to(fromText(a), DataType.DATE));
     table.term("date_bin", 3, 3, DateTimeConstructorSignatures::bin);
-    table.term("age", 2, 2, DateTimeConstructorSignatures::age);
+    table.expr("make_time", 3, 3, a -> TypeCoercion.to(clock(a, 0), DataType.TIME));
   }
 
   private static Expr fromFields(FunctionArguments a) {
-    BoundExpression micros =
-        call("*", BoundExpression.of(a.real(5)), whole(IntervalArithmetic.SECOND));
-    BoundExpression seconds =
-        call(
-            "*",
-            BoundExpression.of(TypeCoercion.to(micros, DataType.BIGINT)),
-            BoundExpression.of(
-                new Literal(new Value.Exact(new BigDecimal("0.000001")), DataType.decimal(6, 6))));
     BoundExpression day = call("||", call("make_date", a.get(0), a.get(1), a.get(2)), text(" "));
     return TypeCoercion.to(
         call(
             "||",
             call("replace", day, text("BC "), text("")),
-            BoundExpression.of(a.integer(3)),
-            text(":"),
-            BoundExpression.of(a.integer(4)),
-            text(":"),
-            // A text may have 60.5 seconds, but these fields may not.
-            call("case", call(">", seconds, whole(60)), call("ceil", seconds), seconds),
+            clock(a, 3),
             call(
                 "case",
                 call("<", BoundExpression.of(a.integer(0)), whole(0)),
                 text(" BC"),
                 text(""))),
         DataType.TIMESTAMP);
+  }
+
+  /** The text of the time whose hour, minute and second are the arguments from this one on. */
+  private static BoundExpression clock(FunctionArguments a, int hour) {
+    BoundExpression micros =
+        call("*", BoundExpression.of(a.real(hour + 2)), whole(Interval.MICROS_PER_SECOND));
+    BoundExpression seconds =
+        call(
+            "*",
+            BoundExpression.of(TypeCoercion.to(micros, DataType.BIGINT)),
+            BoundExpression.of(
+                new Literal(new Value.Exact(new BigDecimal("0.000001")), DataType.decimal(6, 6))));
+    return call(
+        "||",
+        BoundExpression.of(a.integer(hour)),
+        text(":"),
+        BoundExpression.of(a.integer(hour + 1)),
+        text(":"),
+        // A text may have 60.5 seconds, but these fields may not.
+        call("case", call(">", seconds, whole(60)), call("ceil", seconds), seconds));
   }
 
   /** A fraction is rounded as in PostgreSQL: as a DOUBLE that counts from the year 2000. */
@@ -91,11 +100,13 @@ final class DateTimeConstructorSignatures {
             Literal.bigint(SECONDS_TO_2000));
     Expr micros =
         ArithmeticOperatorResolver.numbers(
-            ScalarFunction.MULTIPLY, seconds, Literal.bigint(IntervalArithmetic.SECOND));
-    return IntervalArithmetic.after(
+            ScalarFunction.MULTIPLY, seconds, Literal.bigint(Interval.MICROS_PER_SECOND));
+    return FunctionCall.of(
+        ScalarFunction.ADD_MICROS,
+        DataType.TIMESTAMPTZ,
         new Literal(
-            new Value.Whole(SECONDS_TO_2000 * IntervalArithmetic.SECOND), DataType.TIMESTAMPTZ),
-        BoundExpression.Interval.ofMicros(TypeCoercion.to(micros, DataType.BIGINT)));
+            new Value.Whole(SECONDS_TO_2000 * Interval.MICROS_PER_SECOND), DataType.TIMESTAMPTZ),
+        TypeCoercion.to(micros, DataType.BIGINT));
   }
 
   /**
@@ -152,69 +163,22 @@ final class DateTimeConstructorSignatures {
 
   private static BoundExpression bin(FunctionArguments a) {
     BoundExpression stride =
-        BoundExpression.of(
-            LiteralTyping.require(
-                IntervalArithmetic.micros(IntervalArithmetic.require(a.get(0))),
-                "the stride of date_bin"));
+        BoundExpression.of(Intervals.constantMicros(a.get(0), "the stride of date_bin"));
     if (!ScalarFunctionResolver.holds(">", stride, whole(0))
         && !ExampleConstants.standIn(stride.value())) {
       throw new StowageException(
           SqlState.DATETIME_FIELD_OVERFLOW, "the stride of date_bin must be greater than zero");
     }
     List<Expr> moments = a.momentsPreferringZone(1, 2);
-    BoundExpression moment = BoundExpression.of(moments.getFirst());
-    BoundExpression distance = between(BoundExpression.of(moments.getLast()), moment);
+    Expr moment = moments.getFirst();
+    BoundExpression distance =
+        BoundExpression.of(DateTimeOperatorResolver.micros(moment, moments.getLast()));
     BoundExpression excess = call("%", call("+", call("%", distance, stride), stride), stride);
-    return call("-", moment, BoundExpression.Interval.ofMicros(excess.value()));
-  }
-
-  /**
-   * The difference as whole months and a remainder. If a month has to be borrowed, its length is
-   * that of the earlier timestamp's month.
-   */
-  private static BoundExpression age(FunctionArguments a) {
-    List<Expr> times = a.clockTimes(0, 1);
-    BoundExpression end = BoundExpression.of(times.getFirst());
-    BoundExpression start = BoundExpression.of(times.getLast());
-    BoundExpression early = call("least", start, end);
-    BoundExpression late = call("greatest", start, end);
-    BoundExpression firstMonth = call("date_trunc", text("month"), early);
-    BoundExpression rest =
-        call(
-            "-",
-            between(call("date_trunc", text("month"), late), late),
-            between(firstMonth, early));
-    BoundExpression borrowed = call("case", call("<", rest, whole(0)), whole(1), whole(0));
-    BoundExpression monthLength =
-        between(firstMonth, call("+", firstMonth, IntervalParser.parse("1 month")));
-    BoundExpression months = call("-", call("-", monthOf(late), monthOf(early)), borrowed);
-    BoundExpression micros = call("+", rest, call("*", borrowed, monthLength));
-    BoundExpression sign =
-        call(
-            "case",
-            call(">=", end, start),
-            whole(1),
-            call("<", end, start),
-            whole(-1),
-            BoundExpression.Untyped.NULL);
-    return call(
-        "*",
-        new BoundExpression.Interval(
-            TypeCoercion.to(months, DataType.BIGINT),
-            micros.value(),
-            call("/", micros, whole(IntervalArithmetic.DAY)).value()),
-        sign);
-  }
-
-  private static BoundExpression monthOf(BoundExpression moment) {
-    BoundExpression year = call("extract", text("year"), moment);
-    // There is no year 0.
-    BoundExpression counted =
-        call("case", call("<", year, whole(0)), call("+", year, whole(1)), year);
-    return call("+", call("*", counted, whole(12)), call("extract", text("month"), moment));
-  }
-
-  private static BoundExpression between(BoundExpression from, BoundExpression to) {
-    return BoundExpression.of(IntervalArithmetic.length(call("-", to, from)));
+    return BoundExpression.of(
+        FunctionCall.of(
+            ScalarFunction.ADD_MICROS,
+            moment.type(),
+            moment,
+            ArithmeticOperatorResolver.negate(excess.value())));
   }
 }

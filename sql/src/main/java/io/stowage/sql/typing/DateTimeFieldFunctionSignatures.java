@@ -10,7 +10,8 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.model.type.Interval;
+import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +30,11 @@ final class DateTimeFieldFunctionSignatures {
   private static final Set<String> OTHER_FIELDS =
       Set.of("dow", "isodow", "doy", "isoyear", "epoch", "julian");
 
+  private static final Set<String> FIELDS_OF_TIME = Set.of("hour", "minute", "second", "epoch");
+
+  private static final String PATTERN_OF_TIME =
+      "(?i)(?:FM|HH24|HH12|HH|MI|SS|MS|US|AM|PM|[-:. ])++";
+
   /** Wide enough for any field, and narrow enough to stay in a long when it is multiplied. */
   private static final DataType WHOLE_FIELD = DataType.decimal(9, 0);
 
@@ -37,9 +43,8 @@ final class DateTimeFieldFunctionSignatures {
   private DateTimeFieldFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
-    table.term("interval", 1, 1, a -> IntervalArithmetic.require(a.get(0)));
-    table.expr(
-        "date", 1, 1, a -> TypeCoercion.explicit(a.get(0), ParsedTypeName.of(DataType.DATE)));
+
+    table.expr("date", 1, 1, a -> TypeCoercion.explicit(a.get(0), DataType.DATE));
     table.expr("extract", 2, 2, DateTimeFieldFunctionSignatures::extract);
     table.expr("date_part", 2, 2, a -> TypeCoercion.to(extract(a), DataType.DOUBLE));
     table.expr("date_trunc", 2, 3, DateTimeFieldFunctionSignatures::truncate);
@@ -51,6 +56,15 @@ final class DateTimeFieldFunctionSignatures {
   private static Expr toChar(FunctionArguments a) {
     String pattern = a.constantText(1, "YYYY");
     var _ = new TimestampFormatter(pattern);
+    if (a.get(0).is(DataType.Kind.TIME) && pattern.matches(PATTERN_OF_TIME)) {
+      Expr moment =
+          FunctionCall.of(
+              ScalarFunction.ADD_MICROS,
+              TIMESTAMP,
+              new Literal(new Value.Whole(0), TIMESTAMP),
+              Intervals.micros(a.interval(0)));
+      return FunctionCall.of(ScalarFunction.TO_CHAR, DataType.TEXT, moment, Literal.text(pattern));
+    }
     // A DATE begins at 01:00 where the clocks skip midnight. Its other fields need no zone.
     boolean showsTime = pattern.matches("(?is).*(HH|SSSS).*");
     return FunctionCall.of(
@@ -73,9 +87,11 @@ final class DateTimeFieldFunctionSignatures {
               ScalarFunction.MULTIPLY, seconds, LiteralTyping.integer(PER_SECOND.get(field)));
       return TypeCoercion.to(units, DataType.decimal(11, field.equals("millisecond") ? 3 : 0));
     }
-    if (a.get(1) instanceof BoundExpression.Interval interval) {
-      return ConditionalFunctionResolver.when(
-          ConditionalFunctionResolver.isNotNull(interval.micros()), fromInterval(field, interval));
+    if (a.get(1).is(DataType.Kind.TIME) && !FIELDS_OF_TIME.contains(field)) {
+      throw unknown(field);
+    }
+    if (isSpan(a.get(1))) {
+      return fromInterval(field, a.interval(1));
     }
     boolean isInstant = a.get(1).is(DataType.Kind.TIMESTAMPTZ);
     if (isInstant && field.startsWith("timezone")) {
@@ -83,10 +99,10 @@ final class DateTimeFieldFunctionSignatures {
           TimeZoneFunctionSignatures.offsetAt(
               a.moment(1), TimeZoneFunctionSignatures.sessionZone());
       return field.equals("timezone")
-          ? units(offset, IntervalArithmetic.SECOND)
+          ? units(offset, Interval.MICROS_PER_SECOND)
           : fromInterval(
               field.substring("timezone".length()).replaceFirst("^_(hour|minute)$", "$1"),
-              BoundExpression.Interval.ofMicros(offset));
+              Intervals.of(Literal.bigint(0), Literal.bigint(0), offset));
     }
     if (!TRUNCATIONS.contains(field) && !OTHER_FIELDS.contains(field)) {
       throw unknown(field);
@@ -109,49 +125,46 @@ final class DateTimeFieldFunctionSignatures {
           ArithmeticOperatorResolver.numbers(
               ScalarFunction.DIVIDE,
               TypeCoercion.to(sinceMidnight, DataType.decimal(11, 0)),
-              Literal.bigint(IntervalArithmetic.DAY));
+              Literal.bigint(Interval.MICROS_PER_DAY));
       return ArithmeticOperatorResolver.numbers(
           ScalarFunction.ADD, TypeCoercion.to(call, WHOLE_FIELD), fraction);
     }
     return fractional ? call : TypeCoercion.to(call, WHOLE_FIELD);
   }
 
-  private static Expr fromInterval(String field, BoundExpression.Interval interval) {
-    Expr months = interval.months();
-    Expr micros = interval.micros();
+  private static Expr fromInterval(String field, Expr interval) {
+    Expr months = Intervals.months(interval);
+    Expr time = Intervals.micros(interval);
     return switch (field) {
       case "epoch" ->
-          seconds(
-              months.equals(BoundExpression.Interval.ZERO)
-                  ? micros
-                  : ArithmeticOperatorResolver.numbers(
-                      ScalarFunction.ADD, microsOf(months), micros));
+          seconds(FunctionCall.of(ScalarFunction.INTERVAL_EPOCH, DataType.BIGINT, interval));
+      case "millennium" -> units(months, 12_000);
+      case "century" -> units(months, 1200);
+      case "decade" -> units(months, 120);
       case "year" -> units(months, 12);
+      case "quarter" ->
+          units(
+              ArithmeticOperatorResolver.numbers(
+                  ScalarFunction.ADD,
+                  ArithmeticOperatorResolver.numbers(
+                      ScalarFunction.DIVIDE, within(months, 12), Literal.bigint(3)),
+                  Literal.bigint(1)),
+              1);
       case "month" -> units(within(months, 12), 1);
-      case "day" -> units(interval.days(), 1);
+      case "day" -> TypeCoercion.to(Intervals.days(interval), DataType.decimal(10, 0));
       case "hour" ->
           TypeCoercion.to(
               ArithmeticOperatorResolver.numbers(
-                  ScalarFunction.DIVIDE, interval.time(), Literal.bigint(IntervalArithmetic.HOUR)),
+                  ScalarFunction.DIVIDE, time, Literal.bigint(Interval.MICROS_PER_HOUR)),
               DataType.decimal(10, 0));
-      case "minute" ->
-          units(within(interval.time(), IntervalArithmetic.HOUR), IntervalArithmetic.MINUTE);
-      case "second" -> seconds(within(interval.time(), IntervalArithmetic.MINUTE));
+      case "minute" -> units(within(time, Interval.MICROS_PER_HOUR), Interval.MICROS_PER_MINUTE);
+      case "second" -> seconds(within(time, Interval.MICROS_PER_MINUTE));
       default -> throw unknown(field);
     };
   }
 
-  /** A year has 365.25 days here, and a month 30. */
-  private static Expr microsOf(Expr months) {
-    BoundExpression count = BoundExpression.of(months);
-    BoundExpression years = ScalarFunctionResolver.call("/", count, BoundExpression.whole(12));
-    return ScalarFunctionResolver.call(
-            "+",
-            ScalarFunctionResolver.call(
-                "*", count, BoundExpression.whole(30 * IntervalArithmetic.DAY)),
-            ScalarFunctionResolver.call(
-                "*", years, BoundExpression.whole(IntervalArithmetic.DAY * 21 / 4)))
-        .value();
+  private static boolean isSpan(BoundExpression term) {
+    return term.is(DataType.Kind.INTERVAL) || term.is(DataType.Kind.TIME);
   }
 
   private static Expr seconds(Expr micros) {
@@ -171,6 +184,10 @@ final class DateTimeFieldFunctionSignatures {
 
   private static Expr truncate(FunctionArguments a) {
     String field = field(a);
+    if (a.size() == 2 && isSpan(a.get(1))) {
+      return IntervalFunctionSignatures.truncate(field, a.interval(1))
+          .orElseThrow(() -> unknown(field));
+    }
     if (!TRUNCATIONS.contains(field) && !PER_SECOND.containsKey(field)) {
       throw unknown(field);
     }

@@ -31,16 +31,14 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
   }
 
   Expr text(int index) {
-    return PaddedText.holdsSpaces(get(index))
-        ? PaddedText.trimmed(get(index))
-        : fitting(index, DataType.TEXT, type -> type.kind() == Kind.TEXT);
+    return PaddedText.isPadded(get(index))
+        ? TypeCoercion.to(get(index), DataType.TEXT)
+        : fitting(index, DataType.TEXT, DataType::isText);
   }
 
-  /** A text in which the trailing spaces of a CHAR(n) count. */
+  /** A text in which the trailing spaces of a CHAR count. */
   Expr paddedText(int index) {
-    return get(index).detail() instanceof TypeDetail.Padded
-        ? PaddedText.shown(get(index)).value()
-        : text(index);
+    return PaddedText.isPadded(get(index)) ? PaddedText.shown(get(index).value()) : text(index);
   }
 
   Expr textOr(int index, String fallback) {
@@ -125,6 +123,14 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
         .toList();
   }
 
+  Expr interval(int index) {
+    return Intervals.from(get(index)).orElseThrow(this::mismatch);
+  }
+
+  Expr timeOfDay(int index) {
+    return fitting(index, DataType.TIME, type -> type.kind() == Kind.TIME);
+  }
+
   Expr bytea(int index) {
     return fitting(index, DataType.BYTEA, DataType.BYTEA::equals);
   }
@@ -135,9 +141,6 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
 
   /** Two arguments, of which one without a type takes the other's. */
   List<Expr> pair() {
-    if (get(0) instanceof BoundExpression.Interval || get(1) instanceof BoundExpression.Interval) {
-      throw mismatch();
-    }
     DataType type = get(get(0) instanceof BoundExpression.Untyped ? 1 : 0).value().type();
     return List.of(TypeCoercion.typedLike(get(0), type), TypeCoercion.typedLike(get(1), type));
   }
@@ -205,9 +208,9 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
   private Expr fitting(int index, DataType ifUntyped, Predicate<DataType> fits) {
     return switch (get(index)) {
       case BoundExpression.Untyped untyped -> untyped.as(ifUntyped);
-      case BoundExpression.Typed(Expr expr, _) when fits.test(expr.type()) -> expr;
-      case BoundExpression.Typed _, BoundExpression.Interval _, BoundExpression.ArrayElements _ ->
-          throw mismatch();
+      case BoundExpression.Typed(Expr expr, _) when fits.test(expr.type()) ->
+          DeclaredTypeCasts.asHeld(expr);
+      case BoundExpression.Typed _, BoundExpression.ArrayElements _ -> throw mismatch();
     };
   }
 

@@ -8,28 +8,19 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.pgtype.PgArrayText;
-import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Declares the casts to json and jsonb, and the operators that extract from them. Both are held as
- * TEXT: a json as it was written, and a jsonb as PostgreSQL would write it. A part of a normalized
- * text is the normalized part.
+ * Declares the operators that extract from a json or a jsonb. They work on its text: a part of a
+ * normalized text is the normalized part.
  */
 public final class JsonFunctionSignatures {
   private JsonFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
-    table.expr("::json", 1, 1, a -> call(ScalarFunction.JSON_CHECK, a.paddedText(0)));
-    table.term(
-        "::jsonb",
-        1,
-        1,
-        a ->
-            BoundExpression.of(call(ScalarFunction.JSON_NORMALIZE, unchecked(a.text(0))))
-                .with(TypeDetail.Simple.JSONB));
     defineExtraction(table, "->", "->>", 2, JsonFunctionSignatures::fieldOrElement);
     defineExtraction(table, "#>", "#>>", 2, a -> path(a.text(0), arrayElements(a)));
     for (String name : List.of("json_extract_path", "jsonb_extract_path")) {
@@ -44,29 +35,12 @@ public final class JsonFunctionSignatures {
         "json_array_length",
         1,
         1,
-        a ->
-            FunctionCall.of(
-                ScalarFunction.JSON_ARRAY_LENGTH, DataType.INTEGER, unchecked(a.text(0))));
+        a -> FunctionCall.of(ScalarFunction.JSON_ARRAY_LENGTH, DataType.INTEGER, a.text(0)));
     table.alias("jsonb_array_length", "json_array_length");
   }
 
   static boolean isJsonb(BoundExpression term) {
-    return term.detail() == TypeDetail.Simple.JSONB;
-  }
-
-  /** A text that is the same for equal values of jsonb. */
-  static Expr key(BoundExpression term) {
-    return key(ScalarFunction.JSON_KEY, term);
-  }
-
-  /** A longer one, which also sorts as they do. */
-  static Expr sortKey(BoundExpression term) {
-    return key(ScalarFunction.JSON_SORT_KEY, term);
-  }
-
-  private static Expr key(ScalarFunction kind, BoundExpression term) {
-    Expr key = call(kind, TypeCoercion.to(term, DataType.TEXT));
-    return term.isConstant() ? ExpressionSimplifier.value(key) : key;
+    return term.is(DataType.Kind.JSONB);
   }
 
   /**
@@ -77,17 +51,24 @@ public final class JsonFunctionSignatures {
     Literal mark = Literal.text("\n");
     List<Expr> marked =
         values.stream()
-            .map(json -> call(ScalarFunction.CONCAT, sortKey(BoundExpression.of(json)), mark, json))
+            .map(
+                json ->
+                    call(
+                        ScalarFunction.CONCAT,
+                        ComparisonKeys.sortable(BoundExpression.of(json)),
+                        mark,
+                        json))
             .toList();
     return call(ScalarFunction.SPLIT_PART, pick.apply(marked), mark, LiteralTyping.integer(-1));
   }
 
-  /** Throws for a jsonb, which an aggregate would order and tell from others by its text. */
+  /** Throws for JSON, which an aggregate would order and tell from others by its text. */
   public static void refuseAsText(String aggregate, BoundExpression term) {
-    if (isJsonb(term)) {
+    if (isJsonb(term) || term.is(DataType.Kind.JSON)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          aggregate + " of jsonb is not supported; take the value with ->>, and cast it");
+          "%s of %s is not supported; take the value with ->>, and cast it"
+              .formatted(aggregate, term.typeName().toLowerCase(Locale.ROOT)));
     }
   }
 
@@ -97,16 +78,14 @@ public final class JsonFunctionSignatures {
       String asText,
       int most,
       Function<FunctionArguments, Expr> extract) {
-    table.term(
+    table.expr(
         asJson,
         2,
         most,
         a ->
-            BoundExpression.of(extract.apply(a))
-                .with(
-                    isJsonb(a.get(0)) || asJson.startsWith("jsonb")
-                        ? TypeDetail.Simple.JSONB
-                        : TypeDetail.Simple.NONE));
+            DeclaredTypeCasts.relabeled(
+                extract.apply(a),
+                isJsonb(a.get(0)) || asJson.startsWith("jsonb") ? DataType.JSONB : DataType.JSON));
     table.expr(asText, 2, most, a -> call(ScalarFunction.JSON_TEXT, extract.apply(a)));
   }
 
@@ -138,9 +117,7 @@ public final class JsonFunctionSignatures {
       return call(
           ScalarFunction.REGEXP_REPLACE,
           call(
-              ScalarFunction.RTRIM,
-              call(ScalarFunction.JSON_CHECK, unchecked(json)),
-              Literal.text(" \t\n\r")),
+              ScalarFunction.RTRIM, call(ScalarFunction.JSON_CHECK, json), Literal.text(" \t\n\r")),
           Literal.text("^\\s+([[{])"),
           Literal.text("\\1"),
           Literal.text(""));
@@ -153,14 +130,7 @@ public final class JsonFunctionSignatures {
   }
 
   private static Expr part(ScalarFunction function, Expr json, Expr selector) {
-    return call(function, unchecked(json), selector);
-  }
-
-  /** Every JSON function checks its text anyway. */
-  private static Expr unchecked(Expr json) {
-    return json instanceof FunctionCall check && check.function() == ScalarFunction.JSON_CHECK
-        ? check.argument(0)
-        : json;
+    return call(function, json, selector);
   }
 
   private static Expr call(ScalarFunction function, Expr... arguments) {

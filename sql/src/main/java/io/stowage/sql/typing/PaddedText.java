@@ -4,15 +4,16 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.pgtype.PgBaseType;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Function;
 
 /**
- * The rules for CHAR(n), whose trailing spaces are shown but do not count. With a length, a value
- * is held without them. Without one, as for {@code coalesce(code, 'none')}, each value is held with
+ * The rules for CHAR, whose trailing spaces are shown but do not count. A CHAR(n) is held without
+ * them, so {@code code = 'AB '} becomes {@code code = 'AB'}, and {@code SELECT code} becomes {@code
+ * SELECT rpad(code, 4)}. A CHAR of any length, such as {@code coalesce(code, 'none')}, is held with
  * its own, and is trimmed wherever it is compared or becomes a TEXT.
  */
 public final class PaddedText {
@@ -23,102 +24,72 @@ public final class PaddedText {
 
   private PaddedText() {}
 
+  public static boolean isPadded(BoundExpression term) {
+    return term instanceof BoundExpression.Typed(Expr expr, _) && isPadded(expr.type());
+  }
+
+  static boolean isPadded(DataType type) {
+    return type instanceof CharacterType character && character.padded();
+  }
+
   /**
-   * A CHAR(n) as the TEXT that clients and patterns see, with its spaces. Any other term stays as
-   * it is.
+   * A CHAR as the TEXT that clients and patterns see, with its spaces. Any other term stays as it
+   * is.
    */
   public static BoundExpression shown(BoundExpression term) {
-    return term
-            instanceof BoundExpression.Typed(Expr text, TypeDetail.Padded(OptionalInt length, _))
-        ? BoundExpression.of(
-            length.isEmpty()
-                ? text
-                : FunctionCall.of(
-                    ScalarFunction.RPAD,
-                    DataType.TEXT,
-                    text,
-                    atLeast(length.getAsInt(), text),
-                    SPACE))
-        : term;
+    return isPadded(term) ? BoundExpression.of(shown(term.value())) : term;
+  }
+
+  static Expr shown(Expr padded) {
+    Expr text = DeclaredTypeCasts.asHeld(padded);
+    if (!(padded.type() instanceof CharacterType(_, OptionalInt length) && length.isPresent())) {
+      return text;
+    }
+    // Another program may have put a longer value into an Iceberg table, and that is not cut.
+    Expr atLeast =
+        FunctionCall.of(
+            ScalarFunction.GREATEST,
+            DataType.INTEGER,
+            LiteralTyping.integer(length.getAsInt()),
+            FunctionCall.of(ScalarFunction.LENGTH, DataType.INTEGER, text));
+    return ScalarFunctionResolver.foldIfConstant(
+        FunctionCall.of(ScalarFunction.RPAD, DataType.TEXT, text, atLeast, SPACE));
+  }
+
+  /** A value as it is sent to a client: of its own type, but with a CHAR's spaces. */
+  public static Expr sent(BoundExpression term) {
+    Expr value = term.value();
+    return isPadded(term) ? DeclaredTypeCasts.relabeled(shown(value), value.type()) : value;
   }
 
   /**
-   * A term as it is compared with another. Against a CHAR(n), only a TEXT keeps its trailing
-   * spaces.
+   * A text in the type in which it is compared with another: as a CHAR, or else as a TEXT. Against
+   * a CHAR, only a TEXT keeps its trailing spaces.
    */
-  static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
-    if (other.detail() instanceof TypeDetail.Padded) {
-      term.describeAs(PgBaseType.BPCHAR);
-    }
-    return holdsSpaces(term) || (adapts(term) && other.detail() instanceof TypeDetail.Padded)
-        ? BoundExpression.of(trimmed(term))
-        : term;
-  }
-
-  /**
-   * Describes a parameter that becomes a CHAR or a VARCHAR as one. Its later uses have that type,
-   * and a driver may declare it so. As a TEXT it would compare otherwise.
-   */
-  static void describeAs(BoundExpression term, TypeDetail detail) {
-    if (detail instanceof TypeDetail.Padded) {
-      term.describeAs(PgBaseType.BPCHAR);
-    } else if (detail == TypeDetail.Simple.VARCHAR) {
-      term.describeAs(PgBaseType.VARCHAR);
-    }
-  }
-
-  /** A text in the type in which it is compared with another: as a CHAR, or else as a TEXT. */
   static BoundExpression asOperand(BoundExpression term, BoundExpression other) {
-    if (term.detail() instanceof TypeDetail.Padded) {
-      return adapts(other) || other.detail() instanceof TypeDetail.Padded
-          ? term
-          : BoundExpression.of(trimmed(term));
+    boolean areChars =
+        (isPadded(term) && (isPadded(other) || adapts(other))) || (isPadded(other) && adapts(term));
+    if (areChars && isPadded(term)) {
+      return term;
     }
-    return adapts(term)
-        ? BoundExpression.of(term.value())
-            .with(
-                other.detail() instanceof TypeDetail.Padded
-                    ? TypeDetail.Padded.ANY_LENGTH
-                    : TypeDetail.Simple.NONE)
+    return areChars || isPadded(term) || adapts(term)
+        ? BoundExpression.of(TypeCoercion.to(term, areChars ? CharacterType.BPCHAR : DataType.TEXT))
         : term;
+  }
+
+  /** A term whose bytes are compared as it is with another. */
+  static BoundExpression comparedWith(BoundExpression term, BoundExpression other) {
+    BoundExpression operand = isPadded(other) && adapts(term) ? asOperand(term, other) : term;
+    return isPadded(operand) ? BoundExpression.of(trimmed(operand.value())) : operand;
+  }
+
+  static boolean isVarchar(BoundExpression term) {
+    return term instanceof BoundExpression.Typed(Expr expr, _)
+        && expr.type().unmodified().equals(CharacterType.VARCHAR);
   }
 
   private static boolean adapts(BoundExpression term) {
-    return term instanceof BoundExpression.Untyped || term.detail() == TypeDetail.Simple.VARCHAR;
-  }
-
-  /** Another program may have put a longer value into an Iceberg table, and that is not cut. */
-  private static Expr atLeast(int length, Expr text) {
-    return FunctionCall.of(
-        ScalarFunction.GREATEST,
-        DataType.INTEGER,
-        LiteralTyping.integer(length),
-        FunctionCall.of(ScalarFunction.LENGTH, DataType.INTEGER, text));
-  }
-
-  /** Whether it is a CHAR without a length. */
-  public static boolean holdsSpaces(BoundExpression term) {
-    return term.detail().equals(TypeDetail.Padded.ANY_LENGTH);
-  }
-
-  /** A value for a CHAR column. A parameter is read as a CHAR alone, and not also as a TEXT. */
-  static Expr written(BoundExpression term, OptionalInt length) {
-    term.describeAs(PgBaseType.BPCHAR);
-    return held(
-        term instanceof BoundExpression.Untyped untyped
-            ? BoundExpression.Untyped.of(untyped.text())
-            : term,
-        length);
-  }
-
-  /** Any value as a CHAR of this length holds it. */
-  static Expr held(BoundExpression term, OptionalInt length) {
-    if (length.isPresent()) {
-      return trimmed(term);
-    }
-    return term.detail() instanceof TypeDetail.Padded
-        ? ScalarFunctionResolver.foldIfConstant(shown(term).value())
-        : TypeCoercion.to(term, DataType.TEXT);
+    return term instanceof BoundExpression.Untyped || isVarchar(term);
   }
 
   /**
@@ -131,7 +102,7 @@ public final class PaddedText {
   }
 
   private static Expr marked(Expr text) {
-    Expr trimmed = trimmed(BoundExpression.of(text));
+    Expr trimmed = trimmed(text);
     Expr spaces =
         FunctionCall.of(
             ScalarFunction.SUBSTRING,
@@ -144,13 +115,11 @@ public final class PaddedText {
     return FunctionCall.of(ScalarFunction.CONCAT, DataType.TEXT, trimmed, END, spaces);
   }
 
-  /** Any value as a text without trailing spaces. */
-  static Expr trimmed(BoundExpression term) {
-    if (term.detail() instanceof TypeDetail.Padded && !holdsSpaces(term)) {
-      return term.value();
-    }
-    Expr text = holdsSpaces(term) ? term.value() : TypeCoercion.to(term, DataType.TEXT);
-    return ScalarFunctionResolver.foldIfConstant(
-        FunctionCall.of(ScalarFunction.RTRIM, DataType.TEXT, text, SPACE));
+  /** A text without trailing spaces. A CHAR(n) stays as it is. */
+  static Expr trimmed(Expr text) {
+    return isPadded(text.type()) && !text.type().equals(CharacterType.BPCHAR)
+        ? text
+        : ScalarFunctionResolver.foldIfConstant(
+            FunctionCall.of(ScalarFunction.RTRIM, DataType.TEXT, text, SPACE));
   }
 }

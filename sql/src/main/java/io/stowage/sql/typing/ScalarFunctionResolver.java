@@ -28,8 +28,7 @@ public final class ScalarFunctionResolver {
               "a task must give the same rows when it is run again, so use md5 or a multiple of a key",
           "gen_random_uuid",
               "a task must give the same rows when it is run again, so use md5(key)::uuid",
-          "array_agg", "no aggregate collects its values",
-          "make_interval", "write n * INTERVAL '1 day'");
+          "array_agg", "no aggregate collects its values");
 
   private static final FunctionRegistry TABLE = new FunctionRegistry();
 
@@ -37,6 +36,8 @@ public final class ScalarFunctionResolver {
     ConditionalFunctionResolver.define(TABLE);
     ComparisonOperatorResolver.define(TABLE);
     ArithmeticOperatorResolver.define(TABLE);
+    DateTimeOperatorResolver.define(TABLE);
+    IntervalFunctionSignatures.define(TABLE);
     MathFunctionSignatures.define(TABLE);
     TextFunctionSignatures.define(TABLE);
     DateTimeFieldFunctionSignatures.define(TABLE);

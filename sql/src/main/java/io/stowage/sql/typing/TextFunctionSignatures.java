@@ -50,9 +50,7 @@ final class TextFunctionSignatures {
                 "*",
                 ScalarFunctionResolver.call(
                     "octet_length",
-                    a.get(0).detail() instanceof TypeDetail.Padded
-                        ? BoundExpression.of(a.text(0))
-                        : a.get(0)),
+                    PaddedText.isPadded(a.get(0)) ? BoundExpression.of(a.text(0)) : a.get(0)),
                 BoundExpression.of(LiteralTyping.integer(8))));
     for (ScalarFunction trim : EnumSet.range(ScalarFunction.LTRIM, ScalarFunction.BTRIM)) {
       table.expr(
@@ -153,7 +151,7 @@ final class TextFunctionSignatures {
     }
     if (a.terms().stream()
         .limit(2)
-        .noneMatch(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.TEXT))) {
+        .noneMatch(t -> t instanceof BoundExpression.Untyped || t.value().type().isText())) {
       throw a.mismatch();
     }
     return new FunctionCall(

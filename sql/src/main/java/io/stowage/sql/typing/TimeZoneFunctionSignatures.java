@@ -5,6 +5,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
@@ -57,7 +58,7 @@ public final class TimeZoneFunctionSignatures {
 
   /** How many microseconds a zone's clocks are ahead of UTC at an instant. */
   static Expr offsetAt(Expr instant, Expr zone) {
-    return difference(
+    return DateTimeOperatorResolver.micros(
         toLocal(instant, zone), FunctionCall.of(ScalarFunction.CAST, DataType.TIMESTAMP, instant));
   }
 
@@ -87,7 +88,10 @@ public final class TimeZoneFunctionSignatures {
         FunctionCall.of(ScalarFunction.DATE_TRUNC, DataType.TIMESTAMP, Literal.text(field), local);
     return WITHIN_A_DAY.contains(field)
         ? FunctionCall.of(
-            ScalarFunction.ADD_MICROS, DataType.TIMESTAMPTZ, instant, difference(start, local))
+            ScalarFunction.ADD_MICROS,
+            DataType.TIMESTAMPTZ,
+            instant,
+            DateTimeOperatorResolver.micros(start, local))
         : fromLocal(start, zone);
   }
 
@@ -116,12 +120,13 @@ public final class TimeZoneFunctionSignatures {
 
   /** A name, which is checked now if it is constant, or a constant INTERVAL east of Greenwich. */
   private static Expr zone(FunctionArguments a, int index) {
-    if (a.get(index) instanceof BoundExpression.Interval interval) {
+    if (a.get(index).is(DataType.Kind.INTERVAL)) {
+      String what = "a time zone's INTERVAL";
       long micros =
           LiteralTyping.whole(
-                  BoundExpression.of(IntervalArithmetic.micros(interval)), "a time zone's INTERVAL")
+                  BoundExpression.of(Intervals.constantMicros(a.get(index), what)), what)
               .orElseThrow(a::mismatch);
-      return Literal.text(SqlTimeZone.ofOffset(micros / IntervalArithmetic.SECOND).name());
+      return Literal.text(SqlTimeZone.ofOffset(micros / Interval.MICROS_PER_SECOND).name());
     }
     Expr name = a.text(index);
     return name instanceof Literal(Value.Text(String text), DataType _)
@@ -144,9 +149,5 @@ public final class TimeZoneFunctionSignatures {
   private static boolean isUtc(Expr zone) {
     return zone instanceof Literal(Value.Text(String name), DataType _)
         && SqlTimeZone.named(name).isUtc();
-  }
-
-  private static Expr difference(Expr later, Expr earlier) {
-    return FunctionCall.of(ScalarFunction.DIFFERENCE, DataType.BIGINT, later, earlier);
   }
 }

@@ -7,7 +7,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.Value;
@@ -17,7 +17,7 @@ import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 public final class TypeCoercion {
   private TypeCoercion() {}
 
-  public static Expr explicit(BoundExpression term, ParsedTypeName name) {
-    return cast(term, name).value();
+  public static Expr explicit(BoundExpression term, DataType type) {
+    return cast(term, ParsedTypeName.of(type)).value();
   }
 
   /** An explicit cast. */
@@ -46,18 +46,7 @@ public final class TypeCoercion {
     if (name.bare()) {
       return OpenScaleDecimals.cast(term);
     }
-    PaddedText.describeAs(term, TypeDetail.of(name));
-    if (name.padded() && name.length().isEmpty()) {
-      return new BoundExpression.Typed(PaddedText.held(term, name.length()), TypeDetail.of(name));
-    }
-    Expr cast = to(type.equals(DataType.BYTEA) ? PaddedText.shown(term) : term, type);
-    if (FieldConstraints.limits(name.length())) {
-      cast =
-          FunctionCall.of(
-              ScalarFunction.LEFT, type, cast, LiteralTyping.integer(name.length().getAsInt()));
-    }
-    return new BoundExpression.Typed(
-        name.padded() ? PaddedText.trimmed(BoundExpression.of(cast)) : cast, TypeDetail.of(name));
+    return new BoundExpression.Typed(DeclaredTypeCasts.cast(term, type), TypeDetail.of(name));
   }
 
   /** As when a value is stored in a field. */
@@ -67,13 +56,6 @@ public final class TypeCoercion {
       throw mismatch(
           "\"%s\" is of type %s but the value is of type %s; cast it"
               .formatted(field.name(), field.type(), expr.type()));
-    }
-    if (field.rules().jsonb() && !JsonFunctionSignatures.isJsonb(term)) {
-      return ScalarFunctionResolver.call("::jsonb", BoundExpression.of(to(term, DataType.TEXT)))
-          .value();
-    }
-    if (field.rules().padded()) {
-      return PaddedText.written(term, field.rules().length());
     }
     return field.rules().fewestPlaces().isPresent()
         ? OpenScaleDecimals.assign(term, field.type())
@@ -92,20 +74,19 @@ public final class TypeCoercion {
     List<BoundExpression> terms = written.stream().map(besideReals(written)).toList();
     DataType type = common(terms);
     TypeDetail detail = TypeDetail.common(terms, type);
-    terms.forEach(term -> PaddedText.describeAs(term, detail));
+
     if (terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL)
         && new FunctionArguments("", terms).areNumeric()) {
       return terms.stream().map(TypeCoercion::besideWideLiteral).toList();
     }
-    return terms.stream()
-        .map(
-            term ->
-                detail instanceof TypeDetail.Padded(OptionalInt length, _)
-                    ? PaddedText.held(term, length)
-                    : term instanceof BoundExpression.Untyped && detail == TypeDetail.Simple.JSONB
-                        ? ScalarFunctionResolver.call("::jsonb", term).value()
-                        : to(CatalogTypeCasts.beside(term, detail), type))
-        .toList();
+    return terms.stream().map(term -> to(CatalogTypeCasts.beside(term, detail), type)).toList();
+  }
+
+  /** Converts the terms to a common type, and combines them with {@code pick}. */
+  public static BoundExpression unified(
+      List<BoundExpression> terms, Function<List<Expr>, Expr> pick) {
+    Expr picked = pick.apply(unify(terms));
+    return BoundExpression.of(picked).with(TypeDetail.common(terms, picked.type()));
   }
 
   /** A literal such as {@code 3.4e38} is a NUMERIC in PostgreSQL, and so gives way to a REAL. */
@@ -145,24 +126,18 @@ public final class TypeCoercion {
   public static Expr to(BoundExpression term, DataType type) {
     return switch (term) {
       case BoundExpression.Untyped untyped -> untyped.as(type);
-      case BoundExpression.Interval interval when type.equals(DataType.TEXT) ->
-          IntervalFormatter.text(interval);
+      case BoundExpression.Typed(Expr expr, _)
+          when !type.equals(type.heldAs()) && isNumber(expr.type()) ->
+          to(to(term, type.heldAs()), type);
       case BoundExpression.Typed(_, TypeDetail detail)
           when detail == TypeDetail.Simple.APPROXIMATE_NUMERIC && !type.isFloatingPoint() ->
           ofApproximateNumeric(term, type);
-      case BoundExpression.Typed(Expr json, TypeDetail detail)
-          when detail == TypeDetail.Simple.JSONB && type.isInteger() ->
-          // Its number may have places, and is rounded as a NUMERIC is.
-          to(to(json, DataType.decimal(DataType.MAX_PRECISION, 0)), type);
       case BoundExpression.Typed(_, TypeDetail.OpenScale _) when type.equals(DataType.TEXT) ->
           OpenScaleDecimals.text(term);
       case BoundExpression.Typed(Literal(Value.Real(double real), _), TypeDetail detail)
           when detail == TypeDetail.Simple.WIDE_LITERAL && type.equals(DataType.TEXT) ->
           Literal.text(BigDecimal.valueOf(real).stripTrailingZeros().toPlainString());
-      case BoundExpression.Typed _ when PaddedText.holdsSpaces(term) ->
-          to(PaddedText.trimmed(term), type);
-      case BoundExpression.Interval _, BoundExpression.ArrayElements _, BoundExpression.Typed _ ->
-          to(term.value(), type);
+      case BoundExpression.ArrayElements _, BoundExpression.Typed _ -> to(term.value(), type);
     };
   }
 
@@ -189,6 +164,9 @@ public final class TypeCoercion {
   }
 
   public static Expr to(Expr value, DataType type) {
+    if (DeclaredTypeCasts.apply(value.type(), type)) {
+      return DeclaredTypeCasts.convert(value, type);
+    }
     if (type.isFloatingPoint() && MathFunctionSignatures.isHighPower(value)) {
       return MathFunctionSignatures.realOfHighPower((FunctionCall) value, type);
     }
@@ -210,7 +188,7 @@ public final class TypeCoercion {
   public static Expr typedLike(BoundExpression term, DataType neighbour) {
     if (term instanceof BoundExpression.Untyped untyped) {
       if (neighbour.kind() != Kind.DECIMAL) {
-        return untyped.as(neighbour);
+        return untyped.as(neighbour.isJson() ? neighbour : neighbour.heldAs());
       }
       BoundExpression.Untyped number =
           untyped.rewritten(text -> LiteralTyping.cutFloat(text, neighbour.scale()));
@@ -227,9 +205,14 @@ public final class TypeCoercion {
     DataType y = b.type();
     if (x.equals(y)) {
       return Optional.of(x);
+    } else if (x.kind() == y.kind() && x.kind() != Kind.DECIMAL) {
+      // Of CHAR, VARCHAR and TEXT, the first wins.
+      return Optional.of(x.unmodified());
+    } else if (isSpan(x) && isSpan(y)) {
+      return Optional.of(DataType.INTERVAL);
     } else if (isTime(x) && isTime(y)) {
       return Optional.of(
-          x.equals(DataType.TIMESTAMPTZ) || y.equals(DataType.TIMESTAMPTZ)
+          x.kind() == Kind.TIMESTAMPTZ || y.kind() == Kind.TIMESTAMPTZ
               ? DataType.TIMESTAMPTZ
               : DataType.TIMESTAMP);
     } else if (!isNumber(x) || !isNumber(y)) {
@@ -263,6 +246,11 @@ public final class TypeCoercion {
     return type.isDateOrTime();
   }
 
+  /** A TIME can stand for the INTERVAL since midnight. */
+  private static boolean isSpan(DataType type) {
+    return type.kind() == Kind.TIME || type.kind() == Kind.INTERVAL;
+  }
+
   private static DataType common(List<BoundExpression> terms) {
     Optional<BoundExpression> typed =
         terms.stream().filter(t -> !(t instanceof BoundExpression.Untyped)).findFirst();
@@ -284,7 +272,8 @@ public final class TypeCoercion {
                           "types %s and %s cannot be matched"
                               .formatted(sofar.type(), next.type())));
     }
-    return type;
+    boolean hasName = terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.NAME);
+    return hasName ? DataType.TEXT : type;
   }
 
   /**
@@ -324,18 +313,20 @@ public final class TypeCoercion {
                       BoundExpression.of(typedLike(term, type));
                   case BoundExpression.Typed(Expr expr, _)
                       when isConstant.test(term)
-                          && (type.isFloatingPoint() || type.equals(DataType.TIMESTAMPTZ))
+                          && (type.isFloatingPoint() || type.kind() == Kind.TIMESTAMPTZ)
                           && common(Literal.nullOf(type), expr).isPresent() ->
-                      BoundExpression.of(to(expr, type));
-                  case BoundExpression.Typed(_, TypeDetail detail)
+                      BoundExpression.of(to(expr, type.heldAs()));
+                  case BoundExpression.Typed(Expr expr, TypeDetail detail)
                       when term.isConstant()
                           && detail == TypeDetail.Simple.NONE
-                          && term.is(Kind.TEXT)
-                          && sought.detail() instanceof TypeDetail.Padded ->
-                      term.with(TypeDetail.Simple.VARCHAR);
-                  case BoundExpression.Typed(_, TypeDetail.Padded _)
-                      when isConstant.test(term) && sought.detail() == TypeDetail.Simple.VARCHAR ->
-                      BoundExpression.of(PaddedText.trimmed(term));
+                          && expr.type().equals(DataType.TEXT)
+                          && PaddedText.isPadded(sought) ->
+                      BoundExpression.of(to(expr, CharacterType.VARCHAR));
+                  case BoundExpression.Typed(Expr expr, _)
+                      when PaddedText.isPadded(term)
+                          && isConstant.test(term)
+                          && PaddedText.isVarchar(sought) ->
+                      BoundExpression.of(to(expr, DataType.TEXT));
                   default -> term;
                 })
         .toList();
@@ -345,12 +336,15 @@ public final class TypeCoercion {
     return from.equals(to)
         || to.kind() == Kind.TEXT
         || (isNumber(from) && isNumber(to))
-        || (isTime(from) && isTime(to));
+        || (isTime(from) && isTime(to))
+        || (from.isText() && to.isJson())
+        || (isSpan(from) && isSpan(to))
+        || (isTime(from) && from.kind() != Kind.DATE && to.kind() == Kind.TIME);
   }
 
   private static boolean isCastable(DataType from, DataType to) {
     return isAssignable(from, to)
-        || from.kind() == Kind.TEXT
+        || from.isText()
         || (from.kind() == Kind.BOOLEAN && to.isInteger())
         || (from.isInteger() && to.kind() == Kind.BOOLEAN);
   }

@@ -10,15 +10,9 @@ import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.ParsedTypeName;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.IntBinaryOperator;
 
-/**
- * What PostgreSQL's type of an expression says beyond its {@link DataType}. A CHAR(4), a jsonb and
- * a text are all TEXT in a plan, so the binder writes out how they differ: with a CHAR(4), {@code
- * code = 'AB '} becomes {@code code = 'AB'}, and {@code SELECT code} becomes {@code SELECT
- * rpad(code, 4)}.
- */
+/** What PostgreSQL's type of an expression says beyond its {@link DataType}. */
 public sealed interface TypeDetail {
   /** The details that have no size. */
   enum Simple implements TypeDetail {
@@ -41,15 +35,12 @@ public sealed interface TypeDetail {
     WIDE_TOTAL,
     /** A quotient, or what is computed from one. Its last places are rounded ones. */
     QUOTIENT,
-    /** Its trailing spaces count, except against a CHAR(n). */
-    VARCHAR,
     /** A {@code name}, which is a TEXT that the other types of text give way to. */
     NAME,
     /** A {@code "char"}, whose INTEGER is its code. */
     SINGLE_BYTE,
     /** An {@code oid}, which equals the INTEGER with the same bits. */
-    OID,
-    JSONB
+    OID
   }
 
   /**
@@ -78,21 +69,6 @@ public sealed interface TypeDetail {
     }
   }
 
-  /**
-   * A CHAR(n); see {@link PaddedText}.
-   *
-   * @param isDeclared whether the length also binds later writes to a column that is made of it.
-   *     That of {@code max(code)} does not.
-   */
-  record Padded(OptionalInt length, boolean isDeclared) implements TypeDetail {
-    public static final Padded ANY_LENGTH = new Padded(OptionalInt.empty(), false);
-
-    @Override
-    public TypeDetail computed() {
-      return new Padded(length, false);
-    }
-  }
-
   /** That of a function's result, for which nobody has declared a scale. */
   default TypeDetail computed() {
     return this == Simple.DECLARED_SCALE ? Simple.NONE : this;
@@ -115,15 +91,13 @@ public sealed interface TypeDetail {
 
   static TypeDetail of(Field field) {
     FieldConstraints rules = field.rules();
-    if (rules.jsonb()) {
-      return Simple.JSONB;
-    }
+
     if (rules.rounded() && field.type().equals(DataType.DOUBLE)) {
       return Simple.APPROXIMATE_NUMERIC;
     }
     return rules.fewestPlaces().isPresent()
         ? new OpenScale(rules.fewestPlaces().getAsInt(), rules.rounded())
-        : of(new ParsedTypeName(field.type(), false, rules.length(), rules.padded()));
+        : of(ParsedTypeName.of(field.type()));
   }
 
   /** That of a table's column, whose values have these statistics. */
@@ -151,10 +125,7 @@ public sealed interface TypeDetail {
     if (name.type().kind() == DataType.Kind.DECIMAL) {
       return name.bare() ? OpenScale.PLAIN : Simple.DECLARED_SCALE;
     }
-    if (name.padded()) {
-      return new Padded(name.length(), name.length().isPresent());
-    }
-    return name.length().isPresent() ? Simple.VARCHAR : Simple.NONE;
+    return Simple.NONE;
   }
 
   /** That of a value which is one of these, as in a CASE or a UNION. */
@@ -167,21 +138,18 @@ public sealed interface TypeDetail {
       // As in PostgreSQL, a scale stays declared only if no branch is a bare NULL.
       return present.size() < terms.size() ? details.getFirst().computed() : details.getFirst();
     }
-    if (details.contains(Simple.JSONB)) {
-      return Simple.JSONB;
-    }
+
     if (details.contains(Simple.OID) && type.isInteger()) {
       return Simple.OID;
     }
     if (details.contains(Simple.NAME)) {
       return Simple.NAME;
     }
-    if (type.equals(DataType.TEXT)) {
-      // Of CHAR, VARCHAR and TEXT, the first wins.
+    if (type.isText()) {
       return present.stream()
           .filter(BoundExpression.Typed.class::isInstance)
           .findFirst()
-          .map(first -> first.detail() instanceof Padded ? Padded.ANY_LENGTH : first.detail())
+          .map(BoundExpression::detail)
           .orElse(Simple.NONE);
     }
     if (type.kind() == DataType.Kind.DECIMAL) {
@@ -241,7 +209,7 @@ public sealed interface TypeDetail {
       case BoundExpression.Typed(Expr expr, _) -> expr.type().scale();
       case BoundExpression.Untyped untyped ->
           untyped.text().flatMap(LiteralTyping::decimalType).map(DataType::scale).orElse(0);
-      case BoundExpression.Interval _, BoundExpression.ArrayElements _ -> 0;
+      case BoundExpression.ArrayElements _ -> 0;
     };
   }
 }

@@ -10,9 +10,11 @@ import io.stowage.model.layout.KeyHash;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.sql.rewrite.scalar.ConstantFolder;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Evaluates an expression for one row. */
@@ -78,7 +80,10 @@ final class RowExpressionInterpreter {
       case IN -> in(first, values);
       case GREATEST -> present(values.stream()).max(Value::compare).orElse(Value.NULL);
       case LEAST -> present(values.stream()).min(Value::compare).orElse(Value.NULL);
-      case CAST -> cast(first, call.argument(0).type(), call.type());
+      case CAST ->
+          isOfIntervals(call)
+              ? byKernel(call, values)
+              : cast(first, call.argument(0).type(), call.type());
       case EXACT_CAST ->
           ValueTextFormat.parseExactly(
               call.type(),
@@ -93,10 +98,26 @@ final class RowExpressionInterpreter {
       case ADD_DAYS, ADD_MONTHS, ADD_MICROS, DIFFERENCE, EXTRACT, DATE_TRUNC, MAKE_DATE, TO_CHAR ->
           ReferenceDateTimeFunctions.apply(call, values);
       default ->
-          first instanceof Value.Text || call.type().equals(DataType.TEXT)
-              ? ReferenceTextFunctions.apply(call.function(), values)
-              : ReferenceNumericFunctions.apply(call, values);
+          isOfIntervals(call)
+              ? byKernel(call, values)
+              : first instanceof Value.Text || call.type().equals(DataType.TEXT)
+                  ? ReferenceTextFunctions.apply(call.function(), values)
+                  : ReferenceNumericFunctions.apply(call, values);
     };
+  }
+
+  private static boolean isOfIntervals(FunctionCall call) {
+    return call.type().equals(DataType.INTERVAL)
+        || call.arguments().stream().anyMatch(a -> a.type().equals(DataType.INTERVAL));
+  }
+
+  /** These kernels are compared with PostgreSQL instead. */
+  private static Value byKernel(FunctionCall call, List<Value> values) {
+    List<Expr> literals =
+        IntStream.range(0, values.size())
+            .<Expr>mapToObj(i -> new Literal(values.get(i), call.argument(i).type()))
+            .toList();
+    return ConstantFolder.compute(new FunctionCall(call.function(), literals, call.type())).value();
   }
 
   private static Value in(Value sought, List<Value> values) {
@@ -116,7 +137,7 @@ final class RowExpressionInterpreter {
       return ValueTextFormat.parse(to, text);
     }
     return switch (to.kind()) {
-      case TIMESTAMPTZ, REAL, UUID, BYTEA ->
+      case TIMESTAMPTZ, REAL, UUID, BYTEA, TIME, INTERVAL, JSON, JSONB ->
           throw new IllegalArgumentException(
               "casts to " + to + " are compared with PostgreSQL instead");
       case TEXT ->

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.table.Field;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.statement.CopyOptions.Format;
 import java.util.List;
@@ -51,7 +52,7 @@ class StatementParserTest {
     assertThat(create.ifExists()).isEqualTo(SqlStatement.IfExists.SKIP);
     assertThat(create.fields())
         .extracting(Field::type)
-        .containsExactly(DataType.DOUBLE, DataType.decimal(7, 2), DataType.TEXT);
+        .containsExactly(DataType.DOUBLE, DataType.decimal(7, 2), CharacterType.varchar(3));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.stowage.storage.external;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.ValueComparators;
+import io.stowage.columns.function.DeclaredTypeFitter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Int128Vector;
@@ -15,6 +16,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.time.DateTimeException;
@@ -59,11 +61,12 @@ public final class BinaryCopyInputReader implements ExternalRowReader {
   public @Nullable Batch next() {
     while (position < bytes.length) {
       Batch batch = decode();
-      for (int c = 0; c < fields.size(); c++) {
-        check(batch.column(c), fields.get(c));
-      }
+      List<Vector> columns =
+          IntStream.range(0, fields.size())
+              .mapToObj(c -> checked(batch.column(c), fields.get(c)))
+              .toList();
       if (batch.rows() > 0) {
-        return batch;
+        return Batch.of(batch.rows(), columns);
       }
     }
     return null;
@@ -88,11 +91,15 @@ public final class BinaryCopyInputReader implements ExternalRowReader {
     }
   }
 
-  private static void check(Vector column, Field field) {
+  private static Vector checked(Vector column, Field field) {
     try {
       switch (column) {
-        case TextVector text when field.type().equals(DataType.TEXT) ->
-            Utf8Validator.check(text.entries());
+        case TextVector text when field.type().isText() -> Utf8Validator.check(text.entries());
+        case TextVector spans when field.type().kind() == DataType.Kind.INTERVAL ->
+            checkEach(
+                spans,
+                field.type(),
+                row -> Interval.isValid(spans.bytes(), spans.start(row), spans.end(row)));
         case TextVector binary ->
             checkEach(
                 binary,
@@ -115,8 +122,10 @@ public final class BinaryCopyInputReader implements ExternalRowReader {
                 numbers,
                 field.type(),
                 row -> roundTripsThroughText(numbers.number(row), field.type()));
-        case LongVector _, Int128Vector _, NumericVector _ -> checkEnds(column, field.type());
+        case LongVector _, Int128Vector _, NumericVector _ ->
+            checkEnds(column, field.type().heldAs());
       }
+      return DeclaredTypeFitter.fit(column, field.type());
     } catch (StowageException e) {
       throw new StowageException(
           e.state(), "column \"%s\": %s".formatted(field.name(), e.getMessage()), e);

@@ -1,5 +1,6 @@
 package io.stowage.storage.external;
 
+import io.stowage.columns.function.DeclaredTypeFitter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVectorBuilder;
 import io.stowage.columns.vector.LongVectorBuilder;
@@ -80,9 +81,9 @@ public final class DelimitedTextReader implements ExternalRowReader {
 
   /** Parses one column of rows that have {@code width} cells each. Its errors name no place. */
   static Vector parse(UnparsedCells cells, int column, int width, Field field) {
-    return field.type().equals(DataType.TEXT)
-        ? texts(cells, column, width)
-        : values(cells, column, width, field);
+    return field.type().isText()
+        ? DeclaredTypeFitter.fit(texts(cells, column, width), field.type())
+        : DeclaredTypeFitter.fit(values(cells, column, width, field), field.type());
   }
 
   private static Vector texts(UnparsedCells cells, int column, int width) {

@@ -1,10 +1,10 @@
 package io.stowage.storage.external;
 
 import io.stowage.columns.expression.CompiledProjection;
+import io.stowage.columns.function.DeclaredTypeFitter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -139,8 +139,10 @@ public final class ExternalSplitReader implements AutoCloseable {
     ExternalColumn column = columns.get(c);
     try {
       Vector typed =
-          storedType.equals(column.type()) ? stored.column(0) : cast(c, storedType, stored);
-      Vector values = column.charLength().isPresent() ? asChars(column, (TextVector) typed) : typed;
+          storedType.heldAs().equals(column.type().heldAs())
+              ? stored.column(0)
+              : cast(c, storedType, stored);
+      Vector values = DeclaredTypeFitter.fit(typed, column.type());
       constants.get(c).ifPresent(constant -> requireOnly(constant, values, column.type()));
       return values;
     } catch (StowageException e) {
@@ -148,17 +150,8 @@ public final class ExternalSplitReader implements AutoCloseable {
     }
   }
 
-  private static Vector asChars(ExternalColumn column, TextVector texts) {
-    VectorBuilder chars = VectorBuilder.of(DataType.TEXT, texts.size());
-    for (int row = 0; row < texts.size(); row++) {
-      chars.append(
-          texts.isNull(row) ? Value.NULL : new Value.Text(column.asChar(texts.string(row))));
-    }
-    return chars.build();
-  }
-
   private Vector cast(int c, DataType from, Batch stored) {
-    if (from.equals(DataType.BYTEA) && columns.get(c).type().equals(DataType.TEXT)) {
+    if (from.equals(DataType.BYTEA) && columns.get(c).type().isText()) {
       // Some writers do not mark their strings as such.
       return Utf8Validator.checked((TextVector) stored.column(0));
     }
@@ -170,7 +163,7 @@ public final class ExternalSplitReader implements AutoCloseable {
             c,
             _ ->
                 CompiledProjection.compile(
-                    List.of(FunctionCall.of(function, columns.get(c).type(), input)),
+                    List.of(FunctionCall.of(function, columns.get(c).type().heldAs(), input)),
                     List.of(input)));
     List<Vector> parts = new ArrayList<>();
     for (int done = 0; done < stored.rows(); done += parts.getLast().size()) {

@@ -9,6 +9,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import io.stowage.storage.format.ParquetInterval;
 import java.math.BigInteger;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -26,8 +27,12 @@ record ParquetColumnMapping(DataType type, Function<ParquetValues, Vector> conve
       case LogicalType.NullType _ ->
           new ParquetColumnMapping(
               DataType.TEXT, stored -> Vector.allNull(DataType.TEXT, stored.count()));
-      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
+      case LogicalType.StringType _, LogicalType.EnumType _ ->
           new ParquetColumnMapping(DataType.TEXT, ParquetValueConverter::texts);
+      case LogicalType.JsonType _ ->
+          new ParquetColumnMapping(DataType.JSON, ParquetValueConverter::texts);
+      case LogicalType.IntervalType _ -> boxed(DataType.INTERVAL, ParquetInterval::read);
+      case LogicalType.TimeType time -> moments(DataType.TIME, inMicroseconds(time.unit()));
       case LogicalType.UuidType _ ->
           new ParquetColumnMapping(DataType.UUID, ParquetValueConverter::uuids);
       case LogicalType.DateType _ -> moments(DataType.DATE, days -> days);
@@ -90,15 +95,17 @@ record ParquetColumnMapping(DataType type, Function<ParquetValues, Vector> conve
     return new ParquetColumnMapping(type, stored -> ParquetValueConverter.decimals(stored, type));
   }
 
-  /** Nanoseconds are cut off. */
   private static ParquetColumnMapping timestamp(DataType type, LogicalType.TimeUnit unit) {
-    return moments(
-        type,
-        switch (unit) {
-          case MILLIS -> millis -> Math.multiplyExact(millis, 1000);
-          case MICROS -> micros -> micros;
-          case NANOS -> nanos -> Math.floorDiv(nanos, 1000);
-        });
+    return moments(type, inMicroseconds(unit));
+  }
+
+  /** Nanoseconds are cut off. */
+  private static LongUnaryOperator inMicroseconds(LogicalType.TimeUnit unit) {
+    return switch (unit) {
+      case MILLIS -> millis -> Math.multiplyExact(millis, 1000);
+      case MICROS -> micros -> micros;
+      case NANOS -> nanos -> Math.floorDiv(nanos, 1000);
+    };
   }
 
   private static ParquetColumnMapping moments(DataType type, LongUnaryOperator inOurUnit) {

@@ -138,6 +138,7 @@ final class ParquetSplitReader implements FileColumnReader {
         .filter(it -> holdsPlainIntegers(it.column().leaf()))
         .filter(it -> !calendar.changes(it.column().leaf(), it.mapping().type()))
         .filter(it -> it.mapping().type().keyType().equals(type.keyType()))
+        .filter(_ -> type.equals(type.heldAs()))
         .map(it -> it.chunkIn(group).statistics())
         .map(statistics -> boundsOf(statistics).orElse(unknown))
         .orElse(unknown);

@@ -192,9 +192,11 @@ final class ParquetValueConverter {
   /** Refuses what no date or time can be here, such as the values that stand for infinity. */
   static long checkedMoment(DataType type, long value) {
     boolean fits =
-        type.equals(DataType.DATE)
-            ? FIRST_DAY <= value && value <= LAST_DAY
-            : FIRST_MICROSECOND <= value && value < Long.MAX_VALUE;
+        switch (type.kind()) {
+          case DATE -> FIRST_DAY <= value && value <= LAST_DAY;
+          case TIME -> 0 <= value && value <= TimeUnit.DAYS.toMicros(1);
+          default -> FIRST_MICROSECOND <= value && value < Long.MAX_VALUE;
+        };
     if (!fits) {
       throw momentOutOfRange(type);
     }

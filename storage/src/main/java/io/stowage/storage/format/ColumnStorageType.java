@@ -39,6 +39,16 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
     return of(type, false);
   }
 
+  /** The form that other programs read. Only that of an INTERVAL is not the full one. */
+  public static ColumnStorageType exported(DataType type) {
+    return type.equals(DataType.INTERVAL) ? new ColumnStorageType(type, true, 0) : full(type);
+  }
+
+  /** Whether it is a {@link ParquetInterval}. */
+  public boolean isParquetInterval() {
+    return narrow && sqlType.equals(DataType.INTERVAL);
+  }
+
   /** The narrow form of a type that has one, and otherwise the full form. */
   public static ColumnStorageType narrowest(DataType type) {
     boolean wideDecimal =
@@ -75,8 +85,13 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
     return ParquetPhysicalType.of(declaredType());
   }
 
-  /** The type in Parquet's schema, apart from the unit of a TIMESTAMP. */
+  /**
+   * The type in Parquet's schema, apart from the unit of a TIMESTAMP and the length of an INTERVAL.
+   */
   DataType declaredType() {
+    if (isParquetInterval()) {
+      return DataType.UUID;
+    }
     return narrow && !inMilliseconds()
         ? DataType.decimal(NARROW_DIGITS, Math.max(scale, 0))
         : sqlType;
@@ -87,7 +102,7 @@ public record ColumnStorageType(DataType sqlType, boolean narrow, int scale) {
   }
 
   private static boolean isTimestamp(DataType type) {
-    return type.equals(DataType.TIMESTAMP) || type.equals(DataType.TIMESTAMPTZ);
+    return type.kind() == DataType.Kind.TIMESTAMP || type.kind() == DataType.Kind.TIMESTAMPTZ;
   }
 
   /** False if a vector's values need the full form of the type. */

@@ -170,6 +170,7 @@ public final class ParquetMetadataWriter {
     DataType type = storage.declaredType();
     Statistics statistics = new Statistics().setNull_count(bounds.nulls());
     if (bounds.isKnown()
+        && !storage.isParquetInterval()
         && !(bounds.max() instanceof Value.Real(double max) && Double.isNaN(max))) {
       statistics.setMin_value(
           StatisticsValueCodec.encode(type, withZero(storage.toStored(bounds.min()), -0.0)));

@@ -11,7 +11,7 @@ public enum ParquetPhysicalType {
   DOUBLE,
   /** Sixteen bytes of two's complement, the highest first. */
   INT128,
-  /** Sixteen bytes without a length. */
+  /** Bytes without a length: sixteen, or the twelve of an exported INTERVAL. */
   UUID,
   TEXT;
 
@@ -21,12 +21,12 @@ public enum ParquetPhysicalType {
     return switch (type.kind()) {
       case BOOLEAN -> BOOLEAN;
       case SMALLINT, INTEGER, DATE -> INT32;
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> INT64;
+      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ -> INT64;
       case REAL -> FLOAT;
       case UUID -> UUID;
       case DOUBLE -> DOUBLE;
       case DECIMAL -> type.width() == Long.BYTES ? INT64 : INT128;
-      case TEXT, BYTEA -> TEXT;
+      case TEXT, JSON, JSONB, BYTEA, INTERVAL -> TEXT;
       case BYTES -> throw new IllegalArgumentException("no table holds BYTES");
     };
   }

@@ -11,11 +11,13 @@ import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.JsonType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
 import org.apache.parquet.format.MilliSeconds;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
@@ -29,8 +31,7 @@ final class ParquetSchemaConverter {
     SchemaElement root = new SchemaElement("table").setNum_children(fields.size());
     return Stream.concat(
             Stream.of(root),
-            IntStream.range(0, fields.size())
-                .mapToObj(i -> element(fields.get(i).name(), columns.get(i))))
+            IntStream.range(0, fields.size()).mapToObj(i -> element(fields.get(i), columns.get(i))))
         .toList();
   }
 
@@ -54,17 +55,29 @@ final class ParquetSchemaConverter {
     };
   }
 
-  private static SchemaElement element(String name, ColumnStorageType column) {
-    DataType type = column.declaredType();
+  private static SchemaElement element(Field field, ColumnStorageType column) {
+    DataType type = field.type().isJson() ? field.type() : column.declaredType();
     SchemaElement element =
-        new SchemaElement(name)
+        new SchemaElement(field.name())
             .setType(physicalType(type))
             .setRepetition_type(FieldRepetitionType.OPTIONAL);
     if (ParquetPhysicalType.of(type) == ParquetPhysicalType.INT128) {
       element.setType_length(ParquetPhysicalType.INT128_BYTES);
     }
+    if (column.isParquetInterval()) {
+      return element
+          .setType_length(ParquetInterval.BYTES)
+          .setConverted_type(ConvertedType.INTERVAL);
+    }
     return switch (type.kind()) {
-      case BOOLEAN, INTEGER, BIGINT, DOUBLE, REAL, BYTEA, BYTES -> element;
+      case BOOLEAN, INTEGER, BIGINT, DOUBLE, REAL, BYTEA, BYTES, INTERVAL -> element;
+      case JSON, JSONB ->
+          element
+              .setConverted_type(ConvertedType.JSON)
+              .setLogicalType(LogicalType.JSON(new JsonType()));
+      case TIME ->
+          element.setLogicalType(
+              LogicalType.TIME(new TimeType(false, TimeUnit.MICROS(new MicroSeconds()))));
       case UUID ->
           element
               .setType_length(DataType.UUID_BYTES)
@@ -96,7 +109,7 @@ final class ParquetSchemaConverter {
               .setLogicalType(
                   LogicalType.TIMESTAMP(
                       new TimestampType(
-                          type.equals(DataType.TIMESTAMPTZ),
+                          type.kind() == DataType.Kind.TIMESTAMPTZ,
                           column.inMilliseconds()
                               ? TimeUnit.MILLIS(new MilliSeconds())
                               : TimeUnit.MICROS(new MicroSeconds()))));

@@ -46,7 +46,7 @@ final class StatisticsValueCodec {
       case INT128 -> new Value.Exact(new BigDecimal(new BigInteger(bytes), type.scale()));
       case FLOAT -> new Value.Real(Float.intBitsToFloat(LittleEndianBytes.getInt(bytes, 0)));
       case TEXT, UUID ->
-          type.equals(DataType.TEXT)
+          type.isText()
               ? new Value.Text(new String(bytes, StandardCharsets.UTF_8))
               : Value.Binary.of(bytes);
     };

@@ -62,14 +62,16 @@ public record VerifiedFileLayout(
           DataType.Kind.TIMESTAMPTZ,
           DataType.Kind.REAL,
           DataType.Kind.UUID,
-          DataType.Kind.BYTEA);
+          DataType.Kind.BYTEA,
+          DataType.Kind.TIME,
+          DataType.Kind.INTERVAL);
 
   /**
    * The part of the stamp that all files of a table share. {@link #forFile} completes it for one
    * file.
    */
   public static VerifiedFileLayout of(Stage.FieldsAndLayout shape) {
-    List<DataType> types = shape.fields().stream().map(Field::type).toList();
+    List<DataType> types = shape.fields().stream().map(field -> field.type().heldAs()).toList();
     String order =
         shape.layout().order().stream()
             .map(step -> "$" + idOf(step.field(), shape) + step.direction().suffix() + ";")

@@ -6,8 +6,9 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.CharacterType;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Checks rows against the NOT NULL and VARCHAR(n) constraints of their fields. */
 public final class ColumnConstraintChecker {
@@ -19,8 +20,8 @@ public final class ColumnConstraintChecker {
       if (field.rules().required()) {
         refuseNulls(rows.column(position), field);
       }
-      if (FieldConstraints.limits(field.rules().length())) {
-        refuseLonger((TextVector) rows.column(position), field.rules().length().getAsInt(), field);
+      if (field.type() instanceof CharacterType(_, OptionalInt length) && length.isPresent()) {
+        refuseLonger((TextVector) rows.column(position), length.getAsInt(), field);
       }
     }
   }
@@ -42,8 +43,8 @@ public final class ColumnConstraintChecker {
           && texts.string(row).codePoints().count() > most) {
         throw new StowageException(
             SqlState.STRING_DATA_RIGHT_TRUNCATION,
-            "a value is too long for column \"%s\", a VARCHAR(%d); shorten it, or use TEXT"
-                .formatted(field.name(), most));
+            "a value is too long for column \"%s\", a %s; shorten it, or use TEXT"
+                .formatted(field.name(), field.type()));
       }
     }
   }

@@ -5,7 +5,6 @@ import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.BitPacking;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.DeltaBinaryPacking;
@@ -116,7 +115,7 @@ final class PageValueEncoder {
 
   private static void putUuids(TextVector uuids, ByteSink out) {
     for (int i = 0; i < uuids.size(); i++) {
-      out.put(uuids.bytes(), uuids.start(i), DataType.UUID_BYTES);
+      out.put(uuids.bytes(), uuids.start(i), uuids.length(i));
     }
   }
 

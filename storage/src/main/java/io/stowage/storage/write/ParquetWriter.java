@@ -12,6 +12,7 @@ import io.stowage.storage.format.ColumnChunkIndex;
 import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.format.ParquetInterval;
 import io.stowage.storage.format.ParquetMetadataWriter;
 import io.stowage.storage.format.RowGroupDescriptor;
 import io.stowage.storage.format.RowGroupDirectory;
@@ -77,11 +78,12 @@ public final class ParquetWriter {
         new ParquetWriter(
             fields,
             stamp,
-            stamp.types().stream().map(ColumnStorageType::full).toList(),
+            stamp.types().stream().map(ColumnStorageType::exported).toList(),
             Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
             new EncodeBuffers(),
             file);
-    writer.conversion = batch -> ParquetDecimals.conform(batch, fields);
+    writer.conversion =
+        batch -> ParquetInterval.exported(ParquetDecimals.conform(batch, fields), fields);
     return writer;
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
@@ -132,6 +133,9 @@ class ParquetInteropWithDuckDbTest {
       '00000000-0000-0001-0000-0000000000ff'::UUID | UUID          | 00000000-0000-0001-0000-0000000000ff
       unhex('ff')                                  | BYTEA         | \\xff
       'b'::ENUM('a', 'b')                          | TEXT          | b
+      TIME '01:02:03.5'                            | TIME          | 01:02:03.5
+      INTERVAL '14 months 3 days 04:05:06.7'       | INTERVAL      | 1 year 2 mons 3 days 04:05:06.7
+      '[ 1]'::JSON                                 | JSON          | [ 1]
       """)
   void otherTypesBecomeOurs(String expression, String typeName, String text) throws SQLException {
     try (ExternalParquetReader rows = ExternalParquetReader.open(fileOf(expression))) {
@@ -150,8 +154,6 @@ class ParquetInteropWithDuckDbTest {
           """
       [1, 2]          | FEATURE_NOT_SUPPORTED
       {'a': 1}        | FEATURE_NOT_SUPPORTED
-      TIME '01:02:03' | FEATURE_NOT_SUPPORTED
-      INTERVAL 1 DAY  | FEATURE_NOT_SUPPORTED
       """)
   void whatWeCannotHoldIsRefusedByName(String expression, SqlState state) throws SQLException {
     Path path = fileOf(expression);
@@ -195,5 +197,38 @@ class ParquetInteropWithDuckDbTest {
       assertThat(result.next()).isTrue();
       return result.getString(1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TIME, 01:02:03.000004, TIME",
+    "INTERVAL, 40 days 25:00:00.5, INTERVAL",
+    "JSONB, [1.0], JSON"
+  })
+  void duckDbReadsOurOtherTypes(DataType.Kind kind, String text, String itsType)
+      throws SQLException {
+    Path path = exported(DataType.of(kind), text);
+    assertThat(
+            ask(
+                "SELECT any_value(typeof(v)) || ' ' || max(v::text) || ' ' || count(v) FROM '%s'"
+                    .formatted(path)))
+        .isEqualTo(itsType + " " + text + " 300");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1 mon", "-1 day", "-1 hour", "1 microsecond", "1200 hours"})
+  void anIntervalThatParquetCannotHoldIsRefused(String text) {
+    assertThatThrownBy(() -> exported(DataType.INTERVAL, text))
+        .hasMessageContaining("cast the column to TEXT");
+  }
+
+  private Path exported(DataType type, String text) {
+    Path path = folder.resolve("exported.parquet");
+    try (var writer = new ParquetExportWriter(path, List.of(new Field("v", type)))) {
+      writer.write(Batch.of(300, Vector.constant(type, ValueTextFormat.parse(type, text), 300)));
+      writer.write(Batch.of(1, Vector.allNull(type, 1)));
+      writer.finish();
+    }
+    return path;
   }
 }

@@ -39,7 +39,7 @@ final class FastValueFormatter {
           && numbers.high(row) == low >> 63
           && number(low, numbers.scale(row), out);
     }
-    if (column instanceof TextVector text && type.equals(DataType.TEXT)) {
+    if (column instanceof TextVector text && type.isText()) {
       out.put(text.bytes(), text.start(row), text.length(row));
       return true;
     }
@@ -57,7 +57,19 @@ final class FastValueFormatter {
         out.putByte(value == 0 ? 'f' : 't');
         yield true;
       }
-      case DECIMAL, TIMESTAMPTZ, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES -> false;
+      case DECIMAL,
+          TIMESTAMPTZ,
+          DOUBLE,
+          REAL,
+          TEXT,
+          UUID,
+          BYTEA,
+          BYTES,
+          TIME,
+          INTERVAL,
+          JSON,
+          JSONB ->
+          false;
     };
   }
 

@@ -8,6 +8,7 @@ import io.stowage.bench.reference.InMemoryRowComparison;
 import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -17,6 +18,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +123,7 @@ public final class DuckDbTestOracle implements AutoCloseable {
             case Value.Real(double real) -> real;
             case Value.Exact(BigDecimal exact) -> exact;
             case Value.Text(String text) -> text;
-            case Value.Binary(String hex) -> hex;
+            case Value.Binary interval -> Interval.of(interval).toString();
             case Value.Whole(long whole) -> object(fields.get(objects.size()).type(), whole);
           });
     }
@@ -133,7 +135,11 @@ public final class DuckDbTestOracle implements AutoCloseable {
       case BOOLEAN -> whole != 0;
       case DATE -> LocalDate.ofEpochDay(whole);
       case TIMESTAMP -> LocalDate.EPOCH.atStartOfDay().plus(whole, ChronoUnit.MICROS);
-      case SMALLINT,
+      case TIME -> LocalTime.MIDNIGHT.plus(whole, ChronoUnit.MICROS);
+      case INTERVAL,
+          JSON,
+          JSONB,
+          SMALLINT,
           INTEGER,
           BIGINT,
           DOUBLE,

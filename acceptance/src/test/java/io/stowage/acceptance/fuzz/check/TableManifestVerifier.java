@@ -120,7 +120,7 @@ public final class TableManifestVerifier {
         bytes +=
             value instanceof Value.Text(String text)
                 ? text.getBytes(StandardCharsets.UTF_8).length
-                : 0;
+                : value instanceof Value.Binary binary ? binary.bytes().length : 0;
       }
       FieldStatistics recorded = table.statistics().fields().get(field);
       assertThat(

@@ -106,7 +106,19 @@ final class ScalarExpressionGenerator {
               case TIMESTAMP ->
                   List.of(
                       new TypedExpression("($ + INTERVAL '1' DAY)", family),
-                      new TypedExpression("CAST($ AS DATE)", TypeFamily.DATE));
+                      new TypedExpression("CAST($ AS DATE)", TypeFamily.DATE),
+                      new TypedExpression("CAST($ AS TIME)", TypeFamily.TIME));
+              case TIME ->
+                  List.of(
+                      new TypedExpression(
+                          random.oneOf("($ + INTERVAL '23' HOUR)", "least($, @)"), family),
+                      new TypedExpression(
+                          "CAST(extract(minute FROM $) AS INTEGER)", TypeFamily.WHOLE));
+              case INTERVAL ->
+                  List.of(
+                      new TypedExpression(
+                          random.oneOf("($ + @)", "(- $)", "greatest($, @)"), family),
+                      new TypedExpression("(TIMESTAMP '1969-12-29' + $)", TypeFamily.TIMESTAMP));
               case BOOLEAN ->
                   List.of(
                       new TypedExpression(

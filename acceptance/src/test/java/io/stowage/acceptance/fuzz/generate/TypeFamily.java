@@ -1,7 +1,11 @@
 package io.stowage.acceptance.fuzz.generate;
 
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.RoundedTimeType;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,9 +17,11 @@ public enum TypeFamily {
   WHOLE(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT),
   DECIMAL(DataType.decimal(9, 1), DataType.decimal(12, 2), DataType.decimal(30, 2)),
   REAL(DataType.DOUBLE),
-  TEXT(DataType.TEXT),
+  TEXT(CharacterType.varchar(200), CharacterType.VARCHAR, DataType.TEXT),
   DATE(DataType.DATE),
-  TIMESTAMP(DataType.TIMESTAMP),
+  TIMESTAMP(new RoundedTimeType(DataType.Kind.TIMESTAMP, 6), DataType.TIMESTAMP),
+  TIME(DataType.TIME),
+  INTERVAL(DataType.INTERVAL),
   BOOLEAN(DataType.BOOLEAN);
 
   /** The last two sort one way by code point, and the other way in UTF-16. */
@@ -64,6 +70,10 @@ public enum TypeFamily {
       case TEXT -> WORDS.get(n % WORDS.size()) + (n < WORDS.size() ? "" : n / WORDS.size());
       case DATE -> FIRST_DAY.plusDays(n).toString();
       case TIMESTAMP -> DATE.text(n / 2) + (n % 2 == 0 ? " 00:00:00" : " 12:30:00.000001");
+      case TIME ->
+          LocalTime.ofSecondOfDay(n * 31L % 86_400).format(DateTimeFormatter.ISO_LOCAL_TIME);
+      // With hours alone, equal values look alike, and so either may stand for their group.
+      case INTERVAL -> (n - 2) * 7 + " hours";
       case BOOLEAN -> Boolean.toString(n % 2 == 1);
     };
   }
@@ -71,7 +81,8 @@ public enum TypeFamily {
   String literal(int n) {
     return switch (this) {
       case WHOLE, DECIMAL, BOOLEAN -> "(" + text(n) + ")";
-      case TEXT, REAL, DATE, TIMESTAMP -> "CAST('%s' AS %s)".formatted(text(n), types.getLast());
+      case TEXT, REAL, DATE, TIMESTAMP, TIME, INTERVAL ->
+          "CAST('%s' AS %s)".formatted(text(n), types.getLast());
     };
   }
 

@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -31,9 +30,13 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
       while (result.next()) {
         StringJoiner row = new StringJoiner("|");
         for (int column = 1; column <= width; column++) {
-          // The driver would show an instant in the JVM's zone.
+          // The driver has its own text for times and intervals.
           Object value = result.getObject(column);
-          row.add(cell(value instanceof Timestamp ? result.getString(column) : value));
+          row.add(
+              cell(
+                  value instanceof Number || value instanceof Boolean
+                      ? value
+                      : result.getString(column)));
         }
         rows.add(row.toString());
       }

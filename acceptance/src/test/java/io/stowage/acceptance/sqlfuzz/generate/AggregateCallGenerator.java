@@ -69,8 +69,14 @@ record AggregateCallGenerator(SqlGrammarGenerator grammar, GeneratorScope input)
       // PostgreSQL has no min or max of a UUID.
       return "md5(%s)::uuid".formatted(call.of("max", GeneratedSqlType.TEXT));
     }
+    if (type == GeneratedSqlType.JSONB) {
+      return "CAST(%s AS text)::jsonb".formatted(call.of("count", type));
+    }
     return choices.oneOf(
         option(3, () -> call.of(choices.oneOf("max", "min"), type)),
+        option(
+            when(type == GeneratedSqlType.INTERVAL, 4),
+            () -> "justify_hours(%s)".formatted(call.of(choices.oneOf("sum", "avg"), type))),
         option(when(type.isNumber(), 3), () -> narrow.apply("count(*)" + suffix)),
         option(
             when(type.isNumber(), 2),

@@ -28,7 +28,33 @@ enum GeneratedSqlType {
   REAL("real", "1::real", "0.1::real", "0.2::real", "2.25::real"),
   UUID("uuid", "md5('a')::uuid", "md5('b')::uuid", "md5('c')::uuid"),
   CHAR(
-      "char(3)", "'a'::char(3)", "'a '::char(3)", "'ab'::char(3)", "''::char(3)", "'abc'::char(3)");
+      "char(3)", "'a'::char(3)", "'a '::char(3)", "'ab'::char(3)", "''::char(3)", "'abc'::char(3)"),
+  VARCHAR(
+      "varchar(3)",
+      "'a'::varchar(3)",
+      "'a '::varchar(3)",
+      "'ab'::varchar(3)",
+      "'abcd'::varchar(3)"),
+  TIME("time", "TIME '00:00'", "TIME '06:30'", "TIME '12:00'", "TIME '23:59:59.5'"),
+  SECONDS(
+      "timestamp(0)",
+      "'2024-03-30 12:00'::timestamp(0)",
+      "'2024-03-30 11:59:59.5'::timestamp(0)",
+      "'2024-03-31 13:00:00.4'::timestamp(0)"),
+  /** These, and the values of JSONB, have one form each, since a group may show any of several. */
+  INTERVAL(
+      "interval",
+      "INTERVAL '1 day'",
+      "INTERVAL '23 hours'",
+      "INTERVAL '0'",
+      "INTERVAL '-1 day -01:00'"),
+  JSONB(
+      "jsonb",
+      "'[1]'::jsonb",
+      "'10'::jsonb",
+      "'9'::jsonb",
+      "'{\"a\":[1]}'::jsonb",
+      "'null'::jsonb");
 
   private final String sql;
 
@@ -59,6 +85,11 @@ enum GeneratedSqlType {
     return compareTo(DOUBLE) <= 0;
   }
 
+  /** Whether PostgreSQL has min and max of it. */
+  boolean hasExtremes() {
+    return this != BOOLEAN && this != UUID && this != JSONB;
+  }
+
   boolean isWhole() {
     return compareTo(BIGINT) <= 0;
   }
@@ -69,6 +100,10 @@ enum GeneratedSqlType {
   }
 
   boolean comparesWith(GeneratedSqlType other) {
-    return this == other || (isNumber() && other.isNumber());
+    return this == other || (isNumber() && other.isNumber()) || (isText() && other.isText());
+  }
+
+  private boolean isText() {
+    return this == TEXT || this == CHAR || this == VARCHAR;
   }
 }

@@ -6,7 +6,9 @@ import io.stowage.acceptance.fuzz.generate.RandomLayoutClauses;
 import io.stowage.acceptance.fuzz.generate.SeededRandom;
 import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.RoundedTimeType;
 import io.stowage.sql.lexer.ParsedTypeName;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +45,13 @@ public final class TinyRandomTable {
           new StoredColumn("e", GeneratedSqlType.TIMESTAMPTZ, DataType.TIMESTAMPTZ),
           new StoredColumn("f", GeneratedSqlType.REAL, DataType.REAL),
           new StoredColumn("u", GeneratedSqlType.UUID, DataType.UUID),
-          new StoredColumn("z", GeneratedSqlType.CHAR, DataType.TEXT, "char(3)"));
+          new StoredColumn("z", GeneratedSqlType.CHAR, CharacterType.character(3)),
+          new StoredColumn("v", GeneratedSqlType.VARCHAR, CharacterType.varchar(3)),
+          new StoredColumn("h", GeneratedSqlType.TIME, DataType.TIME),
+          new StoredColumn(
+              "w", GeneratedSqlType.SECONDS, new RoundedTimeType(DataType.Kind.TIMESTAMP, 0)),
+          new StoredColumn("i", GeneratedSqlType.INTERVAL, DataType.INTERVAL),
+          new StoredColumn("j", GeneratedSqlType.JSONB, DataType.JSONB));
 
   private final String name;
   private final List<StoredColumn> columns = new ArrayList<>(KEYS);

@@ -40,11 +40,7 @@ record TypedExpressionGenerator(
                 new AggregateCallGenerator(grammar, scope.groups().orElseThrow().input())
                     .ofGroup(type, scope.groups().orElseThrow())),
         option(
-            when(
-                !aggregable.isEmpty()
-                    && type != GeneratedSqlType.BOOLEAN
-                    && type != GeneratedSqlType.UUID,
-                1),
+            when(!aggregable.isEmpty() && type.hasExtremes(), 1),
             () -> "max(%s)".formatted(grammar.column(aggregable).sql())),
         grammar.using(
             SqlFeature.WINDOW,
@@ -151,7 +147,17 @@ record TypedExpressionGenerator(
       case REAL ->
           "(%s %s %s)".formatted(operand(), grammar.choices.oneOf("+", "-", "*"), operand());
       case UUID -> "md5(%s)::uuid".formatted(operand(GeneratedSqlType.TEXT));
-      case CHAR -> type.cast("%s || ' '".formatted(operand(GeneratedSqlType.TEXT)));
+      case CHAR, VARCHAR -> type.cast("%s || ' '".formatted(operand(GeneratedSqlType.TEXT)));
+      case TIME ->
+          grammar.choices.percent(50)
+              ? type.cast(operand(GeneratedSqlType.TIMESTAMPTZ))
+              : "(%s + %s)".formatted(operand(), interval());
+      case SECONDS -> type.cast("%s + %s / 7".formatted(operand(), interval()));
+      case INTERVAL -> "justify_hours(%s)".formatted(interval());
+      case JSONB ->
+          grammar.choices.percent(50)
+              ? "(%s -> %s)".formatted(operand(), grammar.choices.oneOf("'a'", "0"))
+              : type.cast(GeneratedSqlType.TEXT.cast(operand(GeneratedSqlType.INTEGER)));
     };
   }
 
@@ -166,7 +172,7 @@ record TypedExpressionGenerator(
                     .formatted(choices.percent(50) ? operand() : operand(GeneratedSqlType.DATE))));
   }
 
-  /** An INTERVAL cannot be stored or united, so it stands only within other expressions. */
+  /** One in any form, which therefore stands only within other expressions. */
   private String interval() {
     RecordedChoices choices = grammar.choices;
     Supplier<String> literal =
@@ -184,6 +190,7 @@ record TypedExpressionGenerator(
         option(3, literal),
         option(2, multiple),
         option(2, difference),
+        option(2, () -> "(%s + %s)".formatted(operand(GeneratedSqlType.INTERVAL), literal.get())),
         option(1, () -> "coalesce(%s, %s)".formatted(multiple.get(), literal.get())),
         option(1, () -> "greatest(%s, INTERVAL '1 day 00:00:01')".formatted(difference.get())),
         option(
@@ -224,6 +231,11 @@ record TypedExpressionGenerator(
             () ->
                 GeneratedSqlType.INTEGER.cast(
                     "%s IN (0.1, 0.2, 1)".formatted(operand(GeneratedSqlType.REAL)))),
+        option(
+            1,
+            () ->
+                GeneratedSqlType.INTEGER.cast(
+                    "%s %s %s".formatted(interval(), choices.oneOf("=", "<"), interval()))),
         option(1, () -> "length(%s)".formatted(operand(GeneratedSqlType.TEXT))),
         option(
             1,
@@ -245,6 +257,9 @@ record TypedExpressionGenerator(
                             List.of(
                                 GeneratedSqlType.CHAR,
                                 GeneratedSqlType.UUID,
+                                GeneratedSqlType.VARCHAR,
+                                GeneratedSqlType.TIME,
+                                GeneratedSqlType.JSONB,
                                 GeneratedSqlType.TIMESTAMPTZ))))),
         option(1, () -> type.cast(interval())),
         option(1, () -> "upper(%s)".formatted(operand())),

@@ -46,6 +46,7 @@ final class AggregateSplitter {
       case SUM -> {
         DataType type = call.argument().orElseThrow().type();
         yield !type.equals(DataType.DOUBLE)
+            && !type.equals(DataType.INTERVAL)
             && InfallibleExpressions.wholeDigits(type) + type.scale() + SPARE_DIGITS
                 <= DataType.MAX_PRECISION;
       }

@@ -35,7 +35,9 @@ final class InfallibleExpressions {
       case SUBSTRING -> call.arguments().size() == 2 || isPositive(call.argument(2));
       case DIVIDE, MODULO -> call.type().isInteger() && isPositive(call.argument(1));
       case LIKE -> hasValidPattern(call);
-      case CAST -> castCannotFail(first, call.type());
+      case INTERVAL_KEY, INTERVAL_MONTHS, INTERVAL_DAYS, INTERVAL_MICROS, ADD_TO_TIME -> true;
+      case CAST ->
+          first.heldAs().equals(call.type().heldAs()) || castCannotFail(first, call.type());
       case ADD, SUBTRACT ->
           holds(
               call.type(),
@@ -53,6 +55,8 @@ final class InfallibleExpressions {
       case SMALLINT, INTEGER, BIGINT -> from.isInteger() && from.width() <= to.width();
       case DECIMAL -> exact && holds(to, wholeDigits(from), from.scale());
       case DOUBLE -> exact;
+      case TIME -> !from.isText();
+      case INTERVAL, JSON, JSONB -> false;
       case DATE -> from.isDateOrTime();
       case BOOLEAN, TEXT, TIMESTAMP, TIMESTAMPTZ, REAL, UUID, BYTEA, BYTES -> false;
     };

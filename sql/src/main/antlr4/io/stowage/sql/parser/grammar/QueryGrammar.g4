@@ -149,8 +149,9 @@ primary
   | 'interval' amount=(STRING | NUMBER) (timeUnit (to='to' timeUnit)?)?    # interval
   | type STRING                                                            # typedString
   | qualifiedName                                                          # column
-  | ('current_date' | 'current_timestamp' | 'localtimestamp' | 'current_schema' | 'current_user'
-    | 'session_user' | 'current_role' | 'current_catalog') ('(' ')')?      # sessionValue
+  | ('current_date' | 'current_timestamp' | 'localtime' | 'localtimestamp' | 'current_schema' | 'current_user'
+    | 'session_user' | 'current_role' | 'current_catalog') ('(' NUMBER? ')')?  # sessionValue
+  | functionName '(' name '=>' expression (',' name '=>' expression)* ')'  # namedCall
   | functionName open (star='*' | quantifier? expressions sorted=orderBy?)? ')'
     ('within' 'group' '(' 'order' 'by' sortItem ')')?
     ('filter' '(' 'where' filter=expression ')')?

@@ -119,7 +119,7 @@ public final class ComparisonSimplifier {
   }
 
   private static Optional<Literal> exactly(Literal literal, DataType type) {
-    if (literal.type().equals(type)) {
+    if (literal.type().equals(type.heldAs()) || literal.type().equals(type)) {
       return Optional.of(literal);
     }
     Optional<Literal> floor = rounded(literal, type, RoundingMode.FLOOR);
@@ -131,7 +131,9 @@ public final class ComparisonSimplifier {
     BigDecimal unit =
         BigDecimal.valueOf(type.equals(DataType.DATE) ? ConstantFolder.MICROS_PER_DAY : 1);
     return ConstantFolder.numberOf(literal)
-        .flatMap(number -> ConstantFolder.literalOf(number.divide(unit, type.scale(), mode), type));
+        .flatMap(
+            number ->
+                ConstantFolder.literalOf(number.divide(unit, type.scale(), mode), type.heldAs()));
   }
 
   private static ScalarFunction mirrored(ScalarFunction comparison) {

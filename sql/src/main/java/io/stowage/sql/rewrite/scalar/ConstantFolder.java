@@ -78,7 +78,8 @@ public final class ConstantFolder {
           case DECIMAL -> rounded.precision() <= type.precision();
           case DATE -> isOrdinaryDay(rounded.doubleValue());
           case TIMESTAMP, TIMESTAMPTZ -> isOrdinaryDay(rounded.doubleValue() / MICROS_PER_DAY);
-          case BOOLEAN, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES -> false;
+          case BOOLEAN, DOUBLE, REAL, TEXT, UUID, BYTEA, BYTES, TIME, INTERVAL, JSON, JSONB ->
+              false;
         };
     boolean decimal = type.kind() == DataType.Kind.DECIMAL;
     Value value = decimal ? new Value.Exact(rounded) : new Value.Whole(rounded.longValue());

@@ -17,12 +17,17 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * Simplifies an expression from the leaves up. The result never fails where the original did not.
  */
 public final class ExpressionSimplifier {
+  private static final Set<ScalarFunction> RETURN_AN_ARGUMENT =
+      Set.of(
+          CASE, COALESCE, ScalarFunction.GREATEST, ScalarFunction.LEAST, ScalarFunction.ONLY_ROW);
+
   private ExpressionSimplifier() {}
 
   /** An expression with the same value. */
@@ -32,6 +37,9 @@ public final class ExpressionSimplifier {
     }
     List<Expr> arguments = new ArrayList<>(call.arguments());
     arguments.replaceAll(ExpressionSimplifier::value);
+    if (!RETURN_AN_ARGUMENT.contains(call.function())) {
+      arguments.replaceAll(ExpressionSimplifier::withoutLabel);
+    }
     return simplify(
         TinyResults.toleratedIn(new FunctionCall(call.function(), arguments, call.type())));
   }
@@ -48,6 +56,18 @@ public final class ExpressionSimplifier {
             .equals(Literal.FALSE);
   }
 
+  /** A function takes a VARCHAR for a TEXT, and so all types that are held alike for each other. */
+  public static Expr withoutLabel(Expr argument) {
+    if (argument instanceof Literal(Value value, DataType type) && !type.equals(type.heldAs())) {
+      return new Literal(value, type.heldAs());
+    }
+    return argument instanceof FunctionCall cast
+            && cast.function() == ScalarFunction.CAST
+            && cast.type().heldAs().equals(cast.argument(0).type().heldAs())
+        ? cast.argument(0)
+        : argument;
+  }
+
   private static Expr simplify(FunctionCall call) {
     RowSizeAndCancellationGuard.checkCancelled();
     ScalarFunction function = call.function();
@@ -55,6 +75,10 @@ public final class ExpressionSimplifier {
     Expr first = arguments.getFirst();
     if (function.isStrict() && anyIsNull(arguments)) {
       return Literal.nullOf(call.type());
+    }
+    Optional<Expr> ofInterval = IntervalSimplifier.simplify(call);
+    if (ofInterval.isPresent()) {
+      return ofInterval.get();
     }
     if (ComparisonSimplifier.isOrdering(function) || function == NOT_DISTINCT) {
       return ComparisonSimplifier.compare(function, first, arguments.getLast());
@@ -69,9 +93,21 @@ public final class ExpressionSimplifier {
       case CAST -> first.type().equals(call.type()) ? first : fold(call);
       case CASE -> choice(arguments, call.type());
       case COALESCE -> coalesce(arguments, call.type());
-      case JSON_KEY, JSON_FIELD, JSON_ELEMENT, JSONB_ELEMENT, JSON_PATH_STEP -> ofJson(call);
+      case JSON_KEY, JSON_FIELD, JSON_ELEMENT, JSONB_ELEMENT, JSON_PATH_STEP ->
+          ofJson(unchecked(call));
+      case JSON_CHECK, JSON_NORMALIZE, JSON_ARRAY_LENGTH -> fold(unchecked(call));
       default -> fold(call);
     };
+  }
+
+  /** Every JSON function checks its text anyway. */
+  private static FunctionCall unchecked(FunctionCall call) {
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    if (call.argument(0) instanceof FunctionCall check
+        && check.function() == ScalarFunction.JSON_CHECK) {
+      arguments.set(0, check.argument(0));
+    }
+    return new FunctionCall(call.function(), arguments, call.type());
   }
 
   /**
@@ -92,7 +128,7 @@ public final class ExpressionSimplifier {
         : FunctionCall.of(ScalarFunction.JSON_NORMALIZE, call.type(), part);
   }
 
-  private static Expr fold(FunctionCall call) {
+  static Expr fold(FunctionCall call) {
     for (Expr argument : call.arguments()) {
       if (!(argument instanceof Literal) || isNull(argument)) {
         return call;

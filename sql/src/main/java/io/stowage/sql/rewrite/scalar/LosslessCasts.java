@@ -17,7 +17,19 @@ final class LosslessCasts {
           isExact(from) && from.scale() <= to.scale() && wholeDigits(from) <= wholeDigits(to);
       case DOUBLE -> from.equals(DataType.SMALLINT) || from.equals(DataType.INTEGER);
       case TIMESTAMP -> from.equals(DataType.DATE);
-      case BOOLEAN, TEXT, DATE, TIMESTAMPTZ, REAL, UUID, BYTEA, BYTES -> false;
+      case BOOLEAN,
+          TEXT,
+          DATE,
+          TIMESTAMPTZ,
+          REAL,
+          UUID,
+          BYTEA,
+          BYTES,
+          TIME,
+          INTERVAL,
+          JSON,
+          JSONB ->
+          false;
     };
   }
 

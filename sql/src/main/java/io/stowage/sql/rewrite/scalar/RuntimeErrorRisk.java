@@ -70,8 +70,26 @@ public enum RuntimeErrorRisk {
       case SUBSTRING -> call.arguments().size() == 2 || isPositive(last) ? NONE : ERROR;
       case LIKE, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_SUBSTR ->
           call.argument(1) instanceof Literal ? NONE : ERROR;
-      case CAST -> ofCast(last.type(), call.type());
-      case CAST_IN_ZONE -> ofCast(call.argument(0).type(), call.type());
+      case ADD_TO_TIME,
+          INTERVAL_OF_DIFFERENCE,
+          INTERVAL_KEY,
+          INTERVAL_MONTHS,
+          INTERVAL_DAYS,
+          INTERVAL_MICROS ->
+          NONE;
+      case AGE,
+          ADD_INTERVAL,
+          MAKE_INTERVAL,
+          INTERVAL_EPOCH,
+          INTERVAL_ADD,
+          INTERVAL_MULTIPLY,
+          JUSTIFY_HOURS,
+          JUSTIFY_DAYS ->
+          OVERFLOW;
+      case INTERVAL_DIVIDE -> isPositive(last) ? OVERFLOW : ERROR;
+      case FIT -> call.type().isText() ? ERROR : OVERFLOW;
+      case CAST -> ofCast(last.type().heldAs(), call.type().heldAs());
+      case CAST_IN_ZONE -> ofCast(call.argument(0).type().heldAs(), call.type());
       case TO_LOCAL_TIME, FROM_LOCAL_TIME, ADD_IN_ZONE ->
           last instanceof Literal ? OVERFLOW : ERROR;
       case SORT_KEY, STRING_AGG_ENTRY, DOUBLE_PAIR, VARIANCE_TEXT, STDDEV_TEXT -> NONE;
@@ -92,12 +110,14 @@ public enum RuntimeErrorRisk {
   }
 
   private static RuntimeErrorRisk ofCast(DataType from, DataType to) {
-    if (to.equals(DataType.TEXT) || LosslessCasts.isLossless(from, to)) {
+    if (to.equals(DataType.TEXT) || to.equals(from) || LosslessCasts.isLossless(from, to)) {
       return NONE;
     }
     boolean roomy =
         to.equals(DataType.DOUBLE)
             || to.isDateOrTime()
+            || to.equals(DataType.TIME)
+            || to.equals(DataType.INTERVAL)
             || (to.precision() == DataType.MAX_PRECISION && !from.isFloatingPoint());
     return roomy && !from.equals(DataType.TEXT) ? OVERFLOW : ERROR;
   }

@@ -1,4 +1,4 @@
-package io.stowage.columns.text;
+package io.stowage.model.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -46,6 +45,9 @@ public final class JsonText {
 
   /** A number such as 1e999999999 must not be written out in full. */
   private static final int MOST_DIGITS = 16_383;
+
+  /** No row could hold a longer one. */
+  private static final int LONGEST_VALUE = 16 << 20;
 
   /** The order of jsonb: shorter keys first, and then by their bytes. */
   private static final Comparator<String> KEY_ORDER =
@@ -251,8 +253,10 @@ public final class JsonText {
   }
 
   private static void requireRoom(long length) {
-    if (length > RowSizeAndCancellationGuard.MAX_ROW_BYTES) {
-      throw RowSizeAndCancellationGuard.current().exceededBy("a jsonb value");
+    if (length > LONGEST_VALUE) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a jsonb value is too large: it may have %d MB of text".formatted(LONGEST_VALUE >> 20));
     }
   }
 

@@ -1,4 +1,4 @@
-package io.stowage.columns.text;
+package io.stowage.model.json;
 
 import java.math.BigDecimal;
 import java.util.Collection;

@@ -1,9 +1,7 @@
-package io.stowage.sql.typing;
+package io.stowage.model.type;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.Literal;
-import io.stowage.sql.lexer.SqlToken;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -20,24 +18,34 @@ import java.util.stream.Stream;
 
 /**
  * Reads an INTERVAL such as {@code 1 year 2.5 days 03:00}, or with {@code ago} its opposite, and
- * the standard's forms {@code 1-6} and {@code 1 12:00:00}. As in PostgreSQL, no unit may be given
- * twice.
+ * the standard's forms {@code 1-6} and {@code 1 12:00:00}, and ISO 8601's {@code P1Y2DT3H}. As in
+ * PostgreSQL, no unit may be given twice.
  */
 final class IntervalParser {
   private static final Pattern PART =
       Pattern.compile(
 """
 \\s* (?<sign>[+-]?) \\s*
-(?: (?<first>\\d{1,9}) : (?<second>\\d\\d?) (?: : (?<third>\\d\\d?) )? (?<fraction>\\.\\d{1,9})? (?=\\s|$)
+(?: (?<first>\\d{1,10}) : (?<second>\\d\\d?) (?: : (?<third>\\d\\d?) )? (?<fraction>\\.\\d{1,19})? (?=\\s|$)
   | (?<years>\\d{1,9}) - (?<months>\\d\\d?) (?=\\s|$)
   | (?<amount>\\d{1,19}+(?:\\.\\d{0,19}+)?+|\\.\\d{1,19}+) (?: \\s* (?<unit>[a-z]++) (?![-.]) | (?=\\s|$) )
 ) \\s*
 """,
           Pattern.COMMENTS);
 
+  private static final Pattern ISO_8601 =
+      Pattern.compile(
+          "P(?=.)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?"
+              .replace("#", "(-?\\d{1,19}(?:\\.\\d{1,19})?)"));
+
+  /** The unit of each group of {@link #ISO_8601}. */
+  private static final List<Unit> ISO_UNITS =
+      List.of(Unit.YEAR, Unit.MONTH, Unit.WEEK, Unit.DAY, Unit.HOUR, Unit.MINUTE, Unit.SECOND);
+
   private enum Unit {
-    CENTURY("century centuries"),
-    DECADE("decade decades"),
+    MILLENNIUM("mil mils millennium millennia"),
+    CENTURY("c cent century centuries"),
+    DECADE("dec decs decade decades"),
     YEAR("y yr yrs year years"),
     MONTH("mon mons month months"),
     WEEK("w week weeks"),
@@ -45,19 +53,17 @@ final class IntervalParser {
     HOUR("h hr hrs hour hours"),
     MINUTE("m min mins minute minutes"),
     SECOND("s sec secs second seconds"),
-    MILLISECOND("ms millisecond milliseconds"),
-    MICROSECOND("us microsecond microseconds");
+    MILLISECOND("ms msec msecs msecond mseconds millisecond milliseconds"),
+    MICROSECOND("us usec usecs usecond useconds microsecond microseconds");
 
     private final String names;
 
     Unit(String names) {
-      this.names = names;
+      this.names = " " + names + " ";
     }
 
     static Optional<Unit> named(String name) {
-      return Stream.of(values())
-          .filter(unit -> SqlToken.words(unit.names).contains(name))
-          .findAny();
+      return Stream.of(values()).filter(unit -> unit.names.contains(" " + name + " ")).findAny();
     }
   }
 
@@ -71,8 +77,23 @@ final class IntervalParser {
     this.text = text;
   }
 
-  static BoundExpression.Interval parse(String text) {
-    String lower = text.strip().toLowerCase(Locale.ROOT);
+  static Interval parse(String text) {
+    Matcher iso = ISO_8601.matcher(text);
+    return iso.matches() ? parseIso(iso, text) : parseWords(text);
+  }
+
+  private static Interval parseIso(MatchResult amounts, String text) {
+    IntervalParser sum = new IntervalParser(text);
+    for (int i = 0; i < ISO_UNITS.size(); i++) {
+      if (amounts.group(i + 1) != null) {
+        sum.add(ISO_UNITS.get(i), amounts.group(i + 1), 1);
+      }
+    }
+    return sum.toInterval();
+  }
+
+  private static Interval parseWords(String text) {
+    String lower = text.replace('@', ' ').replace(',', ' ').strip().toLowerCase(Locale.ROOT);
     boolean ago = lower.endsWith(" ago");
     String rest = ago ? lower.substring(0, lower.length() - " ago".length()) : lower;
     IntervalParser sum = new IntervalParser(text);
@@ -138,7 +159,7 @@ final class IntervalParser {
     add(Unit.MINUTE, Integer.toString(below(60, numbers.get(1))), sign);
     add(Unit.SECOND, Integer.toString(below(61, numbers.getLast())), sign);
     // Only here does half a microsecond go to the even neighbour.
-    addMicros(sign * Math.rint(Double.parseDouble("0" + fraction) * IntervalArithmetic.SECOND));
+    addMicros(sign * Math.rint(Double.parseDouble("0" + fraction) * Interval.MICROS_PER_SECOND));
     take(Unit.MILLISECOND);
     take(Unit.MICROSECOND);
   }
@@ -150,6 +171,7 @@ final class IntervalParser {
     BigDecimal whole = amount.setScale(0, RoundingMode.DOWN);
     double fraction = amount.subtract(whole).doubleValue();
     switch (unit) {
+      case MILLENNIUM -> addYears(times(whole, 1000), fraction * 1000);
       case CENTURY -> addYears(times(whole, 100), fraction * 100);
       case DECADE -> addYears(times(whole, 10), fraction * 10);
       case YEAR -> addYears(whole, fraction);
@@ -159,9 +181,9 @@ final class IntervalParser {
       }
       case WEEK -> addDays(times(whole, 7), fraction * 7);
       case DAY -> addDays(whole, fraction);
-      case HOUR -> addUnits(whole, fraction, IntervalArithmetic.HOUR);
-      case MINUTE -> addUnits(whole, fraction, IntervalArithmetic.MINUTE);
-      case SECOND -> addUnits(whole, fraction, IntervalArithmetic.SECOND);
+      case HOUR -> addUnits(whole, fraction, Interval.MICROS_PER_HOUR);
+      case MINUTE -> addUnits(whole, fraction, Interval.MICROS_PER_MINUTE);
+      case SECOND -> addUnits(whole, fraction, Interval.MICROS_PER_SECOND);
       case MILLISECOND -> addUnits(whole, fraction, 1000);
       case MICROSECOND -> addUnits(whole, fraction, 1);
     }
@@ -181,7 +203,7 @@ final class IntervalParser {
   private void addDays(BigDecimal whole, double rest) {
     BigDecimal count = whole.add(BigDecimal.valueOf((long) rest));
     days = days.add(count);
-    addUnits(count, rest % 1, IntervalArithmetic.DAY);
+    addMicros(rest % 1 * (double) Interval.MICROS_PER_DAY);
   }
 
   private void addUnits(BigDecimal whole, double fraction, long unit) {
@@ -206,12 +228,9 @@ final class IntervalParser {
     return number;
   }
 
-  private BoundExpression.Interval toInterval() {
+  private Interval toInterval() {
     try {
-      return new BoundExpression.Interval(
-          Literal.bigint(months.intValueExact()),
-          Literal.bigint(micros.longValueExact()),
-          Literal.bigint(days.intValueExact()));
+      return new Interval(months.intValueExact(), days.intValueExact(), micros.longValueExact());
     } catch (ArithmeticException _) {
       throw outOfRange(SqlState.DATETIME_FIELD_OVERFLOW);
     }

@@ -14,6 +14,10 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /**
  * Starts this build on clusters that the released versions have stored. The schema {@code early} is
@@ -38,7 +43,8 @@ final class RecordedClustersTest {
       Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
       requireAsRecorded(cluster, recorded);
       try (var check = new RecordedAnswerCheck(cluster)) {
-        recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, version, key, sql));
+        recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, key, sql));
+        loadUnderOldKey(cluster, version);
         check.each(
             recorded.tables().entrySet(), table -> write(check, table.getKey(), table.getValue()));
         if (version == 4) {
@@ -87,11 +93,33 @@ final class RecordedClustersTest {
     }
   }
 
-  /** Version 4 recorded less of a job, so its outcome may be in doubt. Nothing may run twice. */
-  private static void repeatUnderKey(
-      RecordedAnswerCheck check, int version, String key, String sql) {
-    assertThat(check.errorOf("SET job_key = '%s'".formatted(key), sql).orElse("done"))
-        .isIn(version == 4 ? List.of("done", "40003") : List.of("done"));
+  /** Only a sending with the same settings can be shown to be the same. */
+  private static void repeatUnderKey(RecordedAnswerCheck check, String key, String sql) {
+    String setKey = "SET job_key = '%s'".formatted(key);
+    assertThat(check.errorOf(setKey, sql)).isEmpty();
+    assertThat(check.errorOf(setKey, sql + ", (202, 3)")).contains("22023");
+    assertThat(check.errorOf("SET LOCAL TIME ZONE 'Asia/Tokyo'; " + setKey + "; " + sql))
+        .contains("40003");
+  }
+
+  /** Version 4 recorded nothing of the rows that a transaction copied. */
+  private static void loadUnderOldKey(MultiProcessTestCluster cluster, int version)
+      throws IOException {
+    for (String row : List.of("1\t1\n", "2\t2\n")) {
+      String told = "done";
+      try (Connection connection = cluster.connect();
+          Statement statement = connection.createStatement()) {
+        statement.execute("SET job_key = 'load'; BEGIN; INSERT INTO loads VALUES (1, 1)");
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY loaded FROM STDIN", new StringReader(row));
+        statement.execute("COMMIT");
+      } catch (SQLException e) {
+        told = e.getSQLState();
+      }
+      assertThat(told).as(row).isEqualTo(version == 5 && row.startsWith("1") ? "done" : "40003");
+    }
   }
 
   /**

@@ -33,13 +33,14 @@ final class KeyedBatchTest {
     assertThat(cluster.column("TABLE t")).containsExactly("1");
   }
 
+  /** Its key is beyond the messages that are read ahead, so it is claimed only when it is set. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 100})
-  void aRepeatThatFailsLongBeforeItsKeyGetsNoDefiniteError(int settings) {
-    String batch =
-        "TABLE source; DROP TABLE source; " + "SET broadcast = off; ".repeat(settings) + KEY;
+  @ValueSource(strings = {"TABLE source; DROP TABLE source; ", "INSERT INTO t VALUES (1); "})
+  void aRepeatThatStartsLongBeforeItsKeyGetsNoDefiniteError(String start) throws SQLException {
+    String batch = start + "SET broadcast = off; ".repeat(100) + KEY;
     assertThat(send(batch)).isEqualTo("success");
     assertThat(send(batch)).isEqualTo("40003");
+    assertThat(cluster.column("TABLE t")).hasSizeLessThan(2);
   }
 
   @Test

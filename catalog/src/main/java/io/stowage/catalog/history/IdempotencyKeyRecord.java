@@ -12,8 +12,8 @@ import io.stowage.model.error.SqlState;
 import java.util.Optional;
 
 /**
- * What is kept under an idempotency key once its job has ended. It has a bounded size, and is
- * enough to answer a repeated submission even after the job has left the history.
+ * What is kept under an idempotency key once its job has ended. It is enough to answer a repeated
+ * submission even after the job has left the history.
  *
  * @param key a digest of the user and the key
  * @param userSince identifies the user whose quota the key counts against

@@ -63,7 +63,7 @@ public final class IdempotencyKeyStore {
     return log.size();
   }
 
-  /** The size of the names and types that the keys keep, but for the latest few. */
+  /** The size of the names, types and row counts that the keys keep, but for the latest few. */
   public int extraBytes() {
     return extraBytesByUser.size();
   }
@@ -88,7 +88,7 @@ public final class IdempotencyKeyStore {
         new IdempotencyKeyRecord(
             key,
             submission.userSince(),
-            submission.fingerprint(),
+            submission.fingerprint().withResults(List.of()),
             job.id(),
             job.state(),
             job.failure().map(JobFailure::state),

@@ -1,4 +1,7 @@
 package io.stowage.catalog.job;
 
-/** The error of a keyed transaction that may still recover from it, by way of a savepoint. */
+/**
+ * The error in a key's claim, from which its transaction may still recover by way of a savepoint.
+ * If the claim ends first, this is recorded as the key's job.
+ */
 public record HeldFailure(JobSubmission submission, JobFailure failure) {}

@@ -13,7 +13,13 @@ public record JobFailure(SqlState state, String message) {
   public static final JobFailure LOST_TRANSACTION =
       new JobFailure(
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          "this sending of the transaction was rolled back, because its client left or its coordinator was declared dead; send it again under the same key");
+          "this sending of the transaction was rolled back, because its client left, its coordinator was declared dead or a later sending took its key; send it again under the same key");
+
+  /** Likewise, while that later sending is still open. */
+  public static final JobFailure TAKEN_OVER =
+      new JobFailure(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "this sending of the transaction was rolled back, because a later sending took its key and is still open; leave it to that one, or send it again under the same key");
 
   public JobFailure {
     message = JobSubmission.prefix(message, MAX_CHARS);
@@ -36,7 +42,7 @@ public record JobFailure(SqlState state, String message) {
     return new StowageException(state, message);
   }
 
-  JobFailure abridgedTo(int chars) {
+  public JobFailure abridgedTo(int chars) {
     return new JobFailure(state, JobSubmission.prefix(message, chars));
   }
 }

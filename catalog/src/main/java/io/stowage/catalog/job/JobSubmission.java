@@ -38,6 +38,8 @@ public record JobSubmission(
   /** The most text and parameters that the catalog keeps of one unfinished job. */
   public static final int MAX_CHARS = 1 << 20;
 
+  public static final int MAX_KEY_CHARS = 256;
+
   /** How much of a text {@code system.jobs} shows. */
   public static final int SHOWN_CHARS = 4096;
 

@@ -1,6 +1,8 @@
 package io.stowage.catalog.reply;
 
+import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import java.util.Optional;
 
 /** The catalog's reply to a new job. */
@@ -15,8 +17,17 @@ public sealed interface SubmitReply {
   /**
    * The idempotency key belongs to this earlier job, whose outcome the client should get. That job
    * may still be running.
+   *
+   * @param sent for the coordinator to compare. It comes without the rows of queries.
    */
-  record Repeated(JobRecord job) implements SubmitReply {}
+  record Repeated(JobRecord job, SubmissionFingerprint sent) implements SubmitReply {}
+
+  /**
+   * The job is part of a transaction that has been rolled back. Nothing was recorded.
+   *
+   * @param error that of the key's job if that has failed, and otherwise 40003
+   */
+  record RolledBack(JobFailure error) implements SubmitReply {}
 
   /** The coordinator has been declared dead. Nothing was recorded; it must register again. */
   record CoordinatorFenced() implements SubmitReply {}

@@ -8,11 +8,13 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.ClaimReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.model.access.AccessCommand;
@@ -25,14 +27,16 @@ import java.util.Optional;
 
 /** The commands that take a job from its submission to its outcome. */
 public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
-  /** A command that tells the catalog of a new job. */
+  /**
+   * A command that tells the catalog of a new job. If the job has a key, this also claims that key
+   * as {@link ClaimKey} does, and records nothing if the key has a job already.
+   */
   sealed interface NewJob extends JobCatalogCommand<SubmitReply> {
     JobSubmission submission();
   }
 
   /**
-   * Records a job. A key that its user sent in the last 24 hours with another fingerprint is an
-   * error.
+   * Records a job.
    *
    * @param readWriteSet if present, also begins the job, as turn 0, in the same log entry
    */
@@ -115,9 +119,15 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   /**
    * Marks as done a job that changes nothing, unless it has ended or has another owner. Answers
    * with the job in its resulting state.
+   *
+   * @param result the rows of a keyed query, to be kept with its key
    */
-  record Finish(long job, CoordinatorId owner, JobMetrics metrics)
-      implements JobCatalogCommand<JobRecord> {}
+  record Finish(long job, CoordinatorId owner, JobMetrics metrics, Optional<KeptResult> result)
+      implements JobCatalogCommand<JobRecord> {
+    public Finish(long job, CoordinatorId owner, JobMetrics metrics) {
+      this(job, owner, metrics, Optional.empty());
+    }
+  }
 
   /**
    * Ends a job, unless a Commit or another ending came first. Replies with the job in its resulting
@@ -156,25 +166,31 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   record ReportCrash(long job, long attempt) implements JobCatalogCommand<JobRecord> {}
 
   /**
+   * Claims a key for a transaction, before its work starts. Every other open transaction under the
+   * key is rolled back. Then this replies with the key's job if there is one, and otherwise opens a
+   * workspace under the sending's token.
+   *
+   * <p>A sending that is part of an open transaction keeps that one's workspace.
+   *
+   * @param error one that the client is about to be told, and from which the transaction may
+   *     recover. It becomes the key's outcome unless the transaction claims the key again without
+   *     it.
+   */
+  record ClaimKey(JobSubmission sending, Optional<JobFailure> error)
+      implements JobCatalogCommand<ClaimReply> {}
+
+  /**
    * Finds the job that has a user's key. It changes nothing, but is a command because a key expires
    * by the catalog's time, which only commands are given.
    */
   record FindKeyHolder(UserIdentity user, String key)
       implements JobCatalogCommand<Optional<KeyHolder>> {}
 
-  /**
-   * Tells the catalog the key of an open transaction. From the moment when another sending commits
-   * that key, the transaction keeps only its writes to temporary tables. So none of its statements
-   * sees the rows of both sendings. Replies whether it is open.
-   */
+  /** Only in the logs of cluster version 5. */
   record WatchKey(long transaction, UserIdentity user, String key)
       implements JobCatalogCommand<Boolean> {}
 
-  /**
-   * Keeps the error of an open transaction, or forgets it once that has recovered. It becomes the
-   * outcome of its key if another sending arrives meanwhile, or the transaction ends. Replies
-   * whether the transaction is open.
-   */
+  /** Likewise. */
   record HoldFailure(long transaction, Optional<HeldFailure> failure)
       implements JobCatalogCommand<Boolean> {}
 }

@@ -25,7 +25,7 @@ public final class Workspace {
       CoordinatorId coordinator,
       List<Draft> drafts,
       List<HeldRights> heldRights,
-      Optional<ByteString> watchedKey,
+      Optional<ByteString> claimedKey,
       boolean overtaken,
       List<CatalogUser> successors,
       Optional<HeldFailure> heldFailure) {}
@@ -46,10 +46,10 @@ public final class Workspace {
   /** By name, the users that COMMIT is to put in the place of others. */
   final Map<String, CatalogUser> successors = new TreeMap<>();
 
-  /** The digest of the transaction's job key, if the catalog has been told it. */
-  Optional<ByteString> watchedKey;
+  /** The digest of the transaction's job key, once it has claimed that. */
+  Optional<ByteString> claimedKey;
 
-  /** Whether another sending has committed that key. */
+  /** Whether another sending has committed that key, in a log of cluster version 5. */
   boolean overtaken;
 
   /** The error that the transaction has not recovered from yet. */
@@ -57,7 +57,7 @@ public final class Workspace {
 
   Workspace(WorkspaceImage image) {
     heldFailure = image.heldFailure();
-    watchedKey = image.watchedKey();
+    claimedKey = image.claimedKey();
     overtaken = image.overtaken();
     image.successors().forEach(user -> successors.put(user.name(), user));
     number = image.number();
@@ -74,7 +74,7 @@ public final class Workspace {
         coordinator,
         List.copyOf(drafts.values()),
         List.copyOf(heldRights.values()),
-        watchedKey,
+        claimedKey,
         overtaken,
         List.copyOf(successors.values()),
         heldFailure);

@@ -134,18 +134,27 @@ public final class WorkspaceRegistry {
   }
 
   /** Returns whether the transaction is open. */
-  public boolean watchKey(long transaction, ByteString key) {
-    find(transaction).ifPresent(workspace -> workspace.watchedKey = Optional.of(key));
+  public boolean claimKey(long transaction, ByteString key) {
+    find(transaction).ifPresent(workspace -> workspace.claimedKey = Optional.of(key));
     return find(transaction).isPresent();
   }
 
   /** The open transactions that are sendings of this key. */
-  public List<Long> watchersOf(ByteString key) {
+  public List<Long> claimantsOf(ByteString key) {
     Optional<ByteString> wanted = Optional.of(key);
     return byNumber.values().stream()
-        .filter(workspace -> workspace.watchedKey.equals(wanted))
+        .filter(workspace -> workspace.claimedKey.equals(wanted))
         .map(workspace -> workspace.number)
         .toList();
+  }
+
+  /** Rolls back the transactions that have claimed this key, but for that of this sending. */
+  public void closeClaimants(ByteString key, JobSubmission spared) {
+    claimantsOf(key).stream()
+        .filter(number -> !spared.transaction().equals(Optional.of(number)))
+        .flatMap(number -> find(number).stream())
+        .filter(workspace -> !workspace.token.equals(spared.token()))
+        .forEach(this::close);
   }
 
   /** Returns whether the transaction is open. */
@@ -154,7 +163,7 @@ public final class WorkspaceRegistry {
     return find(transaction).isPresent();
   }
 
-  /** The errors of the other open transactions that have the key of this submission. */
+  /** For old logs: the errors of the other open transactions that have the key of this one. */
   public List<HeldFailure> failuresOfOtherSendings(JobSubmission sending) {
     return byNumber.values().stream()
         .filter(workspace -> workspace.heldFailure.isPresent())
@@ -177,7 +186,7 @@ public final class WorkspaceRegistry {
     return find(transaction).filter(workspace -> workspace.overtaken).isPresent();
   }
 
-  /** Leaves an open transaction only with what it has done to temporary tables. */
+  /** For old logs: leaves an open transaction only with what it has done to temporary tables. */
   public void overtake(long transaction) {
     Workspace workspace = find(transaction).orElseThrow();
     workspace.overtaken = true;

@@ -65,6 +65,9 @@ final class CatalogImageFormat {
     for (var blocks = image.history.toMessages().iterator(); blocks.hasNext(); ) {
       out.writeMessageNoTag(ImagePart.newBuilder().setRecordBlock(blocks.next()).build());
     }
+    for (var results = image.history.resultMessages().iterator(); results.hasNext(); ) {
+      out.writeMessageNoTag(ImagePart.newBuilder().setKeptResults(results.next()).build());
+    }
     var tables = new TableVersionSetFormat.Encoder();
     for (var table : image.lineages.entrySet()) {
       var message = tables.encode(table.getValue()).toBuilder();
@@ -120,6 +123,7 @@ final class CatalogImageFormat {
         case JOB -> jobs.add(JOB.fromMessage(part.getJob()));
         case STAGED_FILES -> staged.add(STAGED.fromMessage(part.getStagedFiles()));
         case RECORD_BLOCK -> history.add(part.getRecordBlock());
+        case KEPT_RESULTS -> history.add(part.getKeptResults());
         case VERSION_SET -> {
           TableVersionSet versionSet = tables.decode(part.getVersionSet());
           versionSets.put(

@@ -271,7 +271,7 @@ public final class CatalogState {
     if (founds && nodes.clusterVersion() >= SoftwareRelease.USER_SCHEMAS_VERSION) {
       accessControl.closeToPublic();
     }
-    jobs.recordFailures(workspaces.takeAbandonedFailures(), now);
+    jobs.recordHeldFailures(now);
     return (R) reply;
   }
 

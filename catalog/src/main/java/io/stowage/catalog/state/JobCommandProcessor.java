@@ -15,6 +15,8 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeptResult;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
@@ -22,6 +24,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.ManifestPage;
@@ -46,7 +49,6 @@ import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SchemaCommand;
-import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
@@ -79,7 +81,8 @@ final class JobCommandProcessor {
   private final WorkspaceRegistry workspaces;
   private final StagedFileStore stagedFiles;
   private final UserQuotaChecker quotas;
-  private final OvertakenSendings overtaken;
+  private final KeyClaims claims;
+  private final VersionFiveKeys oldKeys;
   private final SortedMap<Long, JobAttempt> liveAttempts = new TreeMap<>();
 
   JobCommandProcessor(
@@ -99,7 +102,8 @@ final class JobCommandProcessor {
     this.nodes = nodes;
     this.tables = tables;
     this.jobStore = jobStore;
-    overtaken = new OvertakenSendings(jobStore, workspaces);
+    claims = new KeyClaims(jobStore, workspaces, nodes, this::recordHeldFailures);
+    oldKeys = new VersionFiveKeys(workspaces, jobStore);
     quotas = new UserQuotaChecker(accessControl, tables, jobStore, nodes::clusterVersion);
     jobStore.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
@@ -145,16 +149,24 @@ final class JobCommandProcessor {
       case JobCatalogCommand.Isolate isolate -> isolate(isolate, now);
       case JobCatalogCommand.ReportCrash crash -> reportCrash(crash, now);
       case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
-          jobStore.holderOf(user, key, now);
-      case JobCatalogCommand.WatchKey watch -> overtaken.watch(watch, now);
+          jobStore.holderOf(user, key, now).map(jobStore::withResults);
+      case JobCatalogCommand.ClaimKey claim -> claims.claim(claim, now);
+      case JobCatalogCommand.WatchKey watch -> oldKeys.watch(watch, now);
       case JobCatalogCommand.HoldFailure hold ->
           workspaces.holdFailure(hold.transaction(), hold.failure());
     };
   }
 
   private SubmitReply addJob(JobCatalogCommand.NewJob newJob, CatalogTime now) {
-    if (newJob.submission().key().isPresent()) {
-      recordFailures(workspaces.failuresOfOtherSendings(newJob.submission()), now);
+    JobSubmission submission = newJob.submission();
+    if (VersionFiveKeys.appliesTo(submission)) {
+      recordFailures(workspaces.failuresOfOtherSendings(submission), now);
+    } else if (submission.key().isPresent() && jobStore.madeBy(submission).isEmpty()) {
+      Optional<JobFailure> lost = claims.errorIfRolledBack(submission, now);
+      if (lost.isPresent()) {
+        return new SubmitReply.RolledBack(lost.get());
+      }
+      claims.fenceOthers(submission, now);
     }
     requireFreshView(newJob, now);
     if (!(newJob instanceof JobCatalogCommand.RunSchemaCommand run
@@ -173,7 +185,7 @@ final class JobCommandProcessor {
       throw TransactionCommitter.deferredTo(awaited.get().id());
     }
     if (committer.isLost()
-        && run.submission().key().isPresent()
+        && VersionFiveKeys.appliesTo(submission)
         && nodes.clusterVersion() >= SoftwareRelease.KEY_OUTCOMES_VERSION) {
       // A closed workspace can never be published, so the key stays free for another sending.
       return admitAndStart(
@@ -182,8 +194,9 @@ final class JobCommandProcessor {
     SubmitReply reply = admitAndStart(newJob, now);
     if (reply instanceof SubmitReply.Recorded own && own.job().state() == JobState.DONE) {
       run.submission().transaction().ifPresent(jobStore.privateWrites()::notePublished);
+      keepResults(own.job(), submission.fingerprint().replies().results(), now);
     }
-    // An overtaken sending has another COMMIT to come, for its temporary tables.
+    // In an old log, an overtaken sending has another COMMIT to come, for its temporary tables.
     if (!(reply instanceof SubmitReply.Repeated
         && run.submission().transaction().filter(workspaces::isOvertaken).isPresent())) {
       committer.close();
@@ -191,11 +204,20 @@ final class JobCommandProcessor {
     return reply;
   }
 
+  private void keepResults(JobRecord job, List<KeptResult> results, CatalogTime now) {
+    jobStore.keepResults(job, results, workspaces.memory().capacity(), now);
+  }
+
+  /** To be called whenever workspaces may have been closed. */
+  void recordHeldFailures(CatalogTime now) {
+    recordFailures(workspaces.takeAbandonedFailures(), now);
+  }
+
   /**
    * Makes errors the outcomes of their keys, where those are free. Their clients have been told
    * that nothing will be published, so this stands even if the present command is then rejected.
    */
-  void recordFailures(List<HeldFailure> failures, CatalogTime now) {
+  private void recordFailures(List<HeldFailure> failures, CatalogTime now) {
     for (HeldFailure held : failures) {
       JobSubmission submission = held.submission();
       try {
@@ -317,10 +339,11 @@ final class JobCommandProcessor {
         end(latest, state, failure, JobMetrics.NONE, now), Optional.empty());
   }
 
-  private Optional<JobRecord> holderOfKey(JobSubmission submission, CatalogTime now) {
-    var outsideTransaction = new SessionScope(submission.temporaryTables(), 0);
-    return jobStore.holderOfKey(
-        submission, name -> workspaces.namespaceOf(outsideTransaction).has(name), now);
+  private Optional<KeyHolder> holderOfKey(JobSubmission submission, CatalogTime now) {
+    jobStore.sweepKeys(now);
+    return VersionFiveKeys.appliesTo(submission)
+        ? oldKeys.holderOf(submission, now)
+        : submission.key().flatMap(key -> jobStore.holderOf(submission.principal(), key, now));
   }
 
   private NamespaceEditor editorFor(JobRecord job) {
@@ -343,9 +366,9 @@ final class JobCommandProcessor {
       return then.apply(again.get());
     }
     CatalogUser user = accessControl.requireUser(submission.principal());
-    Optional<JobRecord> first = holderOfKey(submission, now);
+    Optional<KeyHolder> first = holderOfKey(submission, now);
     if (first.isPresent()) {
-      return new SubmitReply.Repeated(first.get());
+      return new SubmitReply.Repeated(first.get().job(), first.get().sent());
     }
     return nodes.isAlive(submission.coordinator())
         ? then.apply(record(submission, user, now))
@@ -663,9 +686,11 @@ final class JobCommandProcessor {
 
   private JobRecord finish(JobCatalogCommand.Finish command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
-    return job.owner().equals(command.owner())
-        ? end(job, JobState.DONE, Optional.empty(), command.metrics(), now)
-        : job;
+    if (job.ended() || !job.owner().equals(command.owner())) {
+      return job;
+    }
+    keepResults(job, command.result().stream().toList(), now);
+    return end(job, JobState.DONE, Optional.empty(), command.metrics(), now);
   }
 
   private JobRecord abort(JobCatalogCommand.Abort command, CatalogTime now) {
@@ -811,7 +836,7 @@ final class JobCommandProcessor {
     JobRecord ended =
         jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
     if (state == JobState.DONE) {
-      overtaken.noteDone(job);
+      oldKeys.noteDone(job.submission());
     } else {
       job.attempt()
           .flatMap(JobAttempt::target)

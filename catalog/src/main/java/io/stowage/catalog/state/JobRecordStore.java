@@ -7,17 +7,21 @@ import com.google.protobuf.ByteString;
 import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.history.JobHistory;
 import io.stowage.catalog.history.JobHistoryImage;
+import io.stowage.catalog.history.KeptResultStore;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.KeyHolder;
-import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectNames;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,7 +31,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +39,7 @@ import java.util.stream.Stream;
  * Stores the unfinished jobs, the history of ended jobs, and the idempotency keys of both. Methods
  * that return a supplier decode the history only when it is called, which needs no lock.
  */
-final class JobRecordStore {
+final class JobRecordStore implements VersionFiveKeys.Jobs {
   /**
    * Once unfinished jobs take this much, long statements are abridged, and cannot be taken over.
    */
@@ -45,7 +48,10 @@ final class JobRecordStore {
   private static final long MAX_UNFINISHED_CHARS = 2 * ABRIDGE_BEYOND_CHARS;
   private static final int MAX_UNFINISHED = 100_000;
 
-  private static final int MAX_KEY_CHARS = 256;
+  /** The rows of keyed queries get this part of the catalog's capacity. */
+  private static final int CAPACITY_PER_RESULT_BYTE = 8;
+
+  private static final long MOST_RESULT_BYTES = 256 << 20;
 
   private final NavigableMap<Long, JobRecord> unfinished = new TreeMap<>();
   private final Map<String, Long> unfinishedByToken = new HashMap<>();
@@ -53,6 +59,7 @@ final class JobRecordStore {
   private final Multiset<Long> unfinishedKeysByUser = HashMultiset.create();
   private final JobHistory history;
   private final IdempotencyKeyStore keys;
+  private final KeptResultStore results;
   private final PrivateWriteLog privateWrites;
   private long lastId;
   private long unfinishedChars;
@@ -66,6 +73,7 @@ final class JobRecordStore {
     this.lastId = lastId;
     history = new JobHistory(image);
     keys = new IdempotencyKeyStore(image);
+    results = new KeptResultStore(image);
     unfinishedJobs.forEach(this::open);
   }
 
@@ -78,14 +86,17 @@ final class JobRecordStore {
   }
 
   JobHistoryImage historyImage() {
-    return JobHistoryImage.of(history, keys);
+    return JobHistoryImage.of(history, keys, results);
   }
 
   int keys() {
     return keys.size() + unfinishedByKey.size();
   }
 
-  /** Whether the names and types of a user's keys take more than remains free of this room. */
+  /**
+   * Whether the names, types and row counts of a user's keys take more than remains free of this
+   * room.
+   */
   boolean keysExceedShareOf(long room, long userSince) {
     return keys.extraBytesOf(userSince) > room - keys.extraBytes();
   }
@@ -179,52 +190,56 @@ final class JobRecordStore {
         .or(() -> history.findByToken(submission.token()));
   }
 
-  /**
-   * The job that has this submission's key. Throws if the submission is not a repeat of it.
-   *
-   * @param exists whether the submission's session has an object of this name
-   */
-  Optional<JobRecord> holderOfKey(
-      JobSubmission submission, Predicate<String> exists, CatalogTime now) {
+  /** Frees what expired keys take. */
+  void sweepKeys(CatalogTime now) {
     keys.sweep(now);
-    Optional<ByteString> key = IdempotencyKeyStore.digest(submission);
-    Optional<JobRecord> running = key.map(unfinishedByKey::get).map(this::get);
-    if (running.isPresent()) {
-      requireRepeat(submission, running.get(), running.get().submission().fingerprint(), exists);
-      return running.map(job -> job.abridgedTo(JobSubmission.SHOWN_CHARS));
-    }
-    return key.flatMap(digest -> keys.find(digest, now))
-        .map(
-            use -> {
-              JobRecord job = find(use.job()).get().orElseGet(() -> use.asJob(submission));
-              requireRepeat(submission, job, use.fingerprint(), exists);
-              return job;
-            });
+    results.sweep(now);
   }
 
   /** The job that has a key, whatever was sent under it. */
-  Optional<KeyHolder> holderOf(UserIdentity user, String key, CatalogTime now) {
+  @Override
+  public Optional<KeyHolder> holderOf(UserIdentity user, String key, CatalogTime now) {
     ByteString digest = IdempotencyKeyStore.digest(user.since(), key);
     Long running = unfinishedByKey.get(digest);
     if (running != null) {
       JobRecord job = get(running);
-      return Optional.of(KeyHolder.of(job.abridgedTo(0), job.submission().fingerprint()));
+      return Optional.of(
+          new KeyHolder(job.abridgedTo(JobSubmission.SHOWN_CHARS), job.submission().fingerprint()));
     }
     return keys.find(digest, now)
         .map(
             use ->
-                KeyHolder.of(
+                new KeyHolder(
                     find(use.job())
                         .get()
                         .orElseGet(() -> use.asJob(JobSubmission.forgotten(user, key))),
                     use.fingerprint()));
   }
 
+  @Override
+  public void discardLastingWrites(long transaction) {
+    privateWrites.noteDiscarded(
+        transaction,
+        id -> find(id).get().flatMap(JobRecord::target).filter(ObjectNames::isTemporary).isEmpty());
+  }
+
+  /** The same holder, with the rows of its queries. */
+  KeyHolder withResults(KeyHolder holder) {
+    return new KeyHolder(holder.job(), holder.sent().withResults(results.of(holder.job().id())));
+  }
+
+  /** For a keyed job that has just succeeded. */
+  void keepResults(JobRecord job, List<KeptResult> kept, long capacity, CatalogTime now) {
+    long room =
+        capacity == CatalogMemoryLimit.NONE ? Long.MAX_VALUE : capacity / CAPACITY_PER_RESULT_BYTE;
+    results.add(job, kept, Math.min(room, MOST_RESULT_BYTES), now);
+  }
+
   JobRecord add(JobSubmission submission, CatalogTime now) {
-    if (submission.key().orElse("").length() > MAX_KEY_CHARS) {
+    if (submission.key().orElse("").length() > JobSubmission.MAX_KEY_CHARS) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a job key may have %d characters; shorten it".formatted(MAX_KEY_CHARS));
+          "a job key may have %d characters; shorten it".formatted(JobSubmission.MAX_KEY_CHARS));
     }
     if (unfinished.size() >= MAX_UNFINISHED || unfinishedChars >= MAX_UNFINISHED_CHARS) {
       throw new StowageException(
@@ -269,15 +284,5 @@ final class JobRecordStore {
     Optional<ByteString> key = IdempotencyKeyStore.digest(job.submission());
     key.ifPresent(digest -> unfinishedByKey.put(digest, job.id()));
     unfinishedKeysByUser.add(job.submission().userSince(), key.isPresent() ? 1 : 0);
-  }
-
-  private static void requireRepeat(
-      JobSubmission later, JobRecord job, SubmissionFingerprint first, Predicate<String> exists) {
-    String key = later.key().orElseThrow();
-    first.requireRepeatedBy(later.fingerprint(), key, job.id());
-    if (job.failure().isEmpty()) {
-      boolean isSameSession = job.submission().temporaryTables() == later.temporaryTables();
-      first.requireSameObjects(later.fingerprint(), key, job.id(), isSameSession, exists);
-    }
   }
 }

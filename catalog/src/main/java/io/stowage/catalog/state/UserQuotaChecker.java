@@ -37,7 +37,10 @@ record UserQuotaChecker(
   private static final int FEW_KEYS = 2_000;
   private static final int MAX_KEYS = 1_500_000;
 
-  /** The names and types that keys keep get this much room, as a part of the catalog's capacity. */
+  /**
+   * The row counts and types that keys keep get this much room, as a part of the catalog's
+   * capacity.
+   */
   private static final int CAPACITY_PER_EXTRA_BYTE = 4;
 
   private static final long MOST_EXTRA_BYTES = 1 << 30;
@@ -57,7 +60,7 @@ record UserQuotaChecker(
         && jobStore.keysExceedShareOf(
             Math.min(capacity / CAPACITY_PER_EXTRA_BYTE, MOST_EXTRA_BYTES), user.since())) {
       return refusal(
-          "the catalog has no more room for the names and parameter types that the job keys of user \"%s\" keep; wait, send the job without a key, or give its members more memory"
+          "the catalog has no more room for the row counts and parameter types that the job keys of user \"%s\" keep; wait, send the job without a key, or give its members more memory"
               .formatted(user.name()));
     }
     if (jobStore.keys() > (own <= FEW_KEYS ? MAX_KEYS : CROWDED_KEYS)) {

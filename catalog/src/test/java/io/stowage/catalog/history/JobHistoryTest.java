@@ -82,7 +82,11 @@ class JobHistoryTest {
     byEnd.forEach(written::add);
     JobHistory history =
         new JobHistory(
-            reloaded(JobHistoryImage.of(written, new IdempotencyKeyStore(JobHistoryImage.EMPTY))));
+            reloaded(
+                JobHistoryImage.of(
+                    written,
+                    new IdempotencyKeyStore(JobHistoryImage.EMPTY),
+                    new KeptResultStore(JobHistoryImage.EMPTY))));
 
     for (int round = 0; round < 200; round++) {
       JobRecord some = jobs.get(random.nextInt(jobs.size()));
@@ -115,7 +119,11 @@ class JobHistoryTest {
         .allMatch(job -> written.find(keyOf(job), CatalogTime.exactly(0)).isPresent());
     IdempotencyKeyStore keys =
         new IdempotencyKeyStore(
-            reloaded(JobHistoryImage.of(new JobHistory(JobHistoryImage.EMPTY), written)));
+            reloaded(
+                JobHistoryImage.of(
+                    new JobHistory(JobHistoryImage.EMPTY),
+                    written,
+                    new KeptResultStore(JobHistoryImage.EMPTY))));
     assertThat(keys.countOf(1)).isEqualTo(jobs.size() / 4);
 
     CatalogTime later = CatalogTime.exactly(IdempotencyKeyStore.LIFE_MS + 5 * MINUTE);

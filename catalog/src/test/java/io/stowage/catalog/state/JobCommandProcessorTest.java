@@ -4,13 +4,13 @@ import static io.stowage.catalog.client.CatalogTestDriver.FAILURE;
 import static io.stowage.catalog.client.CatalogTestDriver.unpartitioned;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.history.JobHistory;
 import io.stowage.catalog.history.JobHistoryImage;
+import io.stowage.catalog.history.KeptResultStore;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -44,7 +44,8 @@ class JobCommandProcessorTest {
   void aKeyStandsForItsFirstJobFor24Hours() {
     long id = recorded(submit("a", "k")).id();
     assertThat(((SubmitReply.Repeated) submit("a", "k")).job().id()).isEqualTo(id);
-    assertThatThrownBy(() -> submit("b", "k")).hasMessageContaining("different statement");
+    assertThat(((SubmitReply.Repeated) submit("b", "k")).sent())
+        .isEqualTo(s.submission("a", Optional.of("k")).fingerprint());
 
     catalog.call(new JobCatalogCommand.Finish(id, s.coordinator, JobMetrics.NONE));
     catalog.now += IdempotencyKeyStore.LIFE_MS;
@@ -112,10 +113,10 @@ class JobCommandProcessorTest {
                 List.of(
                     new JobCatalogCommand.Refuse(s.submission("a", Optional.of("held")), FAILURE),
                     new JobCatalogCommand.Refuse(
-                        s.submission("other", Optional.of("held")), FAILURE),
+                        s.submission("a", Optional.of("long".repeat(100))), FAILURE),
                     new JobCatalogCommand.Refuse(
                         s.submission("a", Optional.of("free")), FAILURE))));
-    assertThat(answers.get(0)).contains(new SubmitReply.Repeated(holder));
+    assertThat(((SubmitReply.Repeated) answers.get(0).orElseThrow()).job()).isEqualTo(holder);
     assertThat(answers.get(1)).isEmpty();
     assertThat(recorded(answers.get(2).orElseThrow()).state()).isEqualTo(JobState.REFUSED);
   }
@@ -160,7 +161,9 @@ class JobCommandProcessorTest {
     CatalogImage image = catalog.state.image();
     JobHistoryImage onlyKeys =
         JobHistoryImage.of(
-            new JobHistory(JobHistoryImage.EMPTY), new IdempotencyKeyStore(image.history));
+            new JobHistory(JobHistoryImage.EMPTY),
+            new IdempotencyKeyStore(image.history),
+            new KeptResultStore(image.history));
     catalog.state =
         new CatalogState(
             new CatalogImage(

@@ -7,7 +7,6 @@ import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.history.IdempotencyKeyStore;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
-import io.stowage.catalog.job.NameMeaning;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
@@ -27,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 class JobKeyRoomTest {
   /** Far more than a coordinator sends, so that few keys stand for many. */
-  private static final int NAME_BYTES = 40_000;
+  private static final int TYPE_BYTES = 40_000;
 
   private CatalogState state = new CatalogState();
   private long capacity = 800_000_000;
@@ -50,8 +49,8 @@ class JobKeyRoomTest {
   private final Random random = new Random(1);
 
   @Test
-  void keysThatKeepNamesAreLimitedByTheirSize() {
-    assertThat(keysUntilRefused("admin", NAME_BYTES, 4_000) * NAME_BYTES)
+  void keysThatKeepTypesAreLimitedByTheirSize() {
+    assertThat(keysUntilRefused("admin", TYPE_BYTES, 4_000) * TYPE_BYTES)
         .isBetween(70_000_000L, 100_000_000L);
 
     var plain =
@@ -66,7 +65,7 @@ class JobKeyRoomTest {
         new JobCatalogCommand.RunAccessCommand(
             driver.submission("CREATE USER", Optional.empty()),
             new AccessCommand.CreateUser("mal", Optional.empty(), false, List.of())));
-    assertThat(keysUntilRefused("mal", NAME_BYTES, 4_000)).isLessThan(4_000);
+    assertThat(keysUntilRefused("mal", TYPE_BYTES, 4_000)).isLessThan(4_000);
 
     assertThat(keysUntilRefused("admin", 750, 9_000)).isEqualTo(9_000);
   }
@@ -74,44 +73,38 @@ class JobKeyRoomTest {
   @Test
   void theRoomFollowsTheHeapOutlastsARestartAndIsFreedWithTheKeys() {
     capacity = CatalogMemoryLimit.capacityOf(300 << 20);
-    assertThat(keysUntilRefused("admin", NAME_BYTES, 4_000) * NAME_BYTES).isLessThan(capacity / 4);
+    assertThat(keysUntilRefused("admin", TYPE_BYTES, 4_000) * TYPE_BYTES).isLessThan(capacity / 4);
 
     state = new CatalogState(state.image());
-    assertThat(keysUntilRefused("admin", NAME_BYTES, 1)).isZero();
+    assertThat(keysUntilRefused("admin", TYPE_BYTES, 1)).isZero();
     now += 2 * IdempotencyKeyStore.LIFE_MS;
-    assertThat(keysUntilRefused("admin", NAME_BYTES, 1)).isOne();
+    assertThat(keysUntilRefused("admin", TYPE_BYTES, 1)).isOne();
   }
 
-  private long keysUntilRefused(String user, int nameBytes, int most) {
+  private long keysUntilRefused(String user, int typeBytes, int most) {
     int taken = 0;
-    while (taken < most && failUnderKey(user, nameBytes) != JobState.REFUSED) {
+    while (taken < most && failUnderKey(user, typeBytes) != JobState.REFUSED) {
       taken++;
     }
     return taken;
   }
 
-  private JobState failUnderKey(String user, int nameBytes) {
+  private JobState failUnderKey(String user, int typeBytes) {
     String key = "k" + ++lastKey;
-    byte[] name = new byte[nameBytes];
-    random.nextBytes(name);
-    var meaning =
-        new NameMeaning(0, Base64.getEncoder().encodeToString(name), NameMeaning.Use.CREATE, "s");
+    byte[] types = new byte[typeBytes];
+    random.nextBytes(types);
     var submission =
         new JobSubmission(
             key,
             driver.coordinator,
             Optional.of(key),
-            new SubmissionFingerprint(
+            SubmissionFingerprint.of(
                 "DDL",
                 Optional.empty(),
-                Optional.empty(),
                 Optional.of(""),
-                List.of(meaning),
-                Map.of(),
                 0,
                 0,
-                0,
-                false),
+                Map.of("DDL", Base64.getEncoder().encodeToString(types))),
             user,
             catalog.call(new CatalogQuery.ReadUser(user)).orElseThrow().since(),
             "DDL",

@@ -2,10 +2,10 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
-import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
+import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
 import java.io.IOException;
@@ -203,7 +203,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
    */
   private void requireDoneBefore(SQLException error) throws SQLException {
     Matcher other = KEY_IS_TAKEN.matcher(SqlErrorClassifier.messageOf(error));
-    if (!other.matches() || other.group(2).contains(SubmissionFingerprint.OTHER_CONTEXT)) {
+    if (!other.matches() || other.group(2).contains(KeyMismatchException.OTHER_CONTEXT)) {
       throw error;
     }
     String query = "SELECT state, error, error_code FROM system.jobs WHERE id = " + other.group(1);

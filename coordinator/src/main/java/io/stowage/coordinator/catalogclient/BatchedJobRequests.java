@@ -77,16 +77,21 @@ public final class BatchedJobRequests implements AutoCloseable {
   }
 
   /**
-   * Waits for a job to end. Returns empty if its client leaves first, or the job history has
-   * dropped it.
+   * Waits for a job to end. Its outcome is unknown if its client leaves first, or the job history
+   * has dropped it.
    */
-  Optional<JobRecord> awaitEnd(long id, StatementCancellation cancellation) {
+  public JobRecord awaitEnd(long id, StatementCancellation cancellation) {
     CompletableFuture<Optional<JobRecord>> end = endings.ask(id);
     try {
       while (!end.isDone() && !cancellation.isClientGone()) {
         cancellation.during(() -> waitBriefly(end));
       }
-      return end.isDone() ? answerOf(end) : Optional.empty();
+      return (end.isDone() ? answerOf(end) : Optional.<JobRecord>empty())
+          .orElseThrow(
+              () ->
+                  new CatalogUnreachableException(
+                      SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                      "job %d was not seen to end".formatted(id)));
     } finally {
       end.cancel(false);
     }

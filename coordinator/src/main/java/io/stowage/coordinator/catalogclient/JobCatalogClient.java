@@ -10,7 +10,10 @@ import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeptResult;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
@@ -18,6 +21,7 @@ import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
@@ -47,6 +51,7 @@ public final class JobCatalogClient {
   private CoordinatorId owner;
   private volatile OptionalLong id = OptionalLong.empty();
   private volatile OptionalLong firstUnderKey = OptionalLong.empty();
+  private Optional<KeyHolder> holder = Optional.empty();
   private boolean sent;
   private int turn;
   private boolean suspect;
@@ -94,6 +99,11 @@ public final class JobCatalogClient {
    */
   public OptionalLong answeringId() {
     return id.isPresent() ? id : firstUnderKey;
+  }
+
+  /** The earlier job that has this one's key, as it was found, whether or not this repeats it. */
+  public Optional<KeyHolder> holderOfKey() {
+    return holder;
   }
 
   /** See {@link JobSubmission#token}. */
@@ -278,7 +288,11 @@ public final class JobCatalogClient {
   }
 
   public JobRecord finish(JobMetrics jobMetrics) {
-    return catalog.call(new JobCatalogCommand.Finish(id.orElseThrow(), owner, jobMetrics));
+    return finish(jobMetrics, Optional.empty());
+  }
+
+  public JobRecord finish(JobMetrics jobMetrics, Optional<KeptResult> result) {
+    return catalog.call(new JobCatalogCommand.Finish(id.orElseThrow(), owner, jobMetrics, result));
   }
 
   /**
@@ -317,15 +331,7 @@ public final class JobCatalogClient {
    */
   public JobRecord await(JobRecord job, StatementCancellation cancellation) {
     try {
-      return job.ended()
-          ? job
-          : batchedRequests
-              .awaitEnd(job.id(), cancellation)
-              .orElseThrow(
-                  () ->
-                      new CatalogUnreachableException(
-                          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                          "job %d was not seen to end".formatted(job.id())));
+      return job.ended() ? job : batchedRequests.awaitEnd(job.id(), cancellation);
     } catch (StowageException e) {
       if (e.state() != SqlState.QUERY_CANCELED) {
         throw e;
@@ -368,10 +374,14 @@ public final class JobCatalogClient {
         id = OptionalLong.of(job.id());
         yield Optional.of(job).filter(JobRecord::ended);
       }
-      case SubmitReply.Repeated(JobRecord first) -> {
+      case SubmitReply.Repeated(JobRecord first, SubmissionFingerprint earlier) -> {
+        holder = Optional.of(new KeyHolder(first, earlier));
+        new RepeatCheck(submission.key().orElseThrow(), holder.get())
+            .require(submission.fingerprint());
         firstUnderKey = OptionalLong.of(first.id());
         yield Optional.of(first);
       }
+      case SubmitReply.RolledBack(JobFailure error) -> throw error.toException();
       case SubmitReply.CoordinatorFenced _ ->
           throw new CatalogUnreachableException(
               SqlState.ADMIN_SHUTDOWN, "the cluster keeps declaring this coordinator dead");

@@ -4,6 +4,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.coordinator.reply.ResultRowStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** How an attempt ended. */
 sealed interface AttemptOutcome {
@@ -21,8 +22,12 @@ sealed interface AttemptOutcome {
     }
   }
 
-  /** Every stage has succeeded. The job ends when its rows have been read. */
-  record Delivering(ResultRowStream rows) implements Final {}
+  /**
+   * Every stage has succeeded. The job ends when its rows have been read.
+   *
+   * @param rows to be called once. It may read rows ahead.
+   */
+  record Delivering(Supplier<ResultRowStream> rows) implements Final {}
 
   /** A query of system tables reads ordinary ones too, whose files must be pinned. */
   record NeedsPins() implements Final {}

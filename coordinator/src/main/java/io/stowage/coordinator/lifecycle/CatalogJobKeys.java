@@ -4,12 +4,14 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
-import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.RepeatedReply;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Optional;
 
@@ -19,30 +21,30 @@ record CatalogJobKeys(CoordinatorContext context, JobRecovery recovery) {
   Optional<KeyHolder> recordFailure(JobSubmission submission, StowageException failure) {
     JobCatalogClient jobClient = context.newJobClient(submission);
     try {
-      JobRecord job = jobClient.abort(failure, JobMetrics.NONE);
-      return jobClient.id().isPresent() ? Optional.empty() : Optional.of(KeyHolder.of(job));
+      var _ = jobClient.abort(failure, JobMetrics.NONE);
     } catch (CatalogUnreachableException e) {
       recovery.end(jobClient, failure);
       if (submission.key().isPresent()) {
         throw e;
       }
-      return Optional.empty();
     } catch (StowageException e) {
-      if (submission.key().isEmpty()) {
-        return Optional.empty();
-      }
-      if (!SubmissionFingerprint.isMismatch(e)) {
+      // The key's job may differ from this record, if only by its parameters or rows.
+      if (submission.key().isPresent() && jobClient.holderOfKey().isEmpty()) {
         throw e;
       }
-      // The key's job differs from this record, if only by its parameters or rows.
-      return Optional.of(
-          holderOf(submission.principal(), submission.key().get())
-              .orElseThrow(
-                  () ->
-                      new StowageException(
-                          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                          "another job had the key a moment ago; send this one again under the same key")));
     }
+    return jobClient.holderOfKey();
+  }
+
+  /** A holder that has ended since it was found, with the rows that a repeated query needs. */
+  KeyHolder withReplies(StatementRequest repeat, KeyHolder found, JobRecord ended) {
+    JobSettings settings = repeat.jobSettings();
+    return settings
+        .key()
+        .filter(_ -> RepeatedReply.isQuery(repeat.statement()))
+        .flatMap(key -> holderOf(settings.user(), key))
+        .filter(holder -> holder.job().id() == ended.id())
+        .orElse(new KeyHolder(ended, found.sent()));
   }
 
   Optional<KeyHolder> holderOf(UserIdentity user, String key) {

@@ -1,27 +1,27 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.reply.ClaimReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.CatalogQuery.ReadTables;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.WorkspaceCommand;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.SessionWorkspaces;
-import io.stowage.coordinator.statement.RequiredPrivileges;
+import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
-import io.stowage.model.table.View;
-import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /** Keeps sessions' workspaces in the catalog, on behalf of this coordinator's incarnation. */
 record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery)
@@ -29,22 +29,63 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
   @Override
   public WorkspaceHandle open() {
     String token = UUID.randomUUID().toString();
+    return opening(
+        token,
+        () ->
+            Optional.of(new WorkspaceHandle(open(token), token))
+                .filter(opened -> opened.number() != 0));
+  }
+
+  @Override
+  public Claim claim(JobSettings settings, String text, Optional<JobFailure> error) {
+    JobSubmission sending =
+        JobSubmissionCodec.of(settings, text, context.clusterView().self())
+            .within(JobSubmission.SHOWN_CHARS);
+    return opening(
+        sending.token(),
+        () ->
+            switch (context
+                .catalog()
+                .call(
+                    new JobCatalogCommand.ClaimKey(
+                        sending.through(context.clusterView().self()), error))) {
+              case ClaimReply.Granted(long workspace) ->
+                  Optional.of(new Claim.Granted(new WorkspaceHandle(workspace, sending.token())));
+              case ClaimReply.Taken(KeyHolder holder) -> Optional.of(new Claim.Taken(holder));
+              case ClaimReply.RolledBack(JobFailure lost) -> throw lost.toException();
+              case ClaimReply.CoordinatorFenced _ -> Optional.<Claim>empty();
+            });
+  }
+
+  /** Sends a command that may open a workspace, and has no answer if this coordinator is dead. */
+  private <T> T opening(String token, Supplier<Optional<T>> command) {
     try {
-      long number = open(token);
-      if (number == 0) {
-        // This coordinator was declared dead, and registers again.
-        context.clusterView().refresh();
-        number = open(token);
-      }
-      if (number == 0) {
-        throw new StowageException(
-            SqlState.ADMIN_SHUTDOWN, "the cluster keeps declaring this coordinator dead");
-      }
-      return new WorkspaceHandle(number, token);
+      return command
+          .get()
+          .or(
+              () -> {
+                context.clusterView().refresh();
+                return command.get();
+              })
+          .orElseThrow(
+              () ->
+                  new StowageException(
+                      SqlState.ADMIN_SHUTDOWN,
+                      "the cluster keeps declaring this coordinator dead"));
     } catch (CatalogUnreachableException e) {
       recovery.finishInBackground(() -> close(token));
       throw e;
     }
+  }
+
+  @Override
+  public JobRecord awaitEnd(JobRecord job, StatementCancellation cancellation) {
+    return context.batchedRequests().awaitEnd(job.id(), cancellation);
+  }
+
+  @Override
+  public boolean isPublished(String table) {
+    return context.catalog().tables(List.of(table)).find(table).isPresent();
   }
 
   @Override
@@ -68,52 +109,6 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
         .catalog()
         .within(scope)
         .call(new CatalogQuery.ResolveNames(user, searchPath, names, filled));
-  }
-
-  @Override
-  public List<View> viewsOf(SqlStatement statement, UserIdentity user, SessionScope scope) {
-    return context
-        .catalog()
-        .within(scope)
-        .call(new ReadTables(user, RequiredPrivileges.of(statement)))
-        .views();
-  }
-
-  @Override
-  public boolean isLost(UserIdentity user, SessionScope scope) {
-    try {
-      var _ = resolve(user, scope, List.of(), List.of(), Optional.empty());
-      return false;
-    } catch (StowageException e) {
-      if (e.state() != SqlState.SERIALIZATION_FAILURE) {
-        throw e;
-      }
-      return true;
-    }
-  }
-
-  @Override
-  public void watchKey(long transaction, UserIdentity user, String key) {
-    var _ = context.catalog().call(new JobCatalogCommand.WatchKey(transaction, user, key));
-  }
-
-  @Override
-  public boolean holdFailure(
-      long transaction, JobSettings settings, String text, StowageException error) {
-    var held =
-        new HeldFailure(
-            JobSubmissionCodec.of(settings, text, context.clusterView().self())
-                .within(JobSubmission.SHOWN_CHARS),
-            JobFailure.of(error));
-    return context
-        .catalog()
-        .call(new JobCatalogCommand.HoldFailure(transaction, Optional.of(held)));
-  }
-
-  @Override
-  public void releaseFailure(long transaction) {
-    var _ =
-        context.catalog().call(new JobCatalogCommand.HoldFailure(transaction, Optional.empty()));
   }
 
   private long open(String token) {

@@ -5,6 +5,7 @@ import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
@@ -13,6 +14,7 @@ import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.engine.PoisonJobDetector;
 import io.stowage.coordinator.engine.TempQuotaAttemptExecution;
+import io.stowage.coordinator.request.KeptRowStream;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
@@ -286,9 +288,7 @@ final class JobLifecycle {
       }
       delivering = true;
       monitor.waitForClient();
-      return new AttemptOutcome.Delivering(
-          new QueryResultStreamer(
-              request, result.answer(), attemptContext, cancellation, this::delivered));
+      return deliver(result.answer(), attemptContext);
     } catch (WorkersUnavailableException e) {
       if (poisonDetector.crashedInIsolation()) {
         jobClient.reportCrash(begun.attempt());
@@ -333,16 +333,44 @@ final class JobLifecycle {
     context.activity().local().retire(monitor);
   }
 
-  private void delivered(QueryResultStreamer.DeliveryOutcome sent) {
+  /** The job of a keyed query ends with its rows, if those are few enough to be kept. */
+  private AttemptOutcome deliver(StatementRows answer, AttemptContext attemptContext) {
+    Optional<KeptRowStream> kept =
+        request.jobSettings().key().map(_ -> new KeptRowStream(answer.fields()));
+    var rows =
+        new QueryResultStreamer(
+            request,
+            answer,
+            attemptContext,
+            cancellation,
+            sent -> delivered(sent, kept.flatMap(own -> own.resultOf(request))));
+    return new AttemptOutcome.Delivering(
+        () -> {
+          kept.ifPresent(own -> own.readAhead(rows, KeptResult.MOST_BYTES_PER_KEY));
+          return kept.isPresent() ? kept.get() : rows;
+        });
+  }
+
+  /** A refusal frees the key, under which the rows could otherwise never be had. */
+  private Optional<StowageException> failureOf(QueryResultStreamer.DeliveryOutcome sent) {
+    return sent.failure().isEmpty() && !sent.isWhole() && request.jobSettings().key().isPresent()
+        ? Optional.of(
+            new StowageException(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the rows were not read to their end, and were too many to keep; the query may be sent again under its key"))
+        : sent.failure();
+  }
+
+  private void delivered(QueryResultStreamer.DeliveryOutcome sent, Optional<KeptResult> result) {
     JobMetrics jobMetrics = metrics.total(sent.rows(), sent.bytes());
     JobRecord job;
     try {
       job =
           end(
               () ->
-                  sent.failure()
+                  failureOf(sent)
                       .map(error -> jobClient.abort(error, jobMetrics))
-                      .orElseGet(() -> jobClient.finish(jobMetrics)));
+                      .orElseGet(() -> jobClient.finish(jobMetrics, result)));
     } finally {
       stopWatching();
     }

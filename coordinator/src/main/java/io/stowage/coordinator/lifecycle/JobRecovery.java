@@ -31,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /**
  * Finishes the jobs that no client thread is running: those of dead coordinators, and this
@@ -188,8 +189,8 @@ final class JobRecovery implements AutoCloseable {
               context, order.get(), Optional.empty(), jobClient, cancellation, now, () -> {});
       Future<AttemptOutcome.Final> outcome =
           jobThreads.submit(() -> lifecycle.runWhenAdmitted(queue.readmit(submission.user())));
-      if (outcome.get() instanceof AttemptOutcome.Delivering(ResultRowStream unwanted)) {
-        unwanted.close();
+      if (outcome.get() instanceof AttemptOutcome.Delivering(Supplier<ResultRowStream> unwanted)) {
+        unwanted.get().close();
       }
     } catch (ExecutionException e) {
       Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));

@@ -27,6 +27,7 @@ import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -39,7 +40,6 @@ import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.schema.ObjectNames;
@@ -301,8 +301,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public Optional<SessionWorkspaces> workspaces() {
-    return Optional.of(new CatalogSessionWorkspaces(context, recovery));
+  public SessionWorkspaces workspaces() {
+    return new CatalogSessionWorkspaces(context, recovery);
   }
 
   @Override
@@ -337,16 +337,6 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         hashesPassword
             ? context.catalog().call(new CatalogQuery.ReadOrigin()).orElseThrow().token()
             : "";
-    return ReplyBuilder.of(
-        request.statement(),
-        new AttemptOutcome.Recorded(sendAccessCommand(request, command, salt, cancellation)));
-  }
-
-  private JobRecord sendAccessCommand(
-      StatementRequest request,
-      AccessCommand command,
-      String salt,
-      StatementCancellation cancellation) {
     JobCatalogClient jobClient =
         context.newJobClient(
             JobSubmissionCodec.of(
@@ -354,15 +344,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                 JobSubmissionCodec.passwordDigest(request, salt),
                 context.clusterView().self()));
     cancellation.belongsTo(jobClient::answeringId);
-    try {
-      return jobClient.await(jobClient.runAccessCommand(command), cancellation);
-    } catch (StowageException e) {
-      if (salt.isEmpty() || e.state() != SqlState.INVALID_PARAMETER_VALUE) {
-        throw e;
-      }
-      // The key is taken. If that was before the upgrade, its fingerprint lacks the cluster's salt.
-      return sendAccessCommand(request, command, "", cancellation);
-    }
+    JobRecord job = jobClient.await(jobClient.runAccessCommand(command), cancellation);
+    return ReplyBuilder.of(request.statement(), new AttemptOutcome.Recorded(job));
   }
 
   private StatementReply admit(
@@ -409,11 +392,16 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                 cancellation,
                 now,
                 () -> recovery.resolveInDoubt(submission, jobClient, now)));
-    return ReplyBuilder.of(
-        request.statement(),
-        last instanceof AttemptOutcome.Recorded(JobRecord job, Optional<ResultRowStream> rows)
-            ? new AttemptOutcome.Recorded(jobClient.await(job, cancellation), rows)
-            : last);
+    if (!(last instanceof AttemptOutcome.Recorded(JobRecord job, Optional<ResultRowStream> rows))) {
+      return ReplyBuilder.of(request.statement(), last);
+    }
+    JobRecord ended = jobClient.await(job, cancellation);
+    return jobClient
+        .holderOfKey()
+        .filter(_ -> ended.failure().isEmpty())
+        .map(first -> ReplyBuilder.ofRepeat(request, keys.withReplies(request, first, ended)))
+        .orElseGet(
+            () -> ReplyBuilder.of(request.statement(), new AttemptOutcome.Recorded(ended, rows)));
   }
 
   private StatementReply startCopyIn(
@@ -444,10 +432,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     try {
       return runToOutcome(
           request, Optional.empty(), cancellation, lifecycle -> lifecycle.fail(failure));
-    } catch (StowageException e) {
-      if (e.state() != SqlState.INVALID_PARAMETER_VALUE || failure.state() == e.state()) {
-        throw e;
-      }
+    } catch (KeyMismatchException _) {
       return receive(request, options, List.of(), cancellation);
     }
   }

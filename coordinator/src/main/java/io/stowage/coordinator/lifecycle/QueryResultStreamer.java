@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  */
 final class QueryResultStreamer implements ResultRowStream {
   /** What had been sent when the delivery ended, and the error that ended it, if any. */
-  record DeliveryOutcome(long rows, long bytes, Optional<StowageException> failure) {}
+  record DeliveryOutcome(
+      long rows, long bytes, boolean isWhole, Optional<StowageException> failure) {}
 
   /**
    * Each part (one task's output) fetches its first page when it is opened, so small parts arrive
@@ -62,7 +63,7 @@ final class QueryResultStreamer implements ResultRowStream {
   private final AtomicLong rows = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
   private Iterator<EncodedResultRows> pages;
-  private boolean exhausted;
+  private volatile boolean exhausted;
 
   /** The delivery closes the attempt's context when it ends. */
   QueryResultStreamer(
@@ -147,8 +148,8 @@ final class QueryResultStreamer implements ResultRowStream {
       throw broken;
     }
     if (page.isEmpty()) {
-      end(Optional.empty());
       exhausted = true;
+      end(Optional.empty());
     }
     return page;
   }
@@ -185,7 +186,7 @@ final class QueryResultStreamer implements ResultRowStream {
   private void end(Optional<StowageException> failure) {
     if (ended.compareAndSet(false, true)) {
       attemptContext.close();
-      onEnd.accept(new DeliveryOutcome(rows.get(), bytes.get(), failure));
+      onEnd.accept(new DeliveryOutcome(rows.get(), bytes.get(), exhausted, failure));
     }
   }
 }

@@ -104,13 +104,14 @@ record SystemTableQuery(
             Map.of(),
             monitor.metrics());
     try {
-      return new AttemptOutcome.Delivering(
+      var rows =
           new QueryResultStreamer(
               request,
               cancellation.during(() -> planned.body().run(attemptContext)).answer(),
               attemptContext,
               cancellation,
-              _ -> {}));
+              _ -> {});
+      return new AttemptOutcome.Delivering(() -> rows);
     } catch (RuntimeException e) {
       attemptContext.close();
       throw e;

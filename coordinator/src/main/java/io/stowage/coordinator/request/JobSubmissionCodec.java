@@ -84,7 +84,7 @@ public final class JobSubmissionCodec {
         jobSettings,
         text,
         List.of(),
-        () -> fingerprint(text, List.of(), Optional.empty(), Optional.empty()),
+        () -> SubmissionFingerprint.ofStatement(digestOf(text)),
         Optional.empty(),
         Optional.empty(),
         coordinator);
@@ -93,15 +93,38 @@ public final class JobSubmissionCodec {
   /** What a job key stands for if this request is sent under it. */
   public static SubmissionFingerprint fingerprint(
       StatementRequest request, Optional<HashCode> input) {
-    return request
-        .onlyWrite()
-        .orElseGet(
-            () ->
-                fingerprint(
-                    request.statement().text(),
-                    request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
-                    input,
-                    request.context()));
+    if (request.transaction().isPresent()) {
+      return request.transaction().get();
+    }
+    String statement = digestOf(request.statement().text());
+    Optional<KeyContext> context = request.context();
+    DeclaredTypes declared = DeclaredTypes.NONE.followedBy(request.parameters());
+    return SubmissionFingerprint.of(
+        statement,
+        context
+            .flatMap(KeyContext::arguments)
+            .map(words -> digestOfWords(words, input))
+            .or(
+                () ->
+                    dataDigest(
+                        request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
+                        input)),
+        context.map(KeyContext::digest),
+        declared.positions(),
+        declared.types(),
+        context.map(own -> own.typesToKeep(statement)).orElse(Map.of()));
+  }
+
+  /** The data of a fingerprint, where words stand for it. */
+  public static String digestOfWords(String words, Optional<HashCode> input) {
+    return dataDigest(List.of("=" + words), input).orElseThrow();
+  }
+
+  /** Whether a job is known to have run in UTC, with all its names in public. */
+  static boolean hadDefaultContext(JobSubmission job) {
+    return job.settings().containsKey(PLANNER)
+        && !job.settings().containsKey(TIME_ZONE)
+        && !job.settings().containsKey(CURRENT_SCHEMA);
   }
 
   /** The form that a text has in a fingerprint. */
@@ -195,34 +218,7 @@ public final class JobSubmissionCodec {
         .within(JobSubmission.MAX_CHARS);
   }
 
-  /**
-   * The data's digest covers the parameters' values. Their {@link DeclaredTypes} are kept apart.
-   */
-  private static SubmissionFingerprint fingerprint(
-      String text,
-      List<String> parameters,
-      Optional<HashCode> input,
-      Optional<KeyContext> context) {
-    Optional<String> byValues = dataDigest(parameters, input);
-    Optional<String> data =
-        context
-            .flatMap(KeyContext::arguments)
-            .flatMap(words -> dataDigest(List.of("=" + words), input))
-            .or(() -> byValues);
-    DeclaredTypes declared = context.map(KeyContext::declared).orElse(DeclaredTypes.NONE);
-    return new SubmissionFingerprint(
-        digestOf(text),
-        data,
-        byValues.filter(_ -> !byValues.equals(data)),
-        context.map(KeyContext::digest),
-        context.map(KeyContext::namesToKeep).orElse(List.of()),
-        context.map(KeyContext::typesToKeep).orElse(Map.of()),
-        declared.positions(),
-        declared.types(),
-        context.map(KeyContext::searchPaths).orElse(0),
-        context.filter(KeyContext::viewReadsPath).isPresent());
-  }
-
+  /** It covers the parameters' values. Their {@link DeclaredTypes} are kept apart. */
   private static Optional<String> dataDigest(List<String> parameters, Optional<HashCode> input) {
     Hasher data = Hashing.sha256().newHasher();
     for (String parameter : parameters) {

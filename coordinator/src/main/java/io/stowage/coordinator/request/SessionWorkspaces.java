@@ -1,11 +1,12 @@
 package io.stowage.coordinator.request;
 
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.SessionScope;
-import io.stowage.model.table.View;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -31,22 +32,25 @@ public interface SessionWorkspaces {
       List<String> names,
       Optional<String> filled);
 
-  /** The views that a statement reads, directly or not. Throws if the user may not run it. */
-  List<View> viewsOf(SqlStatement statement, UserIdentity user, SessionScope scope);
+  /** What came of claiming a key. */
+  sealed interface Claim {
+    /** Its token closes the workspace only if the claim has opened that. */
+    record Granted(WorkspaceHandle workspace) implements Claim {}
 
-  /** Whether the transaction has been rolled back, as when its coordinator was declared dead. */
-  boolean isLost(UserIdentity user, SessionScope scope);
-
-  /**
-   * Has the catalog discard all but the transaction's temporary writes once the key is committed.
-   */
-  void watchKey(long transaction, UserIdentity user, String key);
+    record Taken(KeyHolder holder) implements Claim {}
+  }
 
   /**
-   * Has the catalog make an error the outcome of the settings' key, if another sending arrives or
-   * the transaction ends before {@link #releaseFailure}. Returns whether the transaction is open.
+   * Claims the settings' key for their transaction, or for a new one if they have none. See {@link
+   * JobCatalogCommand.ClaimKey}.
+   *
+   * @param text what an error is recorded under
    */
-  boolean holdFailure(long transaction, JobSettings settings, String text, StowageException error);
+  Claim claim(JobSettings settings, String text, Optional<JobFailure> error);
 
-  void releaseFailure(long transaction);
+  /** Returns when the job has ended. It does not end the job if it is cancelled. */
+  JobRecord awaitEnd(JobRecord job, StatementCancellation cancellation);
+
+  /** Whether a table of this name has been published. */
+  boolean isPublished(String table);
 }

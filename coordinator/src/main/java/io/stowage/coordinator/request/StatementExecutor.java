@@ -37,8 +37,7 @@ public interface StatementExecutor {
   /** Throws if the user has been dropped. */
   void requireUser(UserIdentity user);
 
-  /** Empty until the cluster's version has schemas and transactions. */
-  Optional<SessionWorkspaces> workspaces();
+  SessionWorkspaces workspaces();
 
   /** Whether a job that came just now would probably wait long, or be refused. */
   boolean isCrowded();

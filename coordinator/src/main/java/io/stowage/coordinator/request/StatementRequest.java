@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param transactionStart what {@code now()} gives, if that is not the time of the statement
  * @param statementStart what {@code statement_timestamp()} gives, if that is not {@code now()}
  * @param context empty if no key can come to name the statement
- * @param onlyWrite for the COMMIT of a transaction with one write, that write's fingerprint
+ * @param transaction for a COMMIT, the fingerprint of all that it publishes
  * @param searched present if its names may be resolved again
  */
 public record StatementRequest(
@@ -28,7 +28,7 @@ public record StatementRequest(
     Optional<Instant> transactionStart,
     Optional<Instant> statementStart,
     Optional<KeyContext> context,
-    Optional<SubmissionFingerprint> onlyWrite,
+    Optional<SubmissionFingerprint> transaction,
     Optional<SearchedNames> searched) {
   public static final String SYSTEM_SCHEMA = "system.";
 
@@ -51,6 +51,21 @@ public record StatementRequest(
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
+        Optional.empty());
+  }
+
+  /** The COMMIT of a transaction, which needs a fingerprint if it has a key. */
+  public static StatementRequest commit(
+      JobSettings settings, Optional<SubmissionFingerprint> transaction) {
+    return new StatementRequest(
+        settings,
+        SessionWorkspaces.COMMIT,
+        List.of(),
+        Duration.ZERO,
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty(),
+        transaction,
         Optional.empty());
   }
 
@@ -90,7 +105,7 @@ public record StatementRequest(
         transactionStart,
         statementStart,
         context,
-        onlyWrite,
+        transaction,
         searched);
   }
 

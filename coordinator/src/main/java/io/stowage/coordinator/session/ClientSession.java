@@ -1,11 +1,13 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.KeyContext;
+import io.stowage.coordinator.request.KeyMismatchException;
+import io.stowage.coordinator.request.RepeatedReply;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -14,6 +16,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.PlanningMemory;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.analyzer.BindingEnvironment;
@@ -29,12 +32,14 @@ import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -58,6 +63,7 @@ public final class ClientSession implements AutoCloseable {
   private LongConsumer stateAccount = _ -> {};
   private final PgCatalogQueries catalogQueries;
   private final KeyOutcomes outcomes;
+  private final KeyedBatch batch;
 
   /** A statement that has taken a job key. Its text is empty if it stands for a transaction. */
   private record KeyedStatement(String key, Optional<String> text, Supplier<OptionalLong> job) {}
@@ -79,7 +85,8 @@ public final class ClientSession implements AutoCloseable {
     settings = new SessionSettings(() -> executor.searchPathOf(user));
     catalogQueries = new PgCatalogQueries(user, settings, this::set, executor);
     this.names = new SessionNameResolver(executor);
-    this.outcomes = new KeyOutcomes(user, executor, settings);
+    this.outcomes = new KeyOutcomes(user, executor, settings, this::waitCancellably);
+    this.batch = new KeyedBatch(settings, outcomes);
     this.transaction =
         new TransactionBlock(user, executor, settings, names, outcomes, this::submit);
   }
@@ -192,6 +199,13 @@ public final class ClientSession implements AutoCloseable {
     settings.beginTransaction();
   }
 
+  /** Says that a statement is about to be described or bound, which may continue a keyed batch. */
+  public void expect(SqlStatement statement) {
+    if (!transaction.isOpen() && ImplicitTransactionRule.mayWrite(statement)) {
+      batch.expect(statement);
+    }
+  }
+
   /**
    * Says that a statement of the extended protocol is about to run.
    *
@@ -207,9 +221,8 @@ public final class ClientSession implements AutoCloseable {
         && !isLast.getAsBoolean()) {
       transaction.beginImplicitly();
     }
-    if (transaction.isOneJob()
-        && !transaction.hasKey()
-        && !transaction.hasFailed()
+    transaction.noteStep();
+    if (transaction.needsKey()
         && (ImplicitTransactionRule.mayWrite(statement)
             || ImplicitTransactionRule.isQuery(statement))) {
       ImplicitTransactionRule.firstKeyOf(ImplicitTransactionRule.firstTransaction(upcoming.get()))
@@ -240,12 +253,18 @@ public final class ClientSession implements AutoCloseable {
       transaction.endMessage();
     } catch (StowageException e) {
       throw settle(e);
+    } finally {
+      batch.endPart();
     }
   }
 
   /** Runs the statements of one message, as one transaction where that is needed and safe. */
   public <E extends Exception> void runMessage(
       List<SqlStatement> statements, MessageResponder<E> responder) throws E {
+    batch.endPart();
+    if (ImplicitTransactionRule.firstKeyOf(statements).isEmpty()) {
+      expect(statements.getFirst());
+    }
     new MessageRunner<>(this, transaction, settings, responder).run(statements);
   }
 
@@ -292,11 +311,8 @@ public final class ClientSession implements AutoCloseable {
       SqlStatement statement, List<Optional<DataType>> declared, boolean infersTypes) {
     try {
       transaction.requireAccepted(statement);
-      Optional<List<PgType>> asBefore =
-          infersTypes && !declared.isEmpty() ? typesOfEarlierSending(statement) : Optional.empty();
-      return asBefore.isPresent()
-          ? new StatementDescription(asBefore.get(), Optional.empty())
-          : timeZone().apply(() -> bind(statement, declared));
+      return descriptionOfEarlierSending(statement, infersTypes && !declared.isEmpty())
+          .orElseGet(() -> timeZone().apply(() -> bind(statement, declared)));
     } catch (StowageException e) {
       if (!infersTypes
           && !transaction.hasFailed()
@@ -314,16 +330,20 @@ public final class ClientSession implements AutoCloseable {
   }
 
   /**
-   * A repeat must encode its values as the first sending did, though the tables that their types
-   * were inferred from may be gone or changed.
+   * A repeat must encode its values and decode its rows as the first sending did, though the tables
+   * that their types came from may be gone or changed.
    */
-  private Optional<List<PgType>> typesOfEarlierSending(SqlStatement statement) {
+  private Optional<StatementDescription> descriptionOfEarlierSending(
+      SqlStatement statement, boolean infersTypes) {
+    boolean isQuery = statement instanceof SqlStatement.Select;
+    if (!(statement instanceof SqlStatement.Planned
+        && isJob(statement)
+        && (infersTypes || isQuery))) {
+      return Optional.empty();
+    }
     return transaction
-        .upcomingKey()
-        .filter(_ -> statement instanceof SqlStatement.Planned)
-        .filter(_ -> ImplicitTransactionRule.mayWrite(statement))
-        .flatMap(key -> executor.holderOfKey(user, key))
-        .flatMap(holder -> KeyContexts.describedTypes(holder, statement));
+        .earlierSending()
+        .flatMap(holder -> RepeatedReply.describe(statement, infersTypes, holder));
   }
 
   /** For a caller that needs all of the description. */
@@ -373,13 +393,19 @@ public final class ClientSession implements AutoCloseable {
     switch (statement) {
       case SqlStatement.SetSetting set -> set(set);
       case SqlStatement.ResetSetting reset -> {
-        if (reset.name().isEmpty() && transaction.isOneJob()) {
+        if (reset.name().stream().allMatch(SettingDefinition.JOB_KEY.name()::equalsIgnoreCase)) {
+          batch.end();
+        }
+        if (reset.name().isEmpty() && transaction.isOpen()) {
           // A key names the whole transaction, though no job may have taken it yet.
-          transaction.takeKeyIfNone();
+          transaction.takeKeyUnlessStarted();
         }
         settings.reset(reset.name(), reset.local());
       }
-      case SqlStatement.Begin begin -> transaction.begin(begin.modes());
+      case SqlStatement.Begin begin -> {
+        batch.end();
+        transaction.begin(begin.modes());
+      }
       case SqlStatement.Commit _ -> {
         if (transaction.hasFailed()) {
           transaction.commitAfterFailure();
@@ -395,6 +421,7 @@ public final class ClientSession implements AutoCloseable {
       }
       case SqlStatement.Rollback _ -> transaction.rollBack();
       case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> {
+        batch.end();
         settings.reset(Optional.empty(), false);
         names.dropTemporaryTables();
       }
@@ -428,6 +455,12 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.AlterColumns _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
+        if (isJob(statement)) {
+          transaction
+              .upcomingKey()
+              .filter(_ -> !transaction.isOpen() || transaction.isImplicit())
+              .ifPresentOrElse(key -> batch.noteJob(statement, key), batch::end);
+        }
         transaction.prepareFor(statement);
         return transaction.run(requestFor(statement, parameters, origin));
       }
@@ -476,7 +509,7 @@ public final class ClientSession implements AutoCloseable {
    */
   @Override
   public void close() {
-    var _ = transaction.settleUnrecoveredError();
+
     outcomes.noteClientGone();
     openStatements.close(
         () -> {
@@ -485,7 +518,7 @@ public final class ClientSession implements AutoCloseable {
         });
   }
 
-  private static boolean isJob(SqlStatement statement) {
+  static boolean isJob(SqlStatement statement) {
     return PgCatalogQueries.queryOf(statement).isEmpty() && StatementRequest.isJob(statement);
   }
 
@@ -501,8 +534,7 @@ public final class ClientSession implements AutoCloseable {
       Optional<KeyContext> context =
           transaction.hasKey() || transaction.isOpen()
               ? Optional.of(
-                  new KeyContexts(statement, resolved, settings.searchPath())
-                      .context(transaction.isOpen(), parameters, origin, names))
+                  new KeyContext(contextOf(resolved), origin.arguments(), origin.describedTypes()))
               : Optional.empty();
       return new StatementRequest(
           resolved.settings().withKey(isJob(statement) ? settings.takeKey() : Optional.empty()),
@@ -521,6 +553,22 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
+  /** A write to a temporary table is tied to its session, but in a transaction a replay runs it. */
+  private String contextOf(SessionNameResolver.ResolvedStatement resolved) {
+    List<Object> parts = new ArrayList<>();
+    if (!timeZone().isUtc()) {
+      parts.add(timeZone().name());
+    }
+    if (!settings.searchPath().equals(SessionNameResolver.ONLY_PUBLIC)) {
+      parts.add(settings.searchPath());
+    }
+    if (!transaction.isOpen()
+        && resolved.statement().changes().stream().anyMatch(ObjectNames::isTemporary)) {
+      parts.add(resolved.settings().scope().temporary());
+    }
+    return parts.isEmpty() ? "" : JobSubmissionCodec.digestOf(parts.toString());
+  }
+
   /**
    * A repeat skips its writes, whose schemas the first sending may have dropped. One with a
    * disputed name may be a write to a temporary table, and so cannot be skipped in silence.
@@ -532,7 +580,7 @@ public final class ClientSession implements AutoCloseable {
       if (e.state().leavesOutcomeUnknown()
           || e.state() == SqlState.INSUFFICIENT_PRIVILEGE
           || statement.changes().isEmpty()
-          || !transaction.isRepeat()) {
+          || !transaction.replaysDespite(statement, e)) {
         throw e;
       }
       return new SessionNameResolver.ResolvedStatement(statement, transaction.settingsInScope());
@@ -555,7 +603,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** A key that waits for the next job belongs to whatever fails on the way to being that job. */
   private void takeKeyFor(Optional<String> text) {
-    if (keyed.isEmpty() && !transaction.isOneJob()) {
+    if (keyed.isEmpty() && !transaction.isOpen()) {
       keyed = settings.takeKey().map(key -> new KeyedStatement(key, text, OptionalLong::empty));
     }
   }
@@ -567,7 +615,7 @@ public final class ClientSession implements AutoCloseable {
   private static boolean isOutcomeOf(KeyedStatement statement, StowageException error) {
     return statement.job().get().isPresent()
         ? error.state() != SqlState.INTERNAL_ERROR
-        : SubmissionFingerprint.isMismatch(error);
+        : error instanceof KeyMismatchException;
   }
 
   private StowageException failTransaction(StowageException error) {
@@ -602,6 +650,15 @@ public final class ClientSession implements AutoCloseable {
     } finally {
       entry.end();
     }
+  }
+
+  private void waitCancellably(Consumer<StatementCancellation> wait) {
+    var _ =
+        cancellable(
+            cancellation -> {
+              wait.accept(cancellation);
+              return true;
+            });
   }
 
   private void requireExisting(Set<String> longNames) {
@@ -671,6 +728,9 @@ public final class ClientSession implements AutoCloseable {
   }
 
   private void set(SqlStatement.SetSetting setting) {
+    if (setting.name().equalsIgnoreCase(SettingDefinition.JOB_KEY.name())) {
+      batch.end();
+    }
     transaction.set(setting);
   }
 }

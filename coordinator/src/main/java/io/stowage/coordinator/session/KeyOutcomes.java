@@ -1,19 +1,24 @@
 package io.stowage.coordinator.session;
 
+import com.google.common.collect.Comparators;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
-import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -33,12 +38,20 @@ import java.util.stream.Stream;
 final class KeyOutcomes {
   private static final String COMMIT = SessionWorkspaces.COMMIT.text();
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
   private final UserIdentity user;
   private final StatementExecutor executor;
   private final SessionSettings settings;
+  private final Consumer<Consumer<StatementCancellation>> cancellable;
   private volatile boolean isClientGone;
 
-  KeyOutcomes(UserIdentity user, StatementExecutor executor, SessionSettings settings) {
+  KeyOutcomes(
+      UserIdentity user,
+      StatementExecutor executor,
+      SessionSettings settings,
+      Consumer<Consumer<StatementCancellation>> cancellable) {
+    this.cancellable = cancellable;
     this.user = user;
     this.executor = executor;
     this.settings = settings;
@@ -51,51 +64,93 @@ final class KeyOutcomes {
     isClientGone = true;
   }
 
-  /** The job that has succeeded under the key, if one has. */
-  Optional<JobRecord> committed(String key) {
-    return executor
-        .holderOfKey(user, key)
-        .map(KeyHolder::job)
-        .filter(job -> job.state() == JobState.DONE);
+  Optional<KeyHolder> holderOf(String key) {
+    return executor.holderOfKey(user, key);
   }
 
-  /** See {@link SessionWorkspaces#watchKey}. */
-  boolean watch(String key, long transaction) {
-    Optional<SessionWorkspaces> catalog = executor.workspaces();
-    catalog.ifPresent(own -> own.watchKey(transaction, user, key));
-    return catalog.isPresent();
+  boolean isPublished(String table) {
+    return executor.workspaces().isPublished(table);
   }
 
   /**
-   * The key's error, if that was recorded for one of these statements before anything had run.
-   * Nobody could tell then whether more would follow before the Sync.
+   * Claims a key for a transaction, which then has a workspace. Otherwise returns the key's job.
    */
-  Optional<StowageException> earlyFailure(String key, Set<String> statementDigests) {
-    return executor
-        .holderOfKey(user, key)
-        .filter(holder -> holder.statement().filter(statementDigests::contains).isPresent())
-        .map(KeyHolder::job)
-        .filter(job -> job.target().isEmpty() && job.attempt().isEmpty())
-        .flatMap(JobRecord::failure)
-        .map(JobFailure::toException);
+  Optional<RepeatCheck> claim(String key, TransactionWorkspace workspace) {
+    return switch (executor.workspaces().claim(keyed(key, workspace), COMMIT, Optional.empty())) {
+      case SessionWorkspaces.Claim.Granted(SessionWorkspaces.WorkspaceHandle opened) -> {
+        workspace.slot().hold(opened);
+        yield Optional.empty();
+      }
+      case SessionWorkspaces.Claim.Taken(KeyHolder holder) ->
+          Optional.of(new RepeatCheck(key, holder));
+    };
+  }
+
+  /** Likewise, but waits while a job that was sent by itself is running under the key. */
+  Optional<RepeatCheck> claimOnceSettled(String key, TransactionWorkspace workspace) {
+    Optional<RepeatCheck> taken = claim(key, workspace);
+    while (taken.isPresent() && !taken.get().holder().job().ended()) {
+      JobRecord running = taken.get().holder().job();
+      cancellable.accept(cancellation -> executor.workspaces().awaitEnd(running, cancellation));
+      taken = claim(key, workspace);
+    }
+    return taken;
   }
 
   /**
-   * The mismatch of a transaction, if its first write by itself has succeeded under the key. The
-   * usual advice to choose another key could then double its rows.
+   * Puts an error into a transaction's claim, or takes it out. Throws if the claim has been lost.
    */
-  Optional<StowageException> withWarningOfParts(
-      String key, String firstWrite, StowageException mismatch) {
-    // The history may have only the start of a text.
-    return committed(key)
-        .filter(job -> firstWrite.startsWith(job.submission().text()))
-        .map(
-            _ ->
-                new StowageException(
-                    mismatch.state(),
-                    mismatch.getMessage()
-                        + ", but first look at what has been written: that job may be the first of these writes, and a release before cluster version 5 ran the others without a key",
-                    mismatch));
+  void renewClaim(
+      String key, TransactionWorkspace workspace, String text, Optional<StowageException> error) {
+    var _ = executor.workspaces().claim(keyed(key, workspace), text, error.map(JobFailure::of));
+  }
+
+  /** Makes an error the outcome of a transaction. Throws if its claim has been lost. */
+  StowageException fail(
+      String key, TransactionWorkspace workspace, String text, StowageException error) {
+    return executor
+        .recordFailure(keyed(key, workspace), text, error)
+        .map(holder -> outcomeOf(holder.job(), error))
+        .orElse(error);
+  }
+
+  /**
+   * Holds back the error of a sending whose key a later one has taken, until that one has ended.
+   * Two clients that both send again at once would otherwise roll each other back for ever. It
+   * waits for at most twice the sending's age, so each such round is twice as long as the last.
+   *
+   * @param transaction the number of its workspace
+   */
+  StowageException giveWay(String key, long transaction, Duration age, StowageException error) {
+    JobSettings sending =
+        settings
+            .forJob(user)
+            .within(new SessionScope(0, transaction), NameResolution.PUBLIC)
+            .withKey(Optional.of(key));
+    StowageException told = error;
+    for (Duration left = age.multipliedBy(2);
+        left.isPositive() && JobFailure.of(told).equals(JobFailure.TAKEN_OVER);
+        left = left.minus(POLL_INTERVAL)) {
+      Duration pause = Comparators.min(left, POLL_INTERVAL);
+      try {
+        cancellable.accept(cancellation -> cancellation.sleep(pause));
+      } catch (StowageException _) {
+        break;
+      }
+      try {
+        var _ = executor.workspaces().claim(sending, COMMIT, Optional.empty());
+      } catch (StowageException latest) {
+        told = latest;
+      }
+    }
+    return told;
+  }
+
+  /** What a transaction is told at its first statement if its key's job has failed. */
+  static StowageException failureFor(SqlStatement first, RepeatCheck check) {
+    return first.changes().isEmpty() || maySend(check.holder(), first.text())
+        ? check.holder().job().failure().orElseThrow().toException()
+        : check.mismatch(RepeatCheck.OTHER_STATEMENT);
   }
 
   /**
@@ -107,50 +162,12 @@ final class KeyOutcomes {
     return answer(
         error,
         () ->
-            record(key, text.orElse(COMMIT), error)
+            executor
+                .recordFailure(
+                    settings.forJob(user).withKey(Optional.of(key)), text.orElse(COMMIT), error)
                 .filter(holder -> text.map(own -> maySend(holder, own)).orElse(true))
                 .map(holder -> outcomeOf(holder.job(), error))
                 .orElse(error));
-  }
-
-  /**
-   * For an error in a transaction. One that is {@code recoverable}, by way of a savepoint, is no
-   * outcome yet. Nor is any in a transaction that a fault has rolled back, whatever it says.
-   */
-  StowageException settle(
-      String key, String text, SessionScope scope, boolean recoverable, StowageException error) {
-    return answer(
-        error,
-        () -> {
-          if (!scope.equals(SessionScope.NONE)
-              && executor.workspaces().orElseThrow().isLost(user, scope)) {
-            return JobFailure.LOST_TRANSACTION.toException();
-          }
-          return recoverable
-              ? committed(key).map(job -> outcomeOf(job, error)).orElse(error)
-              : record(key, text, error)
-                  .map(holder -> outcomeOf(holder.job(), error))
-                  .orElse(error);
-        });
-  }
-
-  /**
-   * For a recoverable error, which its client may yet take for the outcome. See {@link
-   * SessionWorkspaces#holdFailure}.
-   */
-  StowageException hold(String key, String text, WorkspaceSlot workspace, StowageException error) {
-    return answer(
-        error,
-        () -> {
-          workspace.open();
-          JobSettings keyed = settings.forJob(user).withKey(Optional.of(key));
-          return executor
-                  .workspaces()
-                  .orElseThrow()
-                  .holdFailure(workspace.number(), keyed, text, error)
-              ? unlessTaken(key, error)
-              : JobFailure.LOST_TRANSACTION.toException();
-        });
   }
 
   /**
@@ -161,8 +178,7 @@ final class KeyOutcomes {
     return answer(
         error,
         () ->
-            executor
-                .holderOfKey(user, key)
+            holderOf(key)
                 .map(KeyHolder::job)
                 .filter(
                     job -> job.failure().stream().allMatch(it -> it.state().leavesOutcomeUnknown()))
@@ -170,7 +186,8 @@ final class KeyOutcomes {
                 .orElse(error));
   }
 
-  private StowageException answer(StowageException error, Supplier<StowageException> settled) {
+  /** An error that leaves the outcome unknown needs no settling, nor one that nobody is told. */
+  StowageException answer(StowageException error, Supplier<StowageException> settled) {
     try {
       return isClientGone || error.state().leavesOutcomeUnknown() ? error : settled.get();
     } catch (StowageException unsettled) {
@@ -178,21 +195,18 @@ final class KeyOutcomes {
     }
   }
 
-  private Optional<KeyHolder> record(String key, String text, StowageException error) {
-    return executor.recordFailure(settings.forJob(user).withKey(Optional.of(key)), text, error);
+  private JobSettings keyed(String key, TransactionWorkspace workspace) {
+    return workspace.within(settings.forJob(user), Optional.of(key));
   }
 
   /** Whether a text may be another sending of the holder, or of a part of its transaction. */
   private static boolean maySend(KeyHolder holder, String text) {
-    return holder
-        .statement()
-        .map(
-            digest ->
-                Stream.of(text, COMMIT).map(JobSubmissionCodec::digestOf).anyMatch(digest::equals))
-        .orElse(true);
+    return Stream.of(text, COMMIT)
+        .map(JobSubmissionCodec::digestOf)
+        .anyMatch(holder.sent().statement()::equals);
   }
 
-  private static StowageException outcomeOf(JobRecord holder, StowageException error) {
+  static StowageException outcomeOf(JobRecord holder, StowageException error) {
     if (holder.failure().isPresent()) {
       JobFailure first = holder.failure().get();
       return first.equals(JobFailure.of(error)) ? error : first.toException();

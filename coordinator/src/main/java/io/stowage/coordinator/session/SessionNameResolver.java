@@ -2,7 +2,6 @@ package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.SearchedNames;
-import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.TableMovedException;
 import io.stowage.model.access.UserIdentity;
@@ -54,25 +53,6 @@ final class SessionNameResolver {
     return new ResolvedStatement(resolved, settings.within(scope(transaction), resolution));
   }
 
-  /** Also looks into the views that its views read. */
-  boolean readsCurrentSchemaInView(ResolvedStatement resolved) {
-    SqlStatement statement = resolved.statement();
-    JobSettings settings = resolved.settings();
-    try {
-      return !statement.reads().isEmpty()
-          && executor.workspaces().stream()
-              .flatMap(
-                  catalog -> catalog.viewsOf(statement, settings.user(), settings.scope()).stream())
-              .anyMatch(view -> mayCallCurrentSchema(view.query()));
-    } catch (StowageException e) {
-      if (e.state().leavesOutcomeUnknown()) {
-        throw e;
-      }
-      // A job meets this error again when it is planned, and a repeat must get its outcome.
-      return false;
-    }
-  }
-
   static boolean mayCallCurrentSchema(String text) {
     return text.toLowerCase(Locale.ROOT).contains("current_schema");
   }
@@ -97,7 +77,7 @@ final class SessionNameResolver {
         || statement instanceof SqlStatement.CompactTable) {
       return Optional.empty();
     }
-    return executor.workspaces().map(catalog -> new SearchedNames(statement, searchPath, catalog));
+    return Optional.of(new SearchedNames(statement, searchPath, executor.workspaces()));
   }
 
   /** Does work, and again with the names resolved anew whenever it has missed a moved table. */
@@ -137,8 +117,7 @@ final class SessionNameResolver {
 
   private NameResolution resolution(
       SqlStatement statement, UserIdentity user, List<String> searchPath, long transaction) {
-    Optional<SessionWorkspaces> catalog = executor.workspaces();
-    if (catalog.isEmpty() || (searchPath.equals(ONLY_PUBLIC) && temporaryTables.number() == 0)) {
+    if (searchPath.equals(ONLY_PUBLIC) && temporaryTables.number() == 0) {
       return NameResolution.PUBLIC;
     }
     List<String> names = SearchedNames.unqualified(statement);
@@ -152,8 +131,8 @@ final class SessionNameResolver {
     }
     Function<List<String>, NameResolution> search =
         path ->
-            catalog
-                .get()
+            executor
+                .workspaces()
                 .resolve(
                     user,
                     scope(transaction),

@@ -206,13 +206,17 @@ final class SessionSettings {
   }
 
   boolean hasKey() {
-    return !get(SettingDefinition.JOB_KEY).isEmpty();
+    return key().isPresent();
+  }
+
+  /** The job key that waits for the next job. */
+  Optional<String> key() {
+    return Optional.of(get(SettingDefinition.JOB_KEY)).filter(own -> !own.isEmpty());
   }
 
   /** Consumes the job key. */
   Optional<String> takeKey() {
-    Optional<String> key =
-        Optional.of(get(SettingDefinition.JOB_KEY)).filter(own -> !own.isEmpty());
+    Optional<String> key = key();
     if (key.isPresent()) {
       String name = SettingDefinition.JOB_KEY.name();
       present = present.with(name, Optional.empty(), false);

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
@@ -48,10 +49,13 @@ final class TransactionBlock {
   private boolean hasRun;
 
   /** What the client was told, while the state is FAILED. */
-  private volatile Optional<StowageException> failure = Optional.empty();
+  private Optional<StowageException> failure = Optional.empty();
 
-  /** Whether the catalog may have been told of it. */
-  private boolean isFailureHeld;
+  /** Whether its client has sent a key, even if that was refused. */
+  private boolean isKeySent;
+
+  /** Whether it has started since the last Sync, in the extended protocol. */
+  private boolean isInFirstBatch;
 
   /** Counts what the session has begun, to tell which cursors a rollback undoes. */
   private long position;
@@ -88,22 +92,20 @@ final class TransactionBlock {
     return state == State.FAILED;
   }
 
-  /** Whether a key would name the transaction. */
-  boolean isOneJob() {
-    return isOpen() && executor.workspaces().isPresent();
-  }
-
   boolean hasKey() {
     return upcomingKey().isPresent();
   }
 
-  /** The key that would name the next write. */
+  /** The key that would name the next job, as its client set it. */
   Optional<String> upcomingKey() {
-    return writes
-        .key()
-        .or(
-            () ->
-                Optional.of(settings.get(SettingDefinition.JOB_KEY)).filter(key -> !key.isEmpty()));
+    return writes.hasStarted() ? writes.givenKey() : settings.key().or(writes::givenKey);
+  }
+
+  /** The job that has that key, if the next job may be a repeat of it. */
+  Optional<KeyHolder> earlierSending() {
+    return writes.hasStarted()
+        ? writes.earlierSending()
+        : upcomingKey().flatMap(outcomes::holderOf);
   }
 
   /** The number of its workspace, or 0 if it has none. */
@@ -133,6 +135,9 @@ final class TransactionBlock {
 
   /** As in PostgreSQL, a transaction that has begun its work as READ ONLY stays so. */
   void set(SqlStatement.SetSetting set) {
+    if (set.name().equalsIgnoreCase(SettingDefinition.JOB_KEY.name()) && !set.value().isEmpty()) {
+      requireInTime(set.value());
+    }
     boolean wasReadOnly = settings.isReadOnly();
     settings.set(set.name(), set.value(), set.local());
     if (wasReadOnly
@@ -145,22 +150,54 @@ final class TransactionBlock {
     }
   }
 
+  /** A key is claimed before the work that it names, so it must arrive no later than that. */
+  private void requireInTime(String key) {
+    if (!writes.hasStarted()
+        || writes.givenKey().equals(Optional.of(key))
+        || (isInFirstBatch && userChanges.requests().isEmpty() && writes.adoptLate(key))) {
+      return;
+    }
+    isKeySent = true;
+    writes.abandonReplay();
+    throw outcomes.unlessTaken(
+        key,
+        new StowageException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            writes
+                .givenKey()
+                .map(
+                    "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
+                        ::formatted)
+                .orElse(
+                    "job_key must be set before the first query or write of its transaction; roll back, and set it first")));
+  }
+
+  /** Says that a statement of the extended protocol is about to run. */
+  void noteStep() {
+    isInFirstBatch |= !writes.hasStarted();
+  }
+
+  boolean needsKey() {
+    return isOpen() && !hasFailed() && !hasKey() && !writes.hasStarted();
+  }
+
   void beginImplicitly() {
     settings.beginTransaction();
-    if (state == State.NONE && executor.workspaces().isPresent()) {
+    if (state == State.NONE) {
       state = State.IMPLICIT;
     }
   }
 
   /** Gives the transaction a key that a later statement of it is going to set. */
   void expectKey(String key) {
-    if (isOneJob() && !hasKey()) {
+    if (needsKey()) {
       writes.adopt(key);
     }
   }
 
   /** Commits what a message has done, unless it is within a BEGIN. */
   void endMessage() {
+    isInFirstBatch = false;
     if (state == State.NONE || state == State.IMPLICIT) {
       commit();
     }
@@ -171,18 +208,17 @@ final class TransactionBlock {
     if (state == State.FAILED) {
       return failureIfUnknown().orElse(error);
     }
-    if (isOneJob()) {
-      takeKeyIfNone();
+    if (isOpen()) {
+      takeKeyUnlessStarted();
     }
-    StowageException told = settle(error, writes.changes().hasSavepoints());
+    StowageException told = writes.settle(error, writes.changes().hasSavepoints());
     if (state == State.OPEN) {
-      if (writes.forgives(error, told)) {
-        return told;
+      // An error of its own does not fail a replay, so that its client can go on to the outcome.
+      if (!writes.isReplay() || !told.state().leavesOutcomeUnknown()) {
+        state = State.FAILED;
+        failure = Optional.of(told);
       }
-      state = State.FAILED;
-      StowageException held = holdIfRecoverable(told);
-      failure = Optional.of(held);
-      return held;
+      return told;
     }
     Optional<String> published = writes.changes().firstPublished();
     end(false);
@@ -219,8 +255,8 @@ final class TransactionBlock {
   /** What the client is to be told of an error that kept it from setting this key. */
   StowageException learnOfKey(String key, StowageException error) {
     StowageException told = outcomes.unlessTaken(key, error);
-    if (hasFailed() && writes.key().isEmpty() && !told.equals(error)) {
-      writes.adopt(key);
+    if (hasFailed() && writes.givenKey().isEmpty() && !told.equals(error)) {
+      isKeySent = true;
       failure = Optional.of(told);
     }
     return told;
@@ -235,12 +271,7 @@ final class TransactionBlock {
           .changes()
           .runPrivately(() -> new StatementReply.Done(CommandTag.of(request.statement(), 0)));
     }
-    if (isOneJob()) {
-      return writes.run(request);
-    }
-    return isOpen()
-        ? writes.changes().runPublished(request.statement(), () -> job.apply(request))
-        : job.apply(request);
+    return isOpen() ? writes.run(request) : job.apply(request);
   }
 
   /**
@@ -265,7 +296,7 @@ final class TransactionBlock {
   private boolean mayDropLater(StatementRequest request, String dropped) {
     boolean isInPrivateMessage =
         isImplicit()
-            && writes.key().isEmpty()
+            && writes.givenKey().isEmpty()
             && request.jobSettings().key().isEmpty()
             && workspace() != 0;
     return (isInPrivateMessage || userChanges.hasChanged(dropped)) && mayDrop(dropped);
@@ -299,12 +330,12 @@ final class TransactionBlock {
         error);
   }
 
-  /** Whether the transaction has been committed before, under its key. */
-  boolean isRepeat() {
-    if (isOneJob()) {
-      takeKeyIfNone();
+  /** See {@link TransactionWrites#replaysDespite}. */
+  boolean replaysDespite(SqlStatement write, StowageException error) {
+    if (isOpen()) {
+      takeKeyUnlessStarted();
     }
-    return writes.isRepeat();
+    return writes.replaysDespite(write, error);
   }
 
   /**
@@ -316,12 +347,7 @@ final class TransactionBlock {
     try {
       // Such a user may have come to own something meanwhile.
       userChanges.droppedUsers().forEach(this::mayDrop);
-      if (writes.hasWrites()) {
-        takeKeyIfNone();
-        writes.commit(settingsInScope());
-      } else {
-        writes.requireNoError();
-      }
+      writes.commit(settingsInScope());
       committed = true;
 
     } finally {
@@ -341,8 +367,7 @@ final class TransactionBlock {
 
   void rollBack() {
     Optional<String> change = writes.changes().firstPublished();
-    Optional<StowageException> unknown =
-        settleUnrecoveredError().filter(told -> told.state().leavesOutcomeUnknown());
+    Optional<StowageException> unknown = writes.giveUp();
     end(false);
     if (unknown.isPresent()) {
       throw unknown.get();
@@ -353,14 +378,6 @@ final class TransactionBlock {
           "ROLLBACK cannot undo %s, which was published when it returned; the rest was rolled back"
               .formatted(change.get()));
     }
-  }
-
-  /**
-   * For a transaction that is given up. An error that no savepoint has recovered from is then the
-   * outcome after all. Any thread may call this.
-   */
-  Optional<StowageException> settleUnrecoveredError() {
-    return failure.filter(this::isRecoverable).map(told -> settle(told, false));
   }
 
   void apply(SqlStatement.Savepoint statement) {
@@ -375,7 +392,9 @@ final class TransactionBlock {
         TransactionChanges.Savepoint savepoint = writes.changes().returnTo(statement.name());
         settings.returnTo(savepoint.settings());
         onRollback.accept(savepoint.position());
-        releaseFailure();
+        if (hasFailed()) {
+          writes.recover();
+        }
       }
     }
     state = State.OPEN;
@@ -387,55 +406,28 @@ final class TransactionBlock {
     workspace.shutDown();
   }
 
-  void takeKeyIfNone() {
-    if (writes.key().isEmpty()) {
+  void takeKeyUnlessStarted() {
+    if (!writes.hasStarted()) {
       settings.takeKey().ifPresent(writes::adopt);
     }
   }
 
-  private StowageException settle(StowageException error, boolean recoverable) {
-    return writes
-        .keyToSettle()
-        .map(
-            key ->
-                outcomes.settle(
-                    key, writes.textOfFailure(), names.scope(workspace()), recoverable, error))
-        .orElse(error);
-  }
-
-  private boolean isRecoverable(StowageException error) {
-    return writes.changes().hasSavepoints() && !error.state().leavesOutcomeUnknown();
-  }
-
-  private StowageException holdIfRecoverable(StowageException error) {
-    Optional<String> key =
-        writes.keyToSettle().filter(_ -> isRecoverable(error) && executor.workspaces().isPresent());
-    isFailureHeld = key.isPresent();
-    return key.map(own -> outcomes.hold(own, writes.textOfFailure(), workspace, error))
-        .orElse(error);
-  }
-
-  private void releaseFailure() {
-    if (isFailureHeld) {
-      executor.workspaces().orElseThrow().releaseFailure(workspace());
-      isFailureHeld = false;
-    }
-  }
-
   private Optional<StowageException> failureIfUnknown() {
-    return failure.filter(told -> writes.key().isPresent() && told.state().leavesOutcomeUnknown());
+    return failure.filter(
+        told ->
+            (isKeySent || writes.givenKey().isPresent()) && told.state().leavesOutcomeUnknown());
   }
 
   private void end(boolean committed) {
     // A key that was set again after the transaction had taken it must not name the next job.
-    if (writes.isNamed(settings.get(SettingDefinition.JOB_KEY))) {
+    if (writes.givenKey().equals(settings.key())) {
       var _ = settings.takeKey();
     }
     workspace.close();
     settings.endTransaction(committed);
     state = State.NONE;
     failure = Optional.empty();
-    isFailureHeld = false;
+    isKeySent = false;
     userChanges = new PostponedUserChanges();
 
     hasRun = false;

@@ -6,7 +6,6 @@ import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.statement.SqlStatement;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,25 +30,6 @@ final class TransactionChanges {
    */
   record Savepoint(
       String name, long changes, long position, SessionSettings.Snapshot settings, long bytes) {}
-
-  private record CountedSink(CopyInSink sink, Runnable count) implements CopyInSink {
-    @Override
-    public void write(ByteBuffer bytes) {
-      sink.write(bytes);
-    }
-
-    @Override
-    public CommandTag finish() {
-      CommandTag tag = countingIfUnknown(sink::finish, count);
-      count.run();
-      return tag;
-    }
-
-    @Override
-    public void close() {
-      sink.close();
-    }
-  }
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private long changes;
@@ -142,7 +122,16 @@ final class TransactionChanges {
   private static StatementReply run(Supplier<StatementReply> job, Runnable count) {
     StatementReply reply = countingIfUnknown(job, count);
     if (reply instanceof StatementReply.CopyIn(int columns, CopyInSink sink)) {
-      return new StatementReply.CopyIn(columns, new CountedSink(sink, count));
+      return new StatementReply.CopyIn(
+          columns,
+          new ForwardingCopyInSink(
+              sink,
+              _ -> {},
+              () -> {
+                CommandTag tag = countingIfUnknown(sink::finish, count);
+                count.run();
+                return tag;
+              }));
     }
     count.run();
     return reply;

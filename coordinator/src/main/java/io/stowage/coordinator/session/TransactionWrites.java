@@ -1,39 +1,21 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.catalog.job.JobRecord;
-import io.stowage.catalog.job.SubmissionFingerprint;
-import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
-import io.stowage.coordinator.request.JobSubmissionCodec;
-import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.request.KeyMismatchException;
+import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.coordinator.request.StatementRequest;
-import io.stowage.coordinator.statement.MissedWritePlaceholder;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.ObjectKind;
-import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.schema.SchemaCommand;
-import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Runs the jobs of one transaction. Its first write opens a workspace in the catalog, where all its
- * writes stay private until COMMIT publishes them together.
- *
- * <p>A job key that is set before or anywhere within the transaction names its COMMIT, and never a
- * private write, which could be confirmed and then lost. If the key turns out to have been
- * committed, the transaction is a repeat: its writes are only acknowledged, and COMMIT compares
- * them with those of the first sending. Writes to temporary tables still run, since those of the
- * first sending went with its connection.
+ * Runs the jobs of one transaction, under its key if it has one. The key is claimed before the
+ * first job, which makes the transaction a {@link TransactionRun} or a {@link TransactionReplay}.
  *
  * <p>A statement that cannot be private, such as CREATE USER or COPY to a URL, is published when it
  * returns. It gets a key too, so that it does not run again when the transaction is sent again:
@@ -44,468 +26,234 @@ import java.util.function.Function;
  * </pre>
  */
 final class TransactionWrites {
-  private static final int MOST_EARLY_STATEMENTS = 256;
-
   private final KeyOutcomes outcomes;
-  private final WorkspaceSlot workspace;
-  private final Function<StatementRequest, StatementReply> job;
-  private final TransactionChanges changes = new TransactionChanges();
-  private final TransactionFingerprint fingerprint = new TransactionFingerprint();
+  private final TransactionWorkspace workspace;
+  private TransactionFingerprint fingerprint = new TransactionFingerprint();
 
   /** The key as the client set it, and how many have been made of it. */
-  private String givenKey = "";
+  private Optional<String> givenKey = Optional.empty();
 
-  private int parts;
+  private int parts = 1;
 
   /** The key of the COMMIT. */
   private Optional<String> key = Optional.empty();
 
-  private boolean isKeyLookedUp;
+  private Optional<TransactionSending> sending = Optional.empty();
+  private long startedAtNanos;
 
-  /** The job that has committed the key before, if this is a repeat. */
-  private Optional<JobRecord> first = Optional.empty();
-
-  /** What the client of a repeat was told of an error that did not fail it. */
-  private Optional<StowageException> forgiven = Optional.empty();
-
-  /** Whether the key came before the first write, so that a repeat can be known from its start. */
-  private boolean isKeyedFromStart;
-
-  /** Whether the client of a repeat has gone on to another key without ending it. */
-  private boolean isAbandoned;
-
-  private boolean hasOtherWrites;
-
-  /** Whether the catalog discards those as soon as another sending is committed. */
-  private boolean isKeyWatched;
-
-  /** The digests of the first statements, which a client may have prepared before it ran any. */
-  private final Set<String> earlyStatements = new HashSet<>();
-
-  private String firstWrite = "";
-  private Optional<String> onlyWrite = Optional.empty();
-
-  /** The temporary objects that a rollback would affect, and whether each is new. */
-  private final Map<String, Boolean> changedTemporaries = new HashMap<>();
+  /** The latest error of a run that a savepoint could undo. It is the outcome after a ROLLBACK. */
+  private Optional<StowageException> recoverableError = Optional.empty();
 
   TransactionWrites(
-      KeyOutcomes outcomes,
-      WorkspaceSlot workspace,
-      Function<StatementRequest, StatementReply> job) {
+      KeyOutcomes outcomes, WorkspaceSlot slot, Function<StatementRequest, StatementReply> job) {
     this.outcomes = outcomes;
-    this.workspace = workspace;
-    this.job = job;
+    this.workspace = new TransactionWorkspace(slot, new TransactionChanges(), job);
   }
 
   TransactionChanges changes() {
-    return changes;
+    return workspace.changes();
   }
 
-  Optional<String> key() {
-    return key;
+  Optional<String> givenKey() {
+    return givenKey;
   }
 
-  /** The key whose outcome an error must agree with. */
-  Optional<String> keyToSettle() {
-    return key.filter(_ -> !isAbandoned);
+  /** Whether it has had a query or a write. */
+  boolean hasStarted() {
+    return sending.isPresent() || parts > 1;
   }
 
-  /** What an error is recorded under. A transaction with one write counts as that write. */
-  String textOfFailure() {
-    return onlyWrite
-        .filter(text -> earlyStatements.contains(JobSubmissionCodec.digestOf(text)))
-        .orElse(SessionWorkspaces.COMMIT.text());
-  }
-
-  boolean isNamed(String other) {
-    return other.equals(givenKey);
-  }
-
-  /** Whether COMMIT has anything to publish or to compare. */
-  boolean hasWrites() {
-    return !fingerprint.isEmpty();
-  }
-
-  /** Until its first write, a transaction can be given another key. */
+  /** Until it starts, a transaction can be given a key, or another one. */
   void adopt(String other) {
-    if (isNamed(other)) {
-      return;
-    }
-    if (key.isPresent() && (hasWrites() || forgiven.isPresent())) {
-      var refusal =
-          new StowageException(
-              SqlState.ACTIVE_SQL_TRANSACTION,
-              "this transaction is published as one job, and has the key \"%s\" already; COMMIT before setting another"
-                  .formatted(givenKey));
-      // A repeat has its outcome already, so this can only be that of the other key's job.
-      isAbandoned = isRepeat();
-      throw isAbandoned ? outcomes.unlessTaken(other, refusal) : refusal;
-    }
-    givenKey = other;
-    parts = 1;
-    useKey(Optional.of(other));
-  }
-
-  StatementReply run(StatementRequest request) {
-    SqlStatement statement = request.statement();
-    Optional<String> own = request.jobSettings().key();
-    boolean isPublishedAtOnce =
-        statement.changes().isEmpty() && TransactionChanges.describeChange(statement).isPresent();
-    if (isPublishedAtOnce
-        && own.isPresent()
-        && key.isPresent()
-        && hasWrites()
-        && !isNamed(own.get())) {
-      return publish(request, own);
-    }
-    own.ifPresent(this::adopt);
-    if (earlyStatements.size() < MOST_EARLY_STATEMENTS) {
-      earlyStatements.add(JobSubmissionCodec.digestOf(statement.text()));
-    }
-    watchKeyIf(!changedTemporaries.isEmpty());
-    if (isPublishedAtOnce) {
-      return publishAsPart(request);
-    }
-    if (!statement.changes().isEmpty()) {
-      return write(request);
-    }
-    return read(request);
-  }
-
-  /**
-   * An error does not fail a repeat, whose tables the first sending may have dropped, so that the
-   * client can still go on to the outcome.
-   */
-  boolean forgives(StowageException error, StowageException told) {
-    // After an unknown outcome the catalog may be out of reach, and is not asked.
-    boolean forgives =
-        !isAbandoned
-            && told.state().leavesOutcomeUnknown()
-            && (error.state().leavesOutcomeUnknown() ? first.isPresent() : isRepeat());
-    if (forgives) {
-      forgiven = Optional.of(told);
-    }
-    return forgives;
-  }
-
-  /** False too if the catalog cannot be asked. */
-  boolean isRepeat() {
-    try {
-      return first.isPresent() || becomesRepeat();
-    } catch (StowageException _) {
-      return false;
-    }
-  }
-
-  /** For a COMMIT without writes. Those of a repeat may have been skipped after an error. */
-  void requireNoError() {
-    if (forgiven.isPresent()) {
-      throw forgiven.get();
+    if (!hasStarted()) {
+      givenKey = Optional.of(other);
+      key = givenKey;
     }
   }
 
   /**
-   * Publishes the private writes. {@code settings} are those of the session, in its whole scope.
+   * Gives a run the key that came too late in its batch to be seen ahead. Returns false if it
+   * cannot take one, or if the key has a job.
    */
-  void commit(JobSettings settings) {
-    try {
-      publishWorkspace(settings);
-    } catch (StowageException e) {
-      throw key.filter(_ -> SubmissionFingerprint.isMismatch(e))
-          .flatMap(
-              own ->
-                  outcomes
-                      .earlyFailure(own, earlyStatements)
-                      .or(
-                          () ->
-                              outcomes
-                                  .withWarningOfParts(own, firstWrite, e)
-                                  .filter(_ -> onlyWrite.isEmpty())))
-          .orElse(e);
+  boolean adoptLate(String other) {
+    boolean isGranted =
+        givenKey.isEmpty() && parts == 1 && outcomes.claim(other, workspace).isEmpty();
+    if (isGranted) {
+      givenKey = Optional.of(other);
+      key = givenKey;
+    }
+    return isGranted;
+  }
+
+  /** The client has gone on to another key, so no later error may tell it of this one's outcome. */
+  void abandonReplay() {
+    if (isReplay()) {
+      key = Optional.empty();
+      sending = Optional.of(new TransactionRun(workspace));
     }
   }
 
-  private void publishWorkspace(JobSettings settings) {
-    watchKeyIf(!changedTemporaries.isEmpty());
-    if (first.isEmpty()) {
-      if (workspace.number() != 0) {
-        workspace.closeBy(
-            () -> {
-              fingerprint.commit(settings.withKey(key), this::runCommit);
-              boolean hasTemporaryWrites = isKeyWatched || !changedTemporaries.isEmpty();
-              first = hasTemporaryWrites ? commitOfAnother(settings.scope()) : Optional.empty();
-              // Unless the key is watched, that COMMIT has discarded the temporary writes too.
-              hasOtherWrites = true;
-              return first.isEmpty() || commitTemporaryWrites(settings);
-            });
-      }
-      return;
+  boolean isReplay() {
+    return replay().isPresent();
+  }
+
+  /** The job that has the key, if this may be a repeat of it. */
+  Optional<KeyHolder> earlierSending() {
+    return sending.isPresent()
+        ? replay().map(TransactionReplay::first)
+        : key.flatMap(outcomes::holderOf);
+  }
+
+  /** Whether a write is only to be replayed, so that this error in preparing it does not count. */
+  boolean replaysDespite(SqlStatement write, StowageException error) {
+    return key.isPresent()
+        && start(write) instanceof TransactionReplay replay
+        && !replay.hadError(error);
+  }
+
+  StatementReply run(StatementRequest sent) {
+    SqlStatement statement = sent.statement();
+    sent.jobSettings().key().ifPresent(this::adopt);
+    if (statement.changes().isEmpty() && TransactionChanges.describeChange(statement).isPresent()) {
+      return publishAsPart(sent);
     }
-    try {
-      // Without its workspace a repeat can publish nothing, even if the key expires just now.
-      fingerprint.commit(inWorkspace(settings, 0).withKey(key), this::runCommit);
-    } catch (StowageException e) {
-      // The rest of a message is skipped after an error, so a true repeat may lack some writes.
-      throw forgiven.filter(_ -> SubmissionFingerprint.isMismatch(e)).orElse(e);
+    if (!ClientSession.isJob(statement)) {
+      return workspace.read(sent);
     }
-    workspace.closeBy(() -> commitTemporaryWrites(settings));
-  }
-
-  /** For a repeat. Returns whether it had any to keep. */
-  private boolean commitTemporaryWrites(JobSettings settings) {
-    requireNotOvertaken();
-    if (changedTemporaries.isEmpty()
-        || hasMixedWrites()
-        || hasSameTemporaryTables(first.orElseThrow(), settings)) {
-      return false;
+    TransactionSending own = start(statement);
+    StatementRequest request = sent.with(sent.jobSettings().withKey(key));
+    if (statement.changes().isEmpty()) {
+      key.ifPresent(_ -> fingerprint.addQuery(request));
+      return own.query(request);
     }
-    try {
-      runCommit(new StatementRequest(settings, SessionWorkspaces.COMMIT, List.of(), Duration.ZERO));
-      return true;
-    } catch (StowageException e) {
-      throw outcomes.settle(key.orElseThrow(), Optional.empty(), e);
-    }
-  }
-
-  private Optional<JobRecord> commitOfAnother(SessionScope own) {
-    try {
-      return key.flatMap(outcomes::committed)
-          .filter(holder -> !holder.submission().scope().equals(Optional.of(own)));
-    } catch (StowageException e) {
-      throw new StowageException(
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          "the transaction has been committed, but perhaps by another sending; send it again under the same key",
-          e);
-    }
-  }
-
-  /** A sending that is known for a repeat from its start writes nothing but temporary tables. */
-  private void watchKeyIf(boolean writesTemporaries) {
-    if (writesTemporaries && !isKeyWatched && (first.isEmpty() || hasOtherWrites)) {
-      isKeyWatched = key.filter(own -> outcomes.watch(own, workspace.number())).isPresent();
-    }
-  }
-
-  /**
-   * Whether the workspace of a repeat has writes that must be kept and writes that must not, or has
-   * been closed with both. That happens only before cluster version 5.
-   */
-  private boolean hasMixedWrites() {
-    return !changedTemporaries.isEmpty() && !isKeyWatched && hasOtherWrites;
-  }
-
-  private void requireNotOvertaken() {
-    if (first.isPresent() && hasMixedWrites() && isKeyedFromStart) {
-      throw overtaken();
-    }
-  }
-
-  private static StowageException overtaken() {
-    return new StowageException(
-        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-        "another sending of this transaction has been committed meanwhile, and this one's writes to temporary tables were rolled back; send it again under the same key");
-  }
-
-  private void runCommit(StatementRequest commit) {
-    var _ = job.apply(commit);
-  }
-
-  private StatementReply publishAsPart(StatementRequest request) {
-    Optional<String> whole = key;
-    Optional<String> next = key.map(_ -> "%s (part %d)".formatted(givenKey, ++parts));
-    if (hasWrites()) {
-      return publish(request, next);
-    }
-    // If it fails, its own error is the outcome of the key.
-    useKey(Optional.empty());
-    StatementReply reply = publish(request, whole);
-    useKey(next);
-    return reply;
-  }
-
-  private StatementReply publish(StatementRequest request, Optional<String> own) {
-    return changes.runPublished(
-        request.statement(), () -> job.apply(request.with(request.jobSettings().withKey(own))));
-  }
-
-  /** An earlier sending that is committed meanwhile would show its rows beside this one's. */
-  private StatementReply read(StatementRequest request) {
-    dropNeedlessWorkspace();
-    requireNotOvertaken();
-    boolean seesOwnWrites = hasOtherWrites;
-    try {
-      StatementReply reply = job.apply(enlisted(request));
-      if (!seesOwnWrites || !becomesRepeat()) {
-        return reply;
-      }
-      switch (reply) {
-        case StatementReply.Rows(ResultRowStream rows) -> rows.close();
-        case StatementReply.CopyOut(ResultRowStream rows) -> rows.close();
-        case StatementReply.CopyIn _, StatementReply.Done _ -> {}
-      }
-    } catch (StowageException e) {
-      if (e.state().leavesOutcomeUnknown() || !becomesRepeat() || !seesOwnWrites) {
-        throw e;
-      }
-    }
-    requireNotOvertaken();
-    return job.apply(enlisted(request));
-  }
-
-  private StatementReply write(StatementRequest request) {
-    isKeyedFromStart |= key.isPresent() && !hasWrites();
-    onlyWrite = Optional.of(request.statement().text()).filter(_ -> !hasWrites());
-    firstWrite = onlyWrite.orElse(firstWrite);
-    fingerprint.add(request);
-    if (!isKeyLookedUp) {
-      var _ = becomesRepeat();
-    }
-    StatementReply reply = writeOrSkip(request);
+    StatementReply reply = own.write(request, fingerprint.addWrite(request));
 
     return fingerprint.addingInput(request, reply);
   }
 
-  private StatementReply writeOrSkip(StatementRequest request) {
-    boolean isTemporary = request.statement().changes().stream().allMatch(ObjectNames::isTemporary);
-    if (first.isPresent()
-        && (!isTemporary || hasSameTemporaryTables(first.get(), request.jobSettings()))) {
-      return skip(request);
-    }
-    try {
-      return writePrivately(request, isTemporary);
-    } catch (StowageException e) {
-      // What an earlier sending has committed, perhaps just now, may have made this statement fail.
-      if (e.state().leavesOutcomeUnknown() || (first.isEmpty() && !becomesRepeat())) {
-        throw e;
-      }
-      if (isTemporary && e.state() != SqlState.DUPLICATE_TABLE) {
-        leavePlaceholder(request);
-      }
-      if (isTemporary && isInterruption(e)) {
-        throw e;
-      }
-      return skip(request);
-    }
-  }
-
-  private StatementReply writePrivately(StatementRequest request, boolean isTemporary) {
-    workspace.open();
-    watchKeyIf(isTemporary);
-    hasOtherWrites |= !isTemporary;
-    StatementReply reply = changes.runPrivately(() -> job.apply(enlisted(request)));
-    noteTemporaryChanges(request.statement());
-    return reply;
-  }
-
-  /** Leaves one under the temporary name that a statement would have written, had it run. */
-  private void leavePlaceholder(StatementRequest missed) {
-    Optional<SqlStatement> creation =
-        switch (missed.statement()) {
-          case SqlStatement.ChangeSchema(String _, SchemaCommand.RenameObject rename) ->
-              Optional.of(
-                  MissedWritePlaceholder.creation(
-                      rename.newName(), rename.kind() == ObjectKind.VIEW));
-          case SqlStatement.ChangeSchema _, SqlStatement.DropTable _ -> Optional.empty();
-          case SqlStatement other ->
-              other
-                  .writes()
-                  .map(
-                      name ->
-                          MissedWritePlaceholder.creation(
-                              name, other instanceof SqlStatement.CreateView));
-        };
-    try {
-      creation.ifPresent(statement -> writePrivately(inPlaceOf(missed, statement), true));
-    } catch (StowageException e) {
-      // An object of the other kind has the name, so the statement could not have changed it.
-      if (e.state() != SqlState.WRONG_OBJECT_TYPE) {
-        throw e;
+  /** {@code settings} are those of the session. */
+  void commit(JobSettings settings) {
+    if (!fingerprint.isEmpty() || isReplay()) {
+      long transaction = workspace.slot().number();
+      try {
+        sending.orElseThrow().commit(settings.withKey(key), fingerprint.finish());
+      } catch (StowageException e) {
+        throw giveWay(transaction, e);
       }
     }
   }
 
-  private static boolean isDrop(SqlStatement statement) {
-    return statement instanceof SqlStatement.DropTable
-        || (statement instanceof SqlStatement.ChangeSchema change
-            && change.command() instanceof SchemaCommand.DropObjects);
+  /**
+   * What the client is to be told in place of an error. See {@link KeyOutcomes}.
+   *
+   * @param isRecoverable whether a savepoint could undo it
+   */
+  StowageException settle(StowageException error, boolean isRecoverable) {
+    recoverableError = Optional.empty();
+    if (key.isEmpty() || error instanceof KeyMismatchException) {
+      return error;
+    }
+    StowageException told =
+        outcomes.answer(
+            error,
+            () -> {
+              if (sending.isEmpty()) {
+                begin(outcomes.claim(key.orElseThrow(), workspace), error);
+              }
+              return sending.orElseThrow() instanceof TransactionRun run
+                  ? settle(run, error, isRecoverable)
+                  : error;
+            });
+    return replay()
+        .map(replay -> replay.explain(error, isRecoverable))
+        .orElseGet(() -> giveWay(workspace.slot().number(), told));
   }
 
-  /** Such an error is not the first sending's doing, and must not pass for a filled table. */
-  private static boolean isInterruption(StowageException error) {
-    return error.state().code().matches("(53|57|58|XX)...");
+  private StowageException giveWay(long transaction, StowageException error) {
+    Duration age = Duration.ofNanos(System.nanoTime() - startedAtNanos);
+    return key.filter(_ -> transaction != 0)
+        .map(own -> outcomes.giveWay(own, transaction, age, error))
+        .orElse(error);
   }
 
-  /** A DROP still drops those of its temporary objects that the session has. */
-  private StatementReply skip(StatementRequest request) {
-    if (request.statement() instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.DropObjects drop) {
-      List<String> own = drop.names().stream().filter(ObjectNames::isTemporary).toList();
-      var rest = new SchemaCommand.DropObjects(drop.kind(), own, true, drop.cascade());
-      if (!own.isEmpty() && !rest.equals(drop)) {
-        return writeOrSkip(inPlaceOf(request, new SqlStatement.ChangeSchema(change.text(), rest)));
+  private StowageException settle(
+      TransactionRun run, StowageException error, boolean isRecoverable) {
+
+    if (!isRecoverable) {
+      return outcomes.fail(key.orElseThrow(), workspace, run.textOfFailure(), error);
+    }
+    run.noteError(error);
+    outcomes.renewClaim(key.orElseThrow(), workspace, run.textOfFailure(), Optional.of(error));
+    recoverableError = Optional.of(error);
+    return error;
+  }
+
+  /** For a ROLLBACK TO after an error, which it takes out of the claim. */
+  void recover() {
+    if (key.isPresent() && sending.isPresent() && !isReplay()) {
+      outcomes.renewClaim(key.get(), workspace, "", Optional.empty());
+    }
+  }
+
+  /**
+   * For a ROLLBACK. Its client may take an earlier error for the outcome, since drivers return to
+   * savepoints by themselves. Gives an error if that cannot be made the outcome.
+   */
+  Optional<StowageException> giveUp() {
+    return replay()
+        .flatMap(TransactionReplay::errorOfRollback)
+        .or(() -> recoverableError.map(error -> settle(error, false)))
+        .filter(told -> told.state().leavesOutcomeUnknown());
+  }
+
+  private Optional<TransactionReplay> replay() {
+    return sending.filter(TransactionReplay.class::isInstance).map(TransactionReplay.class::cast);
+  }
+
+  /** Claims the key, unless that has been done. */
+  private TransactionSending start(SqlStatement first) {
+    if (sending.isEmpty()) {
+      Optional<RepeatCheck> taken = key.flatMap(own -> outcomes.claimOnceSettled(own, workspace));
+      if (taken.isPresent() && taken.get().holder().job().failure().isPresent()) {
+        throw KeyOutcomes.failureFor(first, taken.get());
       }
+      beginAfter(taken);
     }
-    return SkippedWrite.replyTo(request);
+    return sending.orElseThrow();
   }
 
-  private static StatementRequest inPlaceOf(StatementRequest request, SqlStatement statement) {
-    return new StatementRequest(request.jobSettings(), statement, List.of(), Duration.ZERO);
-  }
-
-  /** A staging table that has been created and dropped again leaves nothing to keep. */
-  private void noteTemporaryChanges(SqlStatement statement) {
-    boolean isNew =
-        switch (statement) {
-          case SqlStatement.CreateTable create -> create.ifExists() == SqlStatement.IfExists.FAIL;
-          case SqlStatement.CreateTableAs create -> create.ifExists() == SqlStatement.IfExists.FAIL;
-          default -> false;
-        };
-    for (String name : statement.changes()) {
-      if (isDrop(statement) && changedTemporaries.getOrDefault(name, false)) {
-        changedTemporaries.remove(name);
-      } else if (ObjectNames.isTemporary(name)) {
-        changedTemporaries.putIfAbsent(name, isNew);
-      }
+  /** For a transaction whose first statement has failed before it could run. */
+  private void begin(Optional<RepeatCheck> taken, StowageException error) {
+    if (taken.isPresent() && taken.get().holder().job().state() != JobState.DONE) {
+      throw KeyOutcomes.outcomeOf(taken.get().holder().job(), error);
     }
+    beginAfter(taken);
   }
 
-  private static boolean hasSameTemporaryTables(JobRecord first, JobSettings settings) {
-    return first.submission().temporaryTables() == settings.scope().temporary();
+  private void beginAfter(Optional<RepeatCheck> committed) {
+    startedAtNanos = System.nanoTime();
+    sending =
+        Optional.of(
+            committed
+                .<TransactionSending>map(
+                    check -> new TransactionReplay(check, workspace, outcomes::isPublished))
+                .orElseGet(() -> new TransactionRun(workspace)));
   }
 
-  /** Whether the key is only now found to have been committed. */
-  private boolean becomesRepeat() {
-    if (first.isPresent()) {
-      return false;
+  private StatementReply publishAsPart(StatementRequest request) {
+    parts++;
+    Optional<String> own = givenKey.map(whole -> KeyedBatch.partOf(whole, "part " + parts));
+    if (fingerprint.writes() == 0 && key.isPresent()) {
+      // It takes over the transaction's key, and the rest starts anew under the next.
+      Optional<String> next = own;
+      own = key;
+      key = next;
+      workspace.slot().close();
+      sending = Optional.empty();
+      recoverableError = Optional.empty();
+      fingerprint = new TransactionFingerprint();
     }
-    first = key.flatMap(outcomes::committed);
-    isKeyLookedUp = true;
-    dropNeedlessWorkspace();
-    return first.isPresent();
-  }
-
-  private void dropNeedlessWorkspace() {
-    if (first.isPresent() && changedTemporaries.isEmpty()) {
-      workspace.close();
-      hasOtherWrites = false;
-      isKeyWatched = false;
-    }
-  }
-
-  private void useKey(Optional<String> other) {
-    key = other;
-    first = Optional.empty();
-    forgiven = Optional.empty();
-    isKeyLookedUp = false;
-  }
-
-  private StatementRequest enlisted(StatementRequest request) {
-    return request.with(
-        inWorkspace(request.jobSettings(), workspace.number()).withKey(Optional.empty()));
-  }
-
-  private static JobSettings inWorkspace(JobSettings settings, long number) {
-    return settings.within(
-        new SessionScope(settings.scope().temporary(), number), settings.resolution());
+    StatementRequest part = request.with(workspace.within(request.jobSettings(), own));
+    return changes().runPublished(request.statement(), () -> workspace.job().apply(part));
   }
 }

@@ -1,13 +1,13 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.coordinator.request.SessionWorkspaces;
+import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.SessionWorkspaces.WorkspaceHandle;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Holds a session's workspace from its first use until it is closed. {@link #shutDown} may be
@@ -34,7 +34,13 @@ final class WorkspaceSlot {
 
   void open() {
     if (number == 0) {
-      WorkspaceHandle opened = workspaces().open();
+      hold(executor.workspaces().open());
+    }
+  }
+
+  /** Takes over a workspace that has just been opened, unless it has one already. */
+  void hold(WorkspaceHandle opened) {
+    if (number == 0) {
       number = opened.number();
       held.set(Optional.of(opened));
       if (isShutDown) {
@@ -45,14 +51,14 @@ final class WorkspaceSlot {
 
   void close() {
     number = 0;
-    take().ifPresent(workspace -> workspaces().close(workspace));
+    take().ifPresent(workspace -> executor.workspaces().close(workspace));
   }
 
   /**
-   * Runs a COMMIT, which tells whether it has closed the workspace itself. A client that leaves
-   * meanwhile does not interrupt it.
+   * Runs a COMMIT, which closes the workspace if it succeeds. A client that leaves meanwhile does
+   * not interrupt it.
    */
-  void closeBy(BooleanSupplier commit) {
+  void closeBy(Supplier<StatementReply> commit) {
     Optional<WorkspaceHandle> taken = take();
     boolean isClosed = false;
     try {
@@ -62,25 +68,22 @@ final class WorkspaceSlot {
             SqlState.QUERY_CANCELED,
             "the transaction was rolled back because its client went away");
       }
-      isClosed = commit.getAsBoolean();
+      var _ = commit.get();
+      isClosed = true;
     } finally {
       number = 0;
       if (!isClosed) {
-        taken.ifPresent(workspace -> workspaces().close(workspace));
+        taken.ifPresent(workspace -> executor.workspaces().close(workspace));
       }
     }
   }
 
   void shutDown() {
     isShutDown = true;
-    take().ifPresent(workspace -> workspaces().close(workspace));
+    take().ifPresent(workspace -> executor.workspaces().close(workspace));
   }
 
   private Optional<WorkspaceHandle> take() {
     return held.getAndSet(Optional.empty());
-  }
-
-  private SessionWorkspaces workspaces() {
-    return executor.workspaces().orElseThrow();
   }
 }

@@ -89,12 +89,6 @@ class JobIdempotencyKeyTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void aRepeatedQueryGetsAnErrorAndNotAnEmptyResult() {
-    client.run("SET job_key = 'q'; SELECT 1");
-    assertThat(client.error("SET job_key = 'q'; SELECT 1")).contains("results are not kept");
-  }
-
-  @Test
   void aJobWithAKeySurvivesItsClientAndASecondSendingWaitsForIt() {
     makeT("");
     CompletableFuture<String> second;

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +36,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a client is told when it sends a job or a transaction again under its key. */
 class KeyOutcomesTest extends InMemoryClusterTestBase {
   private static final String KEY = "SET job_key = 'k'; ";
+
+  /** Its rows are too many to be kept with a key. */
+  private static final String LARGE_QUERY =
+      "SELECT md5((i + k)::text) FROM source, generate_series(1, 80000) g(i)";
+
   private static final String COPY = "COPY t FROM STDIN";
 
   private SessionTestClient other;
@@ -140,15 +144,17 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {"", "INSERT INTO t VALUES (1)", "DELETE FROM t; INSERT INTO t VALUES (1)"})
-  void anErrorAfterASavepointFencesAnotherSendingAtOnce(String writes) {
+  void anErrorAfterASavepointIsTheOutcomeOnceAnotherSendingArrives(String writes) {
     String start = KEY + "BEGIN; " + writes + "; SAVEPOINT p";
     String rest = "INSERT INTO t VALUES (2); COMMIT";
-    client.run(start);
+    client.run(start + "; TABLE t");
     assertThat(other.error(start + "; SELECT 1 / 0")).startsWith("22012");
     assertThat(other.error("ROLLBACK TO unknown")).startsWith("3B001");
 
-    assertThat(client.error(rest)).startsWith("22012");
+    assertThat(client.error(rest)).as("rolled back").startsWith("40003");
+    assertThat(client.error("ROLLBACK; " + start + "; " + rest)).startsWith("22012");
     assertThat(other.error("ROLLBACK TO p; " + rest)).as("one outcome").startsWith("22012");
+    client.run("ROLLBACK");
     assertThat(client.run("TABLE t")).isEmpty();
   }
 
@@ -167,7 +173,8 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.error(start + "; SELECT 1 / 0")).startsWith("22012");
     other.run("ROLLBACK TO p");
     assertThat(client.run(start + "; COMMIT; TABLE t")).isEqualTo("1");
-    assertThat(other.run("COMMIT; TABLE t")).isEqualTo("1");
+    assertThat(other.error("COMMIT")).startsWith("40003");
+    assertThat(other.run(start + "; COMMIT; TABLE t")).isEqualTo("1");
   }
 
   @Test
@@ -194,8 +201,8 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   @Test
   void aRepeatGoesOnAfterAQueryThatItCannotAnswer() {
     String rest = "INSERT INTO t TABLE source; DROP TABLE source; COMMIT";
-    client.run(KEY + "BEGIN; TABLE source; " + rest);
-    assertThat(other.error(KEY + "BEGIN; TABLE source"))
+    client.run(KEY + "BEGIN; " + LARGE_QUERY + "; " + rest);
+    assertThat(other.error(KEY + "BEGIN; " + LARGE_QUERY))
         .startsWith("40003")
         .contains("has been committed");
     assertThat(other.run(rest)).isEqualTo("COMMIT");
@@ -204,15 +211,14 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
-  void aQueryBeforeItsMessagesKeyIsNotToldThatItFailed(String form) {
+  void aQueryBeforeItsMessagesKeyIsPartOfTheRepeat(String form) {
     String message = form.formatted("TABLE source; " + KEY + "DROP TABLE source");
-    client.message(message);
-    assertThat(SessionTestClient.errorOf(other.startMessage(message))).startsWith("40003");
+    assertThat(client.message(message)).isEqualTo(other.message(message));
   }
 
   @Test
   void aRepeatThatSkippedWritesAfterAnErrorIsNotToldThatItIsAnotherJob() {
-    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); TABLE source; DROP TABLE source";
+    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); " + LARGE_QUERY + "; DROP TABLE source";
     client.message(start);
     client.message("COMMIT");
     assertThat(SessionTestClient.errorOf(other.startMessage(start))).startsWith("40003");
@@ -238,66 +244,6 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"COMMIT", "INSERT INTO t VALUES (3); COMMIT", "TABLE t; COMMIT"})
-  void aSendingThatIsOvertakenKeepsItsWritesToTemporaryTables(String rest) {
-    String start = KEY + "BEGIN; INSERT INTO stage VALUES (1); INSERT INTO t VALUES (2); ";
-    client.run("CREATE TEMP TABLE stage (k INTEGER)");
-    other.run("CREATE TEMP TABLE stage (k INTEGER); " + start);
-    client.run(start + rest);
-    assertThat(other.run(rest + "; TABLE stage")).isEqualTo("1");
-    assertThat(other.run("SELECT count(*) FROM t WHERE k = 2")).isEqualTo("1");
-    assertThat(other.run("SELECT state FROM system.jobs WHERE sql_text LIKE '%(2)' ORDER BY id"))
-        .isEqualTo("cancelled\ndone");
-    assertThat(other.run("SELECT state FROM system.jobs WHERE sql_text LIKE '%stage VALUES (1)'"))
-        .isEqualTo("done\ndone");
-  }
-
-  /** The other sending is committed before the statement, as it begins, or as it ends. */
-  @ParameterizedTest
-  @ValueSource(
-      classes = {
-        JobCatalogCommand.WatchKey.class,
-        JobCatalogCommand.Submit.class,
-        JobCatalogCommand.Commit.class
-      })
-  void aTemporaryTableNeverGetsTheRowsOfBothSendings(Class<?> moment) {
-    String start = KEY + "BEGIN; INSERT INTO t VALUES (1); ";
-    String copy = "CREATE TEMP TABLE seen AS TABLE t; ";
-    other.run(start + copy);
-    client.run(start);
-    cluster.first().before(moment, () -> other.run("COMMIT"));
-    assertThat(client.run(copy + "COMMIT; TABLE seen")).isEqualTo("1");
-    assertThat(client.run("TABLE t")).isEqualTo("1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"INSERT INTO t VALUES (2)", "CREATE TABLE u AS SELECT 2", "TRUNCATE source"})
-  void aWriteThatIsOvertakenWhileItRunsIsNotPublishedWithTheTemporaryTables(String write) {
-    String start = KEY + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1; ";
-    other.run(start + write);
-    client.run(start);
-    cluster
-        .first()
-        .before(
-            JobCatalogCommand.Commit.class,
-            () -> other.run("COMMIT; INSERT INTO source VALUES (7)"));
-    assertThat(client.run(write + "; COMMIT; TABLE stage")).isEqualTo("1");
-    assertThat(client.run("SELECT count(*) < 2 FROM t")).isEqualTo("t");
-    assertThat(client.run("SELECT max(k) FROM source")).isEqualTo("7");
-  }
-
-  @Test
-  void aRepeatWhoseKeyComesLateFillsItsTemporaryTableOnce() {
-    String work =
-        "BEGIN; INSERT INTO stage VALUES (1); " + KEY + "INSERT INTO t VALUES (1); COMMIT; ";
-    String create = "CREATE TEMP TABLE stage (k INTEGER); ";
-    assertThat(client.run(create + work + work + "TABLE stage")).isEqualTo("1");
-    assertThat(other.run(create + work + "TABLE stage")).isEqualTo("1");
-    assertThat(other.run("TABLE t")).isEqualTo("1");
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"INSERT INTO u VALUES (1)", "TABLE u"})
   void aBatchThatFailedWhileItsFirstStatementWasPreparedKeepsThatError(String first) {
     String rest = "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)";
@@ -305,8 +251,8 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(stateOf(() -> describe(client, first, true))).startsWith("42P01");
     client.run("CREATE TABLE u (k INTEGER)");
     assertThat(other.error(KEY + "BEGIN; " + first + "; " + rest + "; COMMIT")).startsWith("42P01");
-    assertThat(other.error(KEY + "BEGIN; " + rest + "; COMMIT")).startsWith("22023");
-    assertThat(other.run("TABLE t")).isEmpty();
+    assertThat(other.error("ROLLBACK; " + KEY + "BEGIN; " + rest + "; COMMIT")).startsWith("22023");
+    assertThat(other.run("ROLLBACK; TABLE t")).isEmpty();
   }
 
   @Test
@@ -316,8 +262,9 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     other.run("CREATE TABLE u (k INTEGER)");
     assertThat(other.error(KEY + write)).startsWith("42P01");
     assertThat(other.error(KEY + "BEGIN; " + write + "; COMMIT")).startsWith("42P01");
-    assertThat(other.error(KEY + "BEGIN; " + write + "; TRUNCATE t; COMMIT")).startsWith("42P01");
-    assertThat(other.run("TABLE u")).isEmpty();
+    assertThat(other.error("ROLLBACK; " + KEY + "BEGIN; " + write + "; TRUNCATE t; COMMIT"))
+        .startsWith("42P01");
+    assertThat(other.run("ROLLBACK; TABLE u")).isEmpty();
   }
 
   @ParameterizedTest
@@ -326,15 +273,6 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     String work = KEY + "BEGIN; INSERT INTO t VALUES (1); " + end;
     client.run("CREATE TEMP TABLE t (k INTEGER); " + work);
     assertThat(other.error(work)).startsWith("22023");
-  }
-
-  @Test
-  void aSendingDoesNotSeeItsRowsTwiceIfAnotherIsCommittedMeanwhile() {
-    String start = KEY + "BEGIN; INSERT INTO t VALUES (1)";
-    other.run(start);
-    client.run(start + "; COMMIT");
-    assertThat(other.run("SELECT count(*) FROM t")).isEqualTo("1");
-    assertThat(other.run("COMMIT")).isEqualTo("COMMIT");
   }
 
   @ParameterizedTest
@@ -392,14 +330,6 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
         .contains("search path");
     other.message(work.formatted(first));
     assertThat(other.run("TABLE s.t")).isEqualTo(Integer.toString(first.length()));
-  }
-
-  @Test
-  void aRepeatMayHaveAnotherSearchPathIfNoViewReadsIt() {
-    String write = KEY + "INSERT INTO s.t TABLE s.v";
-    client.run("CREATE SCHEMA s; CREATE TABLE s.t (k INTEGER); CREATE VIEW s.v AS TABLE source");
-    client.run(write);
-    assertThat(other.run("SET search_path = s; " + write + "; TABLE s.t")).isEqualTo("1");
   }
 
   @ParameterizedTest
@@ -542,12 +472,15 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
           public       | INSERT INTO t VALUES (1); DELETE FROM source | CREATE TEMP TABLE source (k INTEGER)
           new, public  | CREATE OR REPLACE TABLE u AS SELECT 1        | CREATE SCHEMA new
           """)
-  void aNameThatHasComeToHideItsTableMakesAnotherJob(String path, String writes, String hide) {
+  void aRepeatWritesNothingThoughItsNamesHaveComeToMeanOtherTables(
+      String path, String writes, String hide) {
     client.run("CREATE SCHEMA mine; CREATE TABLE mine.own (k INTEGER); SET search_path = " + path);
     client.message(KEY + writes);
     client.run(hide);
     for (String again : List.of(writes, "BEGIN; " + writes + "; COMMIT")) {
-      assertThat(SessionTestClient.errorOf(client.startMessage(KEY + again))).startsWith("22023");
+      String before = client.run("SELECT max(id) FROM system.jobs");
+      client.message(KEY + again);
+      assertThat(client.run("SELECT max(id) FROM system.jobs")).isEqualTo(before);
     }
   }
 
@@ -602,22 +535,6 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
     assertThat(other.run(write)).isEqualTo("INSERT 0 2");
   }
 
-  @Test
-  void aRepeatWithTooManyNamesToCompareIsNeitherDroppedNorToldThatItFailed() {
-    List<String> tables = IntStream.range(10, 30).mapToObj(i -> "t".repeat(50) + i).toList();
-    client.run("CREATE SCHEMA mine");
-    tables.forEach(table -> client.run("CREATE VIEW mine.%s AS SELECT 1".formatted(table)));
-    String write =
-        "SET search_path = public, mine; "
-            + KEY
-            + "INSERT INTO t TABLE "
-            + String.join(" UNION ALL TABLE ", tables);
-    client.run(write);
-    assertThat(other.run(write)).isEqualTo("INSERT 0 20");
-    client.run("CREATE TABLE %s AS SELECT 2".formatted(tables.getLast()));
-    assertThat(other.error(write)).startsWith("40003").contains("has been committed");
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -651,7 +568,7 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   @ParameterizedTest
   @CsvSource({"new, 25001", "old, 40003"})
   void aJobThatFollowsAnOpenRepeatIsToldOfItsOwnKey(String key, String state) {
-    String work = KEY + "BEGIN; TABLE source; DROP TABLE source; COMMIT";
+    String work = KEY + "BEGIN; " + LARGE_QUERY + "; DROP TABLE source; COMMIT";
     String next = "BEGIN; SET job_key = '%s'; INSERT INTO t VALUES (2); COMMIT";
     client.message(next.formatted("old"));
     client.message(work);
@@ -667,23 +584,13 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   @Test
   void aRepeatThatHasFailedBeforeItsKeyLearnsOfItsOutcomeWhenItSetsIt() {
     String start = "BEGIN; CREATE TABLE u (k INTEGER); ";
-    client.run(start + KEY + "COMMIT");
+    client.run(KEY + start + "COMMIT");
     assertThat(other.error(start)).startsWith("42P07");
     assertThat(other.error("SET job_key = 'unused'")).startsWith("25P02");
     assertThat(other.error(KEY)).startsWith("40003").contains("has been committed");
     assertThat(other.error("COMMIT")).startsWith("40003");
     assertThat(other.run("SET job_key = 'unused'; INSERT INTO t VALUES (1)"))
         .isEqualTo("INSERT 0 1");
-  }
-
-  @Test
-  void aSendingThatIsOvertakenGetsTheOutcomeIfItHasDroppedSeveralStagingTablesAtOnce() {
-    String start =
-        KEY
-            + "BEGIN; CREATE TEMP TABLE a AS SELECT 1; CREATE TEMP TABLE b AS TABLE a; INSERT INTO t TABLE b; DROP TABLE a, b; ";
-    other.run(start);
-    client.run(start + "COMMIT");
-    assertThat(other.run("COMMIT; TABLE t")).isEqualTo("1");
   }
 
   /** A driver without autocommit wraps the SET in a transaction of its own. */
@@ -725,17 +632,6 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"COMMIT", "TABLE source; COMMIT"})
-  void aSendingThatIsOvertakenGetsTheOutcomeIfItHasDroppedItsStagingTable(String rest) {
-    String start =
-        KEY
-            + "BEGIN; CREATE TEMP TABLE stage AS SELECT 1; INSERT INTO t TABLE stage; DROP TABLE stage; ";
-    other.run(start);
-    client.run(start + rest);
-    assertThat(other.run(rest + "; TABLE t")).isEqualTo("1");
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"INSERT INTO stage TABLE source", "INSERT INTO t TABLE stage"})
   void aJobThatLosesItsTemporaryTableIsNotToldThatItNeverExisted(String write) {
     client.run("CREATE TEMP TABLE stage AS SELECT 1 AS k");
@@ -752,8 +648,8 @@ class KeyOutcomesTest extends InMemoryClusterTestBase {
         "BEGIN; INSERT INTO t VALUES (1); " + KEY + "RESET ALL; COMMIT"
       })
   void resetAllDoesNotTakeTheKeyFromItsTransaction(String work) {
-    client.run(work);
-    assertThat(other.run(work + "; TABLE t")).isEqualTo("1");
+    client.message(work);
+    assertThat(other.message(work + "; TABLE t")).isEqualTo("1");
   }
 
   @Test

@@ -432,21 +432,6 @@ class TransactionsTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void anOvertakenSendingDoesNotReplaceItsUserAgain() {
-    SessionTestClient first = cluster.first().connect("bob");
-    SessionTestClient second = cluster.first().connect("bob");
-    first.run("CREATE USER eve");
-    for (SessionTestClient sender : List.of(first, second)) {
-      sender.message(
-          "DELETE FROM t; DROP USER eve; CREATE USER eve; GRANT SELECT ON t TO eve; BEGIN");
-      sender.run("SET job_key = 'k'; CREATE TEMP TABLE stage AS SELECT 1");
-    }
-    first.run("COMMIT");
-    second.run("COMMIT");
-    assertThat(grantsOfEve(first)).isEqualTo("t|SELECT");
-  }
-
-  @Test
   void aTransactionDoesNotConflictWithItsOwnDropUser() {
     SessionTestClient admin = cluster.first().connect("bob");
     admin.run("CREATE USER eve; GRANT SELECT ON t TO eve");
@@ -547,29 +532,18 @@ class TransactionsTest extends InMemoryClusterTestBase {
         "BEGIN; INSERT INTO t VALUES (0, 0); SET job_key = 'k'; SELECT count(*) FROM t",
         "BEGIN; INSERT INTO t VALUES (0, 0); SET job_key = 'k'"
       })
-  void aKeyAnywhereNamesTheWholeTransaction(String transaction) {
-    client.run(transaction + "; ROLLBACK");
+  void aKeyAnywhereInItsFirstMessageNamesTheWholeTransaction(String transaction) {
+    client.message(transaction);
+    client.message("ROLLBACK");
     assertThat(other.run(COUNT)).isEqualTo("1000");
 
-    client.run(transaction + "; COMMIT");
-    assertThat(other.run(transaction + "; COMMIT")).isEqualTo("COMMIT");
+    client.message(transaction);
+    client.message("COMMIT");
+    assertThat(other.message(transaction + "; COMMIT")).isEqualTo("COMMIT");
 
     assertThat(other.run(COUNT)).isEqualTo("1001");
-    assertThat(other.error(transaction.replace("(0, 0)", "(1, 1)") + "; COMMIT"))
-        .startsWith("22023");
-  }
-
-  @Test
-  void aTransactionThatIsSentAgainWhileTheFirstCommitsGetsItsOutcome() {
-    String start = "SET job_key = 'k'; BEGIN; INSERT INTO t VALUES (0, 0)";
-    String rest = "CREATE TABLE u AS SELECT 1; COMMIT";
-    client.run(start);
-    other.run(start);
-
-    client.run(rest);
-
-    assertThat(other.run(rest)).isEqualTo("COMMIT");
-    assertThat(other.run(COUNT)).isEqualTo("1001");
+    other.message(transaction.replace("(0, 0)", "(1, 1)"));
+    assertThat(other.error("COMMIT")).startsWith("22023");
   }
 
   @Test

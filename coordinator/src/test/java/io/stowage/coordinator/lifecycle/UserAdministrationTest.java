@@ -192,23 +192,22 @@ class UserAdministrationTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void aKeysPasswordIsSaltedWithTheClusterAndAnOlderKeyIsStillARepeat() {
+  void aKeysPasswordIsSaltedWithTheCluster() {
     String keyed = "SET job_key = 'k'; CREATE USER x PASSWORD 'a'";
     List<SubmissionFingerprint> sent = new ArrayList<>();
-    // An empty token gives the salt that a key had before the upgrade.
-    AtomicBoolean upgraded = new AtomicBoolean();
+    AtomicBoolean isOtherCluster = new AtomicBoolean();
     cluster.first().interceptor =
         (request, call) -> {
           if (request instanceof JobCatalogCommand.RunAccessCommand run) {
             sent.add(run.submission().fingerprint());
           }
-          return request instanceof CatalogQuery.ReadOrigin && !upgraded.get()
-              ? Optional.of(new CatalogOrigin(1, ""))
+          return request instanceof CatalogQuery.ReadOrigin && isOtherCluster.get()
+              ? Optional.of(new CatalogOrigin(1, "other"))
               : call.get();
         };
     cluster.first().connect(BuiltInUsers.ADMIN).run(keyed);
-    upgraded.set(true);
-    assertThat(cluster.first().connect(BuiltInUsers.ADMIN).run(keyed)).isEqualTo("CREATE ROLE");
+    isOtherCluster.set(true);
+    assertThat(cluster.first().connect(BuiltInUsers.ADMIN).error(keyed)).startsWith("22023");
     assertThat(sent.get(1)).isNotEqualTo(sent.getFirst());
   }
 

@@ -3,6 +3,8 @@ package io.stowage.gateway.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
@@ -27,6 +29,8 @@ import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
@@ -87,7 +91,9 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   volatile boolean onVirtualThread = true;
   volatile Optional<KeyHolder> holder = Optional.empty();
   volatile String shiftingName = "n";
-  volatile Optional<SessionWorkspaces> workspaces = Optional.empty();
+
+  /** Whether a transaction fails at its first write. */
+  volatile boolean refusesWorkspaces;
 
   private final PostgresProtocolServer gateway;
 
@@ -164,6 +170,9 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   @Override
   public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
     SqlStatement statement = request.statement();
+    if (statement.equals(SessionWorkspaces.COMMIT)) {
+      return new StatementReply.Done(CommandTag.of(statement, 0));
+    }
     if (statement instanceof SqlStatement.CopyIn) {
       return new StatementReply.CopyIn(1, new Sink(statement));
     }
@@ -198,8 +207,8 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public Optional<SessionWorkspaces> workspaces() {
-    return workspaces;
+  public SessionWorkspaces workspaces() {
+    return new FakeWorkspaces(refusesWorkspaces);
   }
 
   @Override
@@ -221,6 +230,45 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   @Override
   public void close() {
     gateway.close();
+  }
+
+  /** They hide nothing, and every key is free. */
+  private record FakeWorkspaces(boolean areRefused) implements SessionWorkspaces {
+    @Override
+    public WorkspaceHandle open() {
+      if (areRefused) {
+        throw new StowageException(SqlState.INSUFFICIENT_RESOURCES, "no workspace");
+      }
+      return new WorkspaceHandle(1, "");
+    }
+
+    @Override
+    public void close(WorkspaceHandle workspace) {}
+
+    @Override
+    public NameResolution resolve(
+        UserIdentity user,
+        SessionScope scope,
+        List<String> searchPath,
+        List<String> names,
+        Optional<String> filled) {
+      return NameResolution.PUBLIC;
+    }
+
+    @Override
+    public Claim claim(JobSettings settings, String text, Optional<JobFailure> error) {
+      return new Claim.Granted(open());
+    }
+
+    @Override
+    public JobRecord awaitEnd(JobRecord job, StatementCancellation cancellation) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isPublished(String table) {
+      throw new UnsupportedOperationException();
+    }
   }
 
   private ResultRowStream read(StatementRequest request, StatementCancellation cancellation) {

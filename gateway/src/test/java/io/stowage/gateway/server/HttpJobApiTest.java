@@ -14,6 +14,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.model.access.UserIdentity;
@@ -388,15 +389,16 @@ final class HttpJobApiTest {
     assertThat(call("POST", "/api/jobs?wait=30", ADMIN, body).at("/error/code")).isEqualTo("53000");
 
     JobRecord first = JobRecord.queued(7, JobSubmission.forgotten(UserIdentity.ADMIN, "k"), 0);
-    backend.holder = Optional.of(KeyHolder.of(first));
+    backend.holder = Optional.of(new KeyHolder(first, SubmissionFingerprint.NONE));
     assertThat(call("POST", "/api/jobs?wait=30", ADMIN, body).at("/error/code")).isEqualTo("40003");
 
     JobFailure inDoubt = new JobFailure(SqlState.IO_ERROR, "the store is down").withOutputInDoubt();
     backend.holder =
         Optional.of(
-            KeyHolder.of(
+            new KeyHolder(
                 first.endedWith(
-                    new JobOutcome(JobState.FAILED, 0, Optional.of(inDoubt), JobMetrics.NONE))));
+                    new JobOutcome(JobState.FAILED, 0, Optional.of(inDoubt), JobMetrics.NONE)),
+                SubmissionFingerprint.NONE));
     assertThat(call("POST", "/api/jobs?wait=30", ADMIN, body).at("/error/code")).isEqualTo("40003");
   }
 

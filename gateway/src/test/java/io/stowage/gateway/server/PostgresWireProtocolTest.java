@@ -6,23 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.stowage.coordinator.request.JobSettings;
-import io.stowage.coordinator.request.SessionWorkspaces;
-import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.NameResolution;
-import io.stowage.model.schema.SessionScope;
-import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgType;
-import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -315,55 +305,13 @@ final class PostgresWireProtocolTest {
   @Test
   void aSingleWriteIsAJobByItselfThoughItsPortalIsClosedOrFlushedBeforeTheSync()
       throws IOException {
-    server.workspaces = Optional.of(new RefusedWorkspaces());
+    server.refusesWorkspaces = true;
     client.send(message('P', "", "INSERT INTO t VALUES (1)", NONE), message('S'));
     assertThat(client.answers()).isEqualTo("1 Z:I");
     client.send(bind(), execute(0), message('H'), message('C', 'P', ""), message('S'));
     assertThat(client.answers()).isEqualTo("2 C 3 Z:I");
     client.send(bind(), execute(0), message('H'), bind(), execute(0), message('S'));
     assertThat(client.answers()).isEqualTo("2 E:53000 Z:I");
-  }
-
-  private record RefusedWorkspaces() implements SessionWorkspaces {
-    @Override
-    public WorkspaceHandle open() {
-      throw new StowageException(SqlState.INSUFFICIENT_RESOURCES, "no workspace");
-    }
-
-    @Override
-    public void close(WorkspaceHandle workspace) {}
-
-    @Override
-    public NameResolution resolve(
-        UserIdentity user,
-        SessionScope scope,
-        List<String> searchPath,
-        List<String> names,
-        Optional<String> filled) {
-      return NameResolution.PUBLIC;
-    }
-
-    @Override
-    public List<View> viewsOf(SqlStatement statement, UserIdentity user, SessionScope scope) {
-      return List.of();
-    }
-
-    @Override
-    public boolean isLost(UserIdentity user, SessionScope scope) {
-      return false;
-    }
-
-    @Override
-    public void watchKey(long transaction, UserIdentity user, String key) {}
-
-    @Override
-    public boolean holdFailure(
-        long transaction, JobSettings settings, String text, StowageException error) {
-      return true;
-    }
-
-    @Override
-    public void releaseFailure(long transaction) {}
   }
 
   @Test
@@ -432,7 +380,7 @@ final class PostgresWireProtocolTest {
 
   @Test
   void aCursorLastsForTheMessageThatDeclaresIt() throws IOException {
-    server.workspaces = Optional.of(new RefusedWorkspaces());
+    server.refusesWorkspaces = true;
     client.send(
         message('Q', "DECLARE c CURSOR FOR TABLE shifting; FETCH c"), message('Q', "FETCH c"));
     assertThat(List.of(client.answers(), client.answers()))

@@ -1,0 +1,52 @@
+package io.stowage.catalog.job;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.table.Field;
+import io.stowage.protocol.engine.EncodedResultRows;
+import java.util.List;
+
+/**
+ * The rows of a keyed query, as they were sent to its client.
+ *
+ * @param statement a digest of the query's text
+ * @param request a digest of all that was sent for it, with its parameters and settings
+ */
+public record KeptResult(String statement, String request, List<Field> fields, List<Page> pages) {
+  /** The most that the results of one key may take, by {@link #bytes}. */
+  public static final int MOST_BYTES_PER_KEY = 1 << 20;
+
+  private static final int RESULT_OVERHEAD_BYTES = 400;
+  private static final int FIELD_OVERHEAD_BYTES = 200;
+  private static final int PAGE_OVERHEAD_BYTES = 64;
+
+  /** Some encoded rows, compressed. */
+  public record Page(int rows, ByteString compressed) {
+    public static Page of(EncodedResultRows page) {
+      return new Page(
+          page.rows(), UnsafeByteOperations.unsafeWrap(Zstd.compress(page.values().shared())));
+    }
+
+    public EncodedResultRows decompress() {
+      return new EncodedResultRows(
+          rows, ImmutableBytes.adopt(Zstd.decompress(compressed.toByteArray())));
+    }
+
+    public long plainBytes() {
+      return Zstd.getFrameContentSize(compressed.toByteArray());
+    }
+
+    public long bytes() {
+      return PAGE_OVERHEAD_BYTES + (long) compressed.size();
+    }
+  }
+
+  /** About the heap that it takes. */
+  public long bytes() {
+    return RESULT_OVERHEAD_BYTES
+        + fields.stream().mapToLong(field -> FIELD_OVERHEAD_BYTES + field.name().length()).sum()
+        + pages.stream().mapToLong(Page::bytes).sum();
+  }
+}

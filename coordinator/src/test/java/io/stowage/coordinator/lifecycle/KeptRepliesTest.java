@@ -1,0 +1,148 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.session.ParameterOrigin;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repeat is told what the first sending was told. */
+class KeptRepliesTest extends InMemoryClusterTestBase {
+  private static final String KEY = "SET job_key = 'k'; ";
+  private static final String LARGE_QUERY =
+      "SELECT md5(i::text) FROM generate_series(1, 80000) g(i) ORDER BY i";
+
+  private SessionTestClient other;
+
+  @BeforeEach
+  void connectAnother() {
+    makeT("");
+    other = elsewhere();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(k) FROM t",
+        "SELECT k FROM t WHERE k < 0",
+        "SELECT k, k, NULL, now() FROM t",
+        "SELECT k, i FROM t, generate_series(1, 50) g(i)",
+        "COPY t TO STDOUT (FORMAT csv, HEADER)",
+        "EXPLAIN SELECT count(*) FROM t"
+      })
+  void aRepeatedQueryGetsItsFirstRowsWithOrWithoutBegin(String query) {
+    String rows = client.run(KEY + query);
+    String inTransaction = client.run("SET job_key = 'l'; BEGIN; " + query);
+    client.run("COMMIT; DROP TABLE t");
+
+    for (String form : List.of("%s", "BEGIN; %s")) {
+      assertThat(other.run(KEY + form.formatted(query))).isEqualTo(rows);
+      other.run("COMMIT");
+      assertThat(other.run("SET job_key = 'l'; " + form.formatted(query))).isEqualTo(inTransaction);
+      other.run("COMMIT");
+    }
+    assertThat(other.lastJob("sql_text")).isEqualTo("DROP TABLE t");
+  }
+
+  @Test
+  void aRepeatedTransactionGetsEveryReplyOfTheFirst() {
+    Function<SessionTestClient, List<String>> send =
+        sender -> {
+          sender.run(KEY + "BEGIN");
+          return List.of(
+              sender.run("SELECT count(*) FROM t"),
+              sender.run("DELETE FROM t WHERE v = 1"),
+              sender.copy("COPY t FROM STDIN", "0\t0\n0\t0\n"),
+              sender.run("SELECT count(*) FROM t"),
+              sender.run("CREATE TEMP TABLE stage AS TABLE t"),
+              sender.run("UPDATE t SET v = 1 WHERE k < 5"),
+              sender.run("COMMIT"));
+        };
+    List<String> replies =
+        List.of("1000", "DELETE 100", "COPY 2", "902", "SELECT 902", "UPDATE 5", "COMMIT");
+    assertThat(send.apply(client)).isEqualTo(replies);
+    client.run("TRUNCATE t");
+    assertThat(send.apply(other)).isEqualTo(replies);
+    assertThat(send.apply(client)).isEqualTo(replies);
+    assertThat(client.run("TABLE t")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"%s | BEGIN; %s", "BEGIN; %s; COMMIT | %s"})
+  void aWriteHasItsRowCountWithOrWithoutBegin(String first, String second) {
+    client.run(KEY + first.formatted("DELETE FROM t"));
+    assertThat(other.run(KEY + second.formatted("DELETE FROM t"))).isEqualTo("DELETE 1000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"CREATE TABLE t (k INTEGER) | 42P07", "SELECT 1 / 0 | 22012", "SELEC | 42601"})
+  void aRepeatGetsTheErrorsFromWhichTheFirstRecovered(String failing, String state) {
+    for (SessionTestClient sender : List.of(client, other)) {
+      sender.run(KEY + "BEGIN; SAVEPOINT p");
+      assertThat(sender.error(failing)).startsWith(state);
+      assertThat(sender.run("ROLLBACK TO p; DELETE FROM t")).isEqualTo("DELETE 1000");
+      assertThat(sender.run("COMMIT")).isEqualTo("COMMIT");
+    }
+    other.run(KEY + "BEGIN; SAVEPOINT p");
+    assertThat(other.error(failing)).startsWith(state);
+    assertThat(other.error("ROLLBACK")).startsWith("40003").contains("has been committed");
+  }
+
+  @Test
+  void aQueryWhoseClientLeavesBeforeItsRowsKeepsThem() {
+    var unread = (StatementReply.Rows) keyedReply("SELECT count(*) FROM t");
+    client.session().close();
+    unread.rows().close();
+    assertThat(other.run("TRUNCATE t; " + KEY + "SELECT count(*) FROM t")).isEqualTo("1000");
+  }
+
+  @Test
+  void aResultThatIsTooLargeToKeepIsDeliveredWholeAndOnlyThenUsesItsKeyUp() {
+    ((StatementReply.Rows) keyedReply(LARGE_QUERY)).rows().close();
+    assertThat(other.run(KEY + LARGE_QUERY)).isEqualTo(other.run(LARGE_QUERY));
+    assertThat(other.error(KEY + LARGE_QUERY)).startsWith("0A000").contains("no room");
+  }
+
+  @Test
+  void aRepeatedQueryIsDescribedAsItWas() {
+    SqlStatement query = client.session().parse("SELECT k FROM t WHERE k = $1").getFirst();
+    Supplier<StatementDescription> send =
+        () -> {
+          client.run(KEY);
+          StatementDescription description =
+              client.session().describe(query, List.of(Optional.empty()));
+          var reply =
+              client
+                  .session()
+                  .execute(
+                      query,
+                      List.of(new ParameterValue.Untyped(Optional.of("1"))),
+                      new ParameterOrigin(description.parameters(), Optional.empty()));
+          ((StatementReply.Rows) reply).rows().close();
+          return description;
+        };
+    StatementDescription first = send.get();
+    other.run("CREATE OR REPLACE TABLE t (k TEXT)");
+    assertThat(send.get()).isEqualTo(first);
+  }
+
+  private StatementReply keyedReply(String query) {
+    client.run(KEY);
+    return client.reply(query);
+  }
+}

@@ -79,6 +79,7 @@ The entries also use these terms:
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
 - [Reading CSV as people save it](csv-intake.md). Each file's layout follows from its start, inference only counts, and a doubt is an error that names its option.
+- [Publishing outside only goes forward](publishing-goes-forward.md). A single file is retried or left in doubt, and written again only on proof; no Iceberg table is created by a request that could arrive late.
 - [Reading external files](external-files.md). Files are a table that exists for one attempt, pinned by version, and a cut in CSV is proven by the range before it.
 - [Locations and external output](external-output.md). Tasks leave their files unpublished, and the coordinator publishes one run of each between two markers.
 - [Iceberg's catalogs and commits](iceberg-catalogs.md). A catalog belongs to a location, and a commit names its job so that it happens once.
@@ -156,6 +157,13 @@ The entries also use these terms:
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 [The promise check](promise-check.md) records the runs that look for more.
 
+### Closed, or stated as limits, by [publishing only forward](publishing-goes-forward.md)
+- [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md). Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
+- [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
+- [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
+- [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md). Broken promise: a COPY to a single file ends with "its output may exist" if the store's answer is lost just as the file appears, and a consumer takes it at once or its location may not read it.
+- [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md). Broken promise: a COPY to a single file is said to have failed, or after a takeover runs again, if the store refuses to publish it, a delayed request publishes it all the same just as it is given up, and a consumer takes it at once.
+
 ### Open, and partly fixed or without a known fix
 - [`outcome-old-key-drops-other-write`](bugs/outcome-old-key-drops-other-write.md). Lost data: if a coordinator of the release before version 5 has used a key, a transaction with other COPY rows under that key is told success and stores nothing, where it should get 22023.
 - [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if its client waits for the answer to a failing statement before it sends the key.
@@ -167,11 +175,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). A user who may only INSERT into a range table can find its bounds. It has no fix, and the manual states it as a limit.
 - [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
 - [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 if both are NUMERICs without a scale or for a user who reads them only through a view, fail with 22003, where the release before rounded them.
-- [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md). Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
-- [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
-- [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
-- [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md). Broken promise: a COPY to a single file ends with "its output may exist" if the store's answer is lost just as the file appears, and a consumer takes it at once or its location may not read it.
-- [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md). Broken promise: a COPY to a single file is said to have failed, or after a takeover runs again, if the store refuses to publish it, a delayed request publishes it all the same just as it is given up, and a consumer takes it at once.
 - [`job-moved-table-misses-comment`](bugs/job-moved-table-misses-comment.md). Broken promise: a statement about a table itself, such as COMMENT, GRANT or RENAME, is told that the table does not exist while that moves between two schemas of its search path.
 - [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md). Broken promise: a query that is sent again under its key gets 0A000, and not the rows of its first outcome.
 - [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md). Broken promise: a keyed message or batch of several writes that is sent once to a coordinator of the release before version 5, and once to one of this release, gets 22023 instead of its first outcome. It writes nothing. No fix is possible, since the older release records the key for the first write alone.

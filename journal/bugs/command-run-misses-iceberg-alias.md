@@ -1,6 +1,8 @@
 # `run` does not order jobs that reach one Iceberg table through two locations
 
-**Scripts.** `command-run-misses-iceberg-alias`, which is open.
+**Scripts.** `command-run-misses-iceberg-alias`.
+
+**Later.** It has since been closed: see [publishing only goes forward](../publishing-goes-forward.md).
 
 **Found by.** A review of [the fix that orders Iceberg tables in a night](command-run-reads-iceberg-too-early.md).
 

@@ -2,6 +2,8 @@
 
 **Scripts.** `external-folder-appears-file-by-file`
 
+**Later.** It is now a stated limit: see [publishing only goes forward](../publishing-goes-forward.md).
+
 **Found by.** [The audit of the weaker promises](../weaker-promises.md).
 
 **How it showed.** [The audit of the weaker promises](../weaker-promises.md) tried what is left of W4. A loop that listed `*.parquet` saw some of the files.

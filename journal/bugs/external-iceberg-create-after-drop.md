@@ -1,6 +1,8 @@
 # A coordinator that is paused in the commit of an Iceberg CREATE TABLE creates the table again, if it wakes after that was created and dropped
 
-**Scripts.** `external-iceberg-create-after-drop`, which is open, and `external-iceberg-jdbc-create-after-drop`
+**Scripts.** `external-iceberg-create-after-drop`, and `external-iceberg-jdbc-create-after-drop`
+
+**Later.** It has since been closed: see [publishing only goes forward](../publishing-goes-forward.md).
 
 **Found by.** [A review of the fixes to external files](external-review.md).
 

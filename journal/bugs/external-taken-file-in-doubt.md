@@ -1,6 +1,8 @@
 # A COPY to a single file that a consumer took at once ended with "its output may exist"
 
-**Scripts.** `external-taken-file-in-doubt`, which is open. It was caused by [the fix for a false confirmation](external-pending-file-taken.md), which is kept, since that was worse.
+**Scripts.** `external-taken-file-in-doubt`. It was caused by [the fix for a false confirmation](external-pending-file-taken.md), which is kept, since that was worse.
+
+**Later.** It is now a stated limit: see [publishing only goes forward](../publishing-goes-forward.md).
 
 **Found by.** [A review of the fixes of publishing](external-last-review.md).
 

@@ -1,6 +1,8 @@
 # A COPY to a single file ran again if it appeared, and was taken, just as its owner gave it up
 
-**Scripts.** `external-withdrawn-file-published-again`, which is open, and `external-repeated-abort-hides-file`.
+**Scripts.** `external-withdrawn-file-published-again`, and `external-repeated-abort-hides-file`.
+
+**Later.** It has since been closed: see [publishing only goes forward](../publishing-goes-forward.md).
 
 **Found by.** [A review of the fixes of publishing](external-last-review.md), by reading.
 

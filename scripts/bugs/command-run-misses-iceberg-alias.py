@@ -1,10 +1,7 @@
-# Open: rank 3.
-"""Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
+"""`run` orders jobs that reach one Iceberg table through two locations that share a catalog.
 
 Promise: docs/commands.md: a night ends as if its jobs had run in the order given.
 Shown: one statement appends through `lake`, and the next counts through `alias`. The store holds the append until the count is published, or for 10 s.
-Cause: `run` knows an Iceberg table by its location and name, and is not told which locations share a catalog.
-Fix: have the cluster say which names are one table. See journal/bugs/command-run-misses-iceberg-alias.md.
 """
 from _files import S3, wait_until
 from harness import cluster, expect_equal, main

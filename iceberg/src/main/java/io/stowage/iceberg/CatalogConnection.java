@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.iceberg.BaseTable;
@@ -53,7 +54,12 @@ final class CatalogConnection implements AutoCloseable {
   private final Catalog catalog;
   private final Closeable client;
 
-  private CatalogConnection(LocationFileIo files, Catalog catalog, Closeable client) {
+  /** The HTTP status of a REST catalog's last error, or zero. */
+  private final AtomicInteger status;
+
+  private CatalogConnection(
+      LocationFileIo files, Catalog catalog, Closeable client, AtomicInteger status) {
+    this.status = status;
     this.files = files;
     this.catalog = catalog;
     this.client = client;
@@ -62,6 +68,7 @@ final class CatalogConnection implements AutoCloseable {
   static CatalogConnection open(Location location) {
     LocationFileIo files = new LocationFileIo(location);
     String name = location.option(Location.CATALOG_NAME).orElse(location.name());
+    AtomicInteger status = new AtomicInteger();
     Map<String, String> properties = new HashMap<>();
     PROPERTIES.forEach(
         (option, property) ->
@@ -70,7 +77,7 @@ final class CatalogConnection implements AutoCloseable {
       properties.putIfAbsent(CatalogProperties.WAREHOUSE_LOCATION, location.url());
       JdbcCatalog jdbc = new JdbcCatalog(_ -> files, null, true);
       jdbc.initialize(name, properties);
-      return new CatalogConnection(files, jdbc, jdbc);
+      return new CatalogConnection(files, jdbc, jdbc, status);
     }
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
@@ -82,14 +89,21 @@ final class CatalogConnection implements AutoCloseable {
     RESTSessionCatalog rest =
         new RESTSessionCatalog(
             config ->
-                HTTPClient.builder(config)
-                    .uri(config.get(CatalogProperties.URI))
-                    .withHeaders(RESTUtil.configHeaders(config))
-                    .build(),
+                StatusRecordingClient.around(
+                    HTTPClient.builder(config)
+                        .uri(config.get(CatalogProperties.URI))
+                        .withHeaders(RESTUtil.configHeaders(config))
+                        .build(),
+                    status::set),
             (_, _) -> files);
     rest.initialize(name, properties);
     return new CatalogConnection(
-        files, rest.asCatalog(SessionCatalog.SessionContext.createEmpty()), rest);
+        files, rest.asCatalog(SessionCatalog.SessionContext.createEmpty()), rest, status);
+  }
+
+  /** The HTTP status of the last error since this was called, or zero. */
+  int takeErrorStatus() {
+    return status.getAndSet(0);
   }
 
   Catalog catalog() {

@@ -69,6 +69,9 @@ public record IcebergCommit(
     /** This try changed nothing, which says nothing of earlier ones. */
     record Refused(StowageException error) implements Failure {}
 
+    /** As {@link Refused}, by a catalog that will not register the table at a later try either. */
+    record NotRegistered(StowageException error) implements Failure {}
+
     /** No try has succeeded, and none will. */
     record Impossible(StowageException error) implements Failure {}
 
@@ -105,15 +108,16 @@ public record IcebergCommit(
     if (described.isEmpty()) {
       return new Outcome.Impossible(name.error(SqlState.UNDEFINED_FILE, "lacks " + description));
     }
+    if (registration().isPresent()) {
+      return register(registration().get(), connection);
+    }
     Transaction transaction;
     try {
       transaction = prepare(connection, described.get(), currentSnapshotOf(found));
     } catch (RuntimeException e) {
       return recorded().orElseThrow(() -> e);
     }
-    return registration()
-        .map(it -> register(it, connection, transaction))
-        .orElseGet(() -> send(transaction));
+    return send(transaction);
   }
 
   private Optional<TableRegistration> registration() {
@@ -134,33 +138,29 @@ public record IcebergCommit(
     }
   }
 
-  /** Not every catalog registers tables, so after any failure the table is created as usual. */
-  private Outcome register(
-      TableRegistration registration, CatalogConnection connection, Transaction creation) {
-    Outcome registered;
+  /** To create the table in any other way would let a late request create it again. */
+  private Outcome register(TableRegistration registration, CatalogConnection connection) {
+    RuntimeException failure;
     try {
       registration.send(connection);
       return new Outcome.Committed();
-    } catch (UnsupportedOperationException _) {
-      return send(creation);
     } catch (RuntimeException e) {
-      registered = outcomeAfter(e);
+      failure = e;
     }
+    Outcome outcome = outcomeAfter(failure);
     try {
-      if (!(registered instanceof Outcome.Unknown || registered instanceof Outcome.Refused)) {
-        return registered;
+      if (!(outcome instanceof Outcome.Unknown || outcome instanceof Outcome.Refused)) {
+        return outcome;
       }
       if (!registration.isWritten()) {
         return recorded().orElseGet(() -> new Outcome.Forgotten(replaced()));
       }
+      return TableRegistration.isRefusal(failure, connection)
+          ? recorded().orElseGet(() -> new Outcome.NotRegistered(registration.refusal(failure)))
+          : outcome;
     } catch (StowageException e) {
       return new Outcome.Unknown(e);
     }
-    Outcome created = send(creation);
-    return registered instanceof Outcome.Unknown
-            && (created instanceof Outcome.Refused || created instanceof Outcome.LostRace)
-        ? registered
-        : created;
   }
 
   /** Once it is committed, keeps a late request from making it again after the table is dropped. */

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
@@ -42,6 +43,7 @@ public final class IcebergSnapshot {
   private final IcebergTableName name;
   private final TableScan snapshot;
   private final LongSupplier nanos;
+  private final Optional<String> tableUuid;
   private final IcebergColumns columns;
   private final DataFileConverter converter;
   private final List<PartitionField> partitionFields;
@@ -53,6 +55,8 @@ public final class IcebergSnapshot {
     Table table = snapshot.table();
     this.name = name;
     this.nanos = nanos;
+    this.tableUuid =
+        Optional.ofNullable(((HasTableOperations) table).operations().current().uuid());
     this.snapshot =
         new ManifestPlanningTable(snapshot).newScan().planWith(ManifestThreads.of(name.location()));
     this.columns =
@@ -96,6 +100,11 @@ public final class IcebergSnapshot {
 
   public List<ExternalColumn> columns() {
     return columns.external();
+  }
+
+  /** Old tables of format version 1 may have none. */
+  public Optional<String> tableUuid() {
+    return tableUuid;
   }
 
   public List<Field> fields() {

@@ -2,10 +2,13 @@ package io.stowage.iceberg;
 
 import static org.apache.iceberg.TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.HasTableOperations;
@@ -25,6 +28,8 @@ public final class TableRegistration {
   static final String ENDING = ".create";
 
   private static final String STEP = "stowage.step";
+
+  private static final Set<Integer> REFUSALS = Set.of(400, 403, 404, 405, 406, 422, 501);
 
   private final IcebergTableName name;
   private final String url;
@@ -57,7 +62,24 @@ public final class TableRegistration {
   }
 
   void send(CatalogConnection connection) {
+    var _ = connection.takeErrorStatus();
     connection.catalog().registerTable(name.identifier(), url);
+  }
+
+  /**
+   * Whether a failure to {@link #send} it will not pass. The library sends nothing to a catalog
+   * that has said that it registers no tables.
+   */
+  static boolean isRefusal(RuntimeException failure, CatalogConnection connection) {
+    return REFUSALS.contains(connection.takeErrorStatus())
+        || failure instanceof UnsupportedOperationException;
+  }
+
+  StowageException refusal(RuntimeException failure) {
+    return new StowageException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "%s. CREATE TABLE needs a REST catalog to register tables; allow that, or create the table with another engine and fill it with INSERT"
+            .formatted(name.translate(failure).getMessage()));
   }
 
   /** The caller knows that no table has the file. */

@@ -2,6 +2,7 @@ package io.stowage.cli.command;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.stowage.cli.night.IcebergIdentityLookup;
 import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
 import io.stowage.cli.night.JobFileParser;
@@ -83,7 +84,11 @@ public final class RunJobFilesCommand extends CliSubcommand {
       var history =
           new NightHistory(name, jobs, mayBeResumed ? submitter.statesOf(name) : Map.of());
       List<JobWithDependencies> steps =
-          JobDependencyGraph.of(jobs, submitter.clusterNames(), history);
+          JobDependencyGraph.of(
+              jobs,
+              submitter.clusterNames(),
+              new IcebergIdentityLookup(target.coordinators()),
+              history);
       out().printf("Running %d jobs as %s%n", jobs.size(), name);
       Multiset<JobEndState> endings = HashMultiset.create(run(steps, history, submitter));
       out()

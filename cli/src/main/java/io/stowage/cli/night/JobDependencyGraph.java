@@ -8,6 +8,7 @@ import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,8 +31,8 @@ import java.util.stream.Stream;
  * <p>The exception is for files in no particular order. Given {@code CREATE TABLE b AS SELECT *
  * FROM a} in one file and {@code CREATE TABLE a AS ...} in a later one, the second runs first. Such
  * an <em>early read</em> waits until the table has been filled, unless its own file writes that
- * table too, or the table's writers depend on it. Which tables already exist plays no part, so the
- * order is the same in every run.
+ * table too, or the table's writers depend on it. Which tables already exist plays no part in that,
+ * so the order is the same in every run.
  */
 public final class JobDependencyGraph {
   /**
@@ -70,12 +72,18 @@ public final class JobDependencyGraph {
   private final ListMultimap<String, Integer> writers = ArrayListMultimap.create();
   private final Set<Integer> systemReaders = new TreeSet<>();
 
+  /** For each job, the earlier ones that may write or read its Iceberg tables by other names. */
+  private final ListMultimap<Integer, Integer> aliasWriters = ArrayListMultimap.create();
+
+  private final ListMultimap<Integer, Integer> aliasReaders = ArrayListMultimap.create();
+
   /** For each early read, the later job that it waits for. */
   private final Map<Read, Integer> awaited = new LinkedHashMap<>();
 
-  private JobDependencyGraph(List<ScriptJob> jobs, ClusterNames cluster) {
+  private JobDependencyGraph(
+      List<ScriptJob> jobs, ClusterNames cluster, IcebergIdentities icebergTables) {
     this.jobs = jobs;
-    this.objects = new ScriptObjectUse(jobs, cluster);
+    this.objects = new ScriptObjectUse(jobs, cluster, icebergTables);
     this.files = new ExternalFileOrder(jobs);
     for (int job = 0; job < jobs.size(); job++) {
       read.add(objects.readBy(job));
@@ -96,9 +104,14 @@ public final class JobDependencyGraph {
 
   /** Returns the jobs with their dependencies, in topological order. */
   public static List<JobWithDependencies> of(
-      List<ScriptJob> jobs, ClusterNames cluster, NightHistory history) {
-    JobDependencyGraph order = new JobDependencyGraph(jobs, cluster);
+      List<ScriptJob> jobs,
+      ClusterNames cluster,
+      Function<IcebergTableReference, IcebergIdentities.Identity> identityOf,
+      NightHistory history) {
+    IcebergIdentities icebergTables = new IcebergIdentities(jobs, identityOf);
+    JobDependencyGraph order = new JobDependencyGraph(jobs, cluster, icebergTables);
     order.breakCycles();
+    icebergTables.possibleAliases().forEach(order::keepOrderGiven);
     order.awaited.keySet().forEach(order::requireNoDrop);
     order.requireResumable(history);
     return order.steps();
@@ -235,6 +248,23 @@ public final class JobDependencyGraph {
     }
   }
 
+  /**
+   * Orders the writers of an object with those who use one that may be the same, unless an early
+   * read has turned the two round.
+   */
+  private void keepOrderGiven(String object, String alias) {
+    for (int writer : writers.get(object)) {
+      for (int other : Iterables.concat(readers.get(alias), writers.get(alias))) {
+        int earlier = Math.min(writer, other);
+        int later = Math.max(writer, other);
+        if (!Iterables.contains(topologicalOrder(List.of(earlier)), later)) {
+          (earlier == writer || changed.get(earlier).contains(alias) ? aliasWriters : aliasReaders)
+              .put(later, earlier);
+        }
+      }
+    }
+  }
+
   private boolean cannotWait(Read early, int filler) {
     return Iterables.contains(topologicalOrder(List.of(filler)), early.job())
         || isMadeFromItsOldRows(early.object(), filler);
@@ -283,6 +313,7 @@ public final class JobDependencyGraph {
     read.get(job).forEach(object -> source(job, object).ifPresent(needs::add));
     changed.get(job).forEach(object -> writerBefore(job, object).ifPresent(needs::add));
     files.needs(job).forEach(needs::add);
+    needs.addAll(aliasWriters.get(job));
     return needs;
   }
 
@@ -298,6 +329,7 @@ public final class JobDependencyGraph {
       }
     }
     files.follows(job).forEach(follows::add);
+    follows.addAll(aliasReaders.get(job));
     return follows;
   }
 

@@ -34,17 +34,14 @@ final class ScriptObjectUse {
   private record Readings(List<SqlStatement> underEachSchema) {}
 
   private final ClusterNames cluster;
-  private final boolean writesToIceberg;
+  private final IcebergIdentities icebergTables;
   private final SetMultimap<String, String> viewInputs = HashMultimap.create();
   private final SetMultimap<String, String> viewsAbove = HashMultimap.create();
   private final List<List<Readings>> jobs = new ArrayList<>();
 
-  ScriptObjectUse(List<ScriptJob> night, ClusterNames cluster) {
+  ScriptObjectUse(List<ScriptJob> night, ClusterNames cluster, IcebergIdentities icebergTables) {
     this.cluster = cluster;
-    this.writesToIceberg =
-        night.stream()
-            .flatMap(job -> job.statements().stream())
-            .anyMatch(statement -> icebergTarget(statement).isPresent());
+    this.icebergTables = icebergTables;
     cluster.viewInputs().forEach(this::link);
     for (ScriptJob job : night) {
       String path = cluster.searchPath();
@@ -118,29 +115,19 @@ final class ScriptObjectUse {
 
   private Stream<String> reads(SqlStatement statement) {
     List<IcebergTableReference> iceberg = new ArrayList<>();
-    if (writesToIceberg) {
+    if (!icebergTables.isEmpty()) {
       iceberg.addAll(IcebergTableReference.allIn(statement.text()));
       // Only a second mention reads the target.
-      icebergTarget(statement).ifPresent(iceberg::remove);
+      IcebergIdentities.targetOf(statement).ifPresent(iceberg::remove);
     }
-    return Stream.concat(statement.reads().stream(), iceberg.stream().map(ScriptObjectUse::nameOf));
+    return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
   }
 
-  private static Collection<String> changes(SqlStatement statement) {
+  private Collection<String> changes(SqlStatement statement) {
     return Stream.concat(
             statement.changes().stream(),
-            icebergTarget(statement).map(ScriptObjectUse::nameOf).stream())
+            IcebergIdentities.targetOf(statement).map(icebergTables::objectOf).stream())
         .toList();
-  }
-
-  private static Optional<IcebergTableReference> icebergTarget(SqlStatement statement) {
-    return StatementEffect.withoutExplain(statement) instanceof SqlStatement.WriteToIceberg write
-        ? Optional.of(write.table())
-        : Optional.empty();
-  }
-
-  private static String nameOf(IcebergTableReference table) {
-    return "iceberg:" + table;
   }
 
   private Stream<SqlStatement> readingsOf(int job) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
+import io.stowage.cli.night.IcebergIdentities.Identity;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
+import io.stowage.sql.lexer.IcebergTableReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,13 +307,50 @@ final class JobDependencyGraphTest {
         .containsExactly(Set.of(), Set.of(0), Set.of());
   }
 
+  @Test
+  void anIcebergTableIsKnownByItsUuid() {
+    String night =
+        "INSERT INTO lake.db.t VALUES (2); CREATE TABLE n AS TABLE alias.db.t; INSERT INTO lake.db.t VALUES (3)";
+    for (Identity both :
+        List.of(new Identity.Known("1"), new Identity.Missing(), new Identity.Unknown())) {
+      List<JobWithDependencies> steps = steps(NO_VIEWS, _ -> both, night);
+      assertThat(steps.get(1).needs()).containsExactly(0);
+      assertThat(steps.get(2).prerequisites()).containsExactlyInAnyOrder(0, 1);
+    }
+    assertThat(steps(NO_VIEWS, table -> new Identity.Known(table.location()), night))
+        .extracting(JobWithDependencies::prerequisites)
+        .containsExactly(Set.of(), Set.of(), Set.of(0));
+  }
+
+  @Test
+  void aPossibleAliasDoesNotKeepAJobFromWaitingForALaterFile() {
+    assertThat(
+            steps(
+                NO_VIEWS,
+                _ -> new Identity.Missing(),
+                "CREATE TABLE prod.db.t AS TABLE stage.db.t",
+                "CREATE TABLE stage.db.t AS SELECT 1 AS k"))
+        .extracting(step -> step.job().file() + step.needs())
+        .containsExactly("1.sql[]", "0.sql[0]");
+  }
+
   private static List<JobWithDependencies> steps(Multimap<String, String> views, String... files) {
+    return steps(views, table -> new Identity.Known(table.toString()), files);
+  }
+
+  private static List<JobWithDependencies> steps(
+      Multimap<String, String> views,
+      Function<IcebergTableReference, Identity> identityOf,
+      String... files) {
     List<ScriptJob> jobs = new ArrayList<>();
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
     return JobDependencyGraph.of(
-        jobs, new ClusterNames("ana", "public", views), new NightHistory("n", jobs, Map.of()));
+        jobs,
+        new ClusterNames("ana", "public", views),
+        identityOf,
+        new NightHistory("n", jobs, Map.of()));
   }
 
   /** Each step's target, what it needs and what it follows. */

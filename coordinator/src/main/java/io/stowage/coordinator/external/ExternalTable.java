@@ -42,6 +42,9 @@ public interface ExternalTable {
   /** What stands before each of the {@link #notes} in EXPLAIN. */
   String NOTE = "Files: ";
 
+  /** The start of the note that tells an Iceberg table's UUID. */
+  String UUID_NOTE = "The Iceberg table has the UUID ";
+
   static Optional<String> noteIn(String line) {
     return line.startsWith(NOTE) ? Optional.of(line.substring(NOTE.length())) : Optional.empty();
   }

@@ -14,13 +14,15 @@ import java.util.Optional;
  *
  * <p>A pending file that is gone has either appeared or been deleted, and a consumer may take it
  * from its URL at once. So whoever sees it appear marks a second pending file, the witness. Without
- * that mark or a new file at the URL, the job runs again only if the witness is gone too: an owner
- * that gives up discards that first, and whatever clears away all pending files takes it.
+ * that mark or a new file at the URL, the job ends in doubt. It runs again only if the file that it
+ * was to replace is still there, which proves that nothing has changed.
  */
 record FilePublication(Publication.SingleFile file, ObjectStore store)
     implements StartedPublication {
   /** For a link that leads outside the location, or credentials that may only write. */
   private static final String UNREADABLE = "unreadable";
+
+  private static final String DELETED = "somebody has deleted it or its pending file";
 
   /** Returns the token of a new witness, or nothing if it could show nothing. */
   static String newWitness(ObjectStore store, WrittenObject file, String replacedVersion) {
@@ -31,7 +33,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
     if (store.isPending(file.url(), file.token())) {
       return witness;
     }
-    var _ = store.discard(file.url(), witness);
+    store.discard(file.url(), witness);
     return "";
   }
 
@@ -72,7 +74,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
       }
       // The request was repeated, and the first may have succeeded.
       requireOwner.run();
-      return outcomeOnceGone();
+      return outcomeOnceGone(file.replacedVersion(), DELETED);
     }
     requireOwner.run();
     forget();
@@ -88,76 +90,51 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
 
   @Override
   public Outcome settle() {
+    StowageException failure;
     try {
       store.publish(file.url(), file.token(), file.witness());
       return Outcome.PUBLISHED;
     } catch (StowageException e) {
-      if (store.isPending(file.url(), file.token())) {
-        return withdraw(e);
-      }
+      failure = e;
     }
-    // It may be the sync that has failed, after the file had moved.
-    store.sync(file.url());
-    return outcomeOnceGone();
+    if (!store.isPending(file.url(), file.token())) {
+      return outcomeOnceGone(file.replacedVersion(), DELETED);
+    }
+    if (file.replacedVersion().equals(UNREADABLE)) {
+      throw failure;
+    }
+    // An earlier request may publish the file until it is discarded, and no store tells which
+    // came first. If it is pending after this look, what was at the URL was another's.
+    String earlier = readVersion(store, file.url());
+    if (!store.isPending(file.url(), file.token())) {
+      throw failure;
+    }
+    store.discard(file.url(), file.token());
+    return outcomeOnceGone(earlier, "it was given up after this error: " + failure.getMessage());
   }
 
-  private Outcome outcomeOnceGone() {
-    if (file.replacedVersion().equals(UNREADABLE)) {
+  private Outcome outcomeOnceGone(String earlier, String whyGone) {
+    // It may be the sync that has failed, after the file had moved.
+    store.sync(file.url());
+    if (earlier.equals(UNREADABLE)) {
       return unknowable(SqlState.INSUFFICIENT_PRIVILEGE, "its location may not read it");
     }
     String version = readVersion(store, file.url());
-    if (hasAppearedSince(file.replacedVersion(), version)) {
+    if (hasAppearedSince(earlier, version)
+        || (!file.witness().isEmpty() && store.isMarked(file.url(), file.witness()))) {
       return Outcome.PUBLISHED;
     }
-    // In this order, since a witness that is marked meanwhile may no longer be pending.
-    boolean hasWitness = hasWitness();
-    if (!file.witness().isEmpty() && store.isMarked(file.url(), file.witness())) {
-      return Outcome.PUBLISHED;
-    }
-    if (hasWitness && !isReplacedFile(version)) {
-      return vanished();
+    if (version.isEmpty() || !version.equals(file.replacedVersion())) {
+      return unknowable(SqlState.UNDEFINED_FILE, whyGone);
     }
     forget();
     return Outcome.INTERRUPTED;
-  }
-
-  private boolean isReplacedFile(String version) {
-    return !version.isEmpty() && version.equals(file.replacedVersion());
-  }
-
-  private Outcome vanished() {
-    return unknowable(SqlState.UNDEFINED_FILE, "somebody has deleted it or its pending file");
   }
 
   private Outcome unknowable(SqlState state, String why) {
     return new Outcome.Unknowable(
         new StowageException(
             state, "nothing shows whether %s has appeared, since %s".formatted(file.url(), why)));
-  }
-
-  private boolean hasWitness() {
-    return !file.witness().isEmpty() && store.isPending(file.url(), file.witness());
-  }
-
-  /** An earlier request may yet publish the file, which only reading it would show. */
-  private Outcome withdraw(StowageException refusal) {
-    if (file.replacedVersion().equals(UNREADABLE)) {
-      throw refusal;
-    }
-    String earlier = readVersion(store, file.url());
-    if (!store.isPending(file.url(), file.token())) {
-      throw refusal;
-    }
-    discardWitness();
-    // Both are asked, since a store may accept the abort of an upload that it has completed.
-    boolean wasPending =
-        store.isPending(file.url(), file.token()) && store.discard(file.url(), file.token());
-    store.sync(file.url());
-    String version = readVersion(store, file.url());
-    if (hasAppearedSince(earlier, version)) {
-      return Outcome.PUBLISHED;
-    }
-    return wasPending || isReplacedFile(version) ? Outcome.INTERRUPTED : vanished();
   }
 
   /** A store that gives equal bytes one version may hide the file, but then nothing has changed. */
@@ -169,7 +146,7 @@ record FilePublication(Publication.SingleFile file, ObjectStore store)
 
   void discard() {
     discardWitness();
-    var _ = store.discard(file.url(), file.token());
+    store.discard(file.url(), file.token());
   }
 
   private void discardWitness() {

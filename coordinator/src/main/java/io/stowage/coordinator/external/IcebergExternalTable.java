@@ -103,6 +103,11 @@ final class IcebergExternalTable implements ExternalTable {
   }
 
   @Override
+  public List<String> notes() {
+    return snapshot.tableUuid().map(uuid -> UUID_NOTE + uuid).stream().toList();
+  }
+
+  @Override
   public boolean makesClaims() {
     return trustsClaims && (snapshot.partitioning().isPresent() || !snapshot.order().isEmpty());
   }

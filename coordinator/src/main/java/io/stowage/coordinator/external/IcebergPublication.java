@@ -69,6 +69,8 @@ final class IcebergPublication implements StartedPublication {
           published(outcome);
       case IcebergCommit.Outcome.Impossible(StowageException error) -> withdraw(error);
       case IcebergCommit.Outcome.Forgotten(StowageException error) -> new Outcome.Unknowable(error);
+      case IcebergCommit.Outcome.NotRegistered(StowageException error) ->
+          new Outcome.Unknowable(error);
       case IcebergCommit.Outcome.Failure failure -> throw failure.error();
     };
   }

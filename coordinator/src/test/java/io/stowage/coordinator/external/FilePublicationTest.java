@@ -83,7 +83,7 @@ class FilePublicationTest {
         if (hasAppeared) {
           store.publish(url, file.token());
         } else {
-          var _ = store.discard(url, file.token());
+          store.discard(url, file.token());
         }
         store.delete(url);
         assertThat(new FilePublication(file, store).settle())
@@ -99,7 +99,7 @@ class FilePublicationTest {
     Publication.SingleFile file = prepare(store);
     store.discardPending(url);
     store.delete(url);
-    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.INTERRUPTED);
+    assertThat(new FilePublication(file, store).settle()).isInstanceOf(Outcome.Unknowable.class);
   }
 
   @Test
@@ -107,15 +107,15 @@ class FilePublicationTest {
     Publication.SingleFile file = prepare(store);
     write("another's");
     assertThat(new FilePublication(file, refusing("publish")).settle())
-        .isEqualTo(Outcome.INTERRUPTED);
+        .isInstanceOf(Outcome.Unknowable.class);
     assertThat(read()).isEqualTo("another's");
   }
 
   @Test
-  void aFileWhosePendingFilesWereClearedAwayHasNotBeenPublished() {
+  void aFileWhosePendingFilesWereClearedAwayIsNotConfirmed() {
     Publication.SingleFile file = prepare(store);
     store.discardPending(url);
-    assertThat(new FilePublication(file, store).settle()).isEqualTo(Outcome.INTERRUPTED);
+    assertThat(new FilePublication(file, store).settle()).isInstanceOf(Outcome.Unknowable.class);
     assertThat(store.find(url)).isEmpty();
   }
 
@@ -130,7 +130,7 @@ class FilePublicationTest {
     assertThat(read()).isEqualTo("new");
     write("old");
     Publication.SingleFile lost = prepare(writeOnly);
-    var _ = store.discard(url, lost.token());
+    store.discard(url, lost.token());
     assertThat(new FilePublication(lost, writeOnly).settle())
         .isInstanceOf(Outcome.Unknowable.class);
     assertThat(read()).isEqualTo("old");
@@ -178,11 +178,7 @@ class FilePublicationTest {
       ObjectStore refused =
           intercepting(
               request -> {
-                // This server accepts the abort of an upload that it has completed.
-                boolean leavesNoTrace = inS3 && request.equals("discard");
-                if (left.getAndDecrement() == 0
-                    && !leavesNoTrace
-                    && store.isPending(url, file.token())) {
+                if (left.getAndDecrement() == 0 && store.isPending(url, file.token())) {
                   store.publish(url, file.token(), file.witness());
                   store.delete(url);
                   taken.set(true);
@@ -197,9 +193,10 @@ class FilePublicationTest {
       } catch (StowageException _) {
         outcome = new FilePublication(file, refusing("publish")).settle();
       }
-      assertThat(outcome.equals(Outcome.INTERRUPTED))
+      assertThat(outcome)
           .as("at step %d", step)
-          .isNotEqualTo(taken.get());
+          .isInstanceOf(taken.get() ? Outcome.Published.class : Outcome.Unknowable.class);
+      assertThat(store.isPending(url, file.token())).isFalse();
     }
   }
 

@@ -21,7 +21,6 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits to Iceberg under faults, and the rights that reading and writing take. */
@@ -49,10 +48,8 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "false, 0", "true, 403", "false, 403"})
-  void aCommitWhoseAnswerIsLostHappensOnce(boolean wasApplied, int statusOfRegistration)
-      throws IOException {
-    lake.statusOfRegistration = statusOfRegistration;
+  @ValueSource(booleans = {true, false})
+  void aCommitWhoseAnswerIsLostHappensOnce(boolean wasApplied) throws IOException {
     for (String statement : List.of(CREATE, APPEND)) {
       onNextCommit(
           commit -> {
@@ -109,10 +106,8 @@ class IcebergWriteTest extends IcebergClusterTestBase {
 
   /** The first coordinator is paused just before or just after its commit, and declared dead. */
   @ParameterizedTest
-  @CsvSource({"true, 0", "false, 0", "true, 403", "false, 403"})
-  void aJobThatIsTakenOverWritesItsRowsOnce(boolean hasCommitted, int statusOfRegistration)
-      throws IOException {
-    lake.statusOfRegistration = statusOfRegistration;
+  @ValueSource(booleans = {true, false})
+  void aJobThatIsTakenOverWritesItsRowsOnce(boolean hasCommitted) throws IOException {
     for (String statement : List.of(CREATE, APPEND)) {
       InMemoryTestCluster.TestCoordinator first =
           cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
@@ -262,10 +257,8 @@ class IcebergWriteTest extends IcebergClusterTestBase {
     assertTableHas(100, 1);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 403})
-  void ofTwoJobsThatCreateATableOneFails(int statusOfRegistration) throws IOException {
-    lake.statusOfRegistration = statusOfRegistration;
+  @Test
+  void ofTwoJobsThatCreateATableOneFails() throws IOException {
     onNextCommit(
         commit -> {
           cluster.connect().run(CREATE.replace("100", "7"));
@@ -524,9 +517,30 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 400, 403, 404, 406, 500, 501})
-  void aTableIsCreatedAlikeWhetherOrNotItCanBeRegistered(int status) throws IOException {
+  @ValueSource(ints = {400, 403, 404, 405, 406, 501})
+  void aCatalogThatRegistersNoTableIsNeverAskedToCreateOne(int status) throws IOException {
     lake.statusOfRegistration = status;
+    AtomicInteger commits = new AtomicInteger();
+    onNextCommit(
+        commit -> {
+          commits.incrementAndGet();
+          commit.run();
+        });
+    assertThat(client.error(CREATE)).startsWith("0A000").contains("register");
+    assertThat(commits).hasValue(0);
+    assertThat(client.error(COUNT)).startsWith("42P01");
+    try (Stream<Path> files = Files.walk(warehouse.resolve("db/t/data"))) {
+      assertThat(files).noneMatch(Files::isRegularFile);
+    }
+    lake.statusOfRegistration = 0;
+    client.run(CREATE);
+    lake.statusOfRegistration = status;
+    client.run(APPEND);
+    assertTableHas(150, 2);
+  }
+
+  @Test
+  void aRegisteredTableKeepsNoTraceOfThat() throws IOException {
     client.run(CREATE);
     assertTableHas(100, 1);
     TableMetadata table = ((HasTableOperations) lake.table("db.t")).operations().current();

@@ -24,6 +24,9 @@ import java.util.regex.Pattern;
 final class CsvColumnParser {
   private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=\\d)\\.0*$");
 
+  private static final String DATE = "2024-01-31";
+  private static final String SECONDS = "2024-01-31 23:59:59";
+
   private final ExternalColumn column;
   private final DataType type;
   private final ValueConvention convention;
@@ -138,11 +141,35 @@ final class CsvColumnParser {
       return true;
     }
     for (int cell = position; cell < cells.rows() * width; cell += width) {
-      if (!cells.isNull(cell) && !isPlain(cells, cell)) {
+      if (!cells.isNull(cell)
+          && !suitsIfItParses(cells.bytes(), cells.start(cell), cells.end(cell))
+          && !isPlain(cells, cell)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** A glance at a few bytes, which spares nearly every cell of a clean file a second reading. */
+  private boolean suitsIfItParses(byte[] bytes, int from, int to) {
+    int length = to - from;
+    if (isNumber) {
+      return trustsPoints
+          && length > 0
+          && length <= CsvNumberSpelling.SAFE_DIGITS
+          && bytes[from] >= '1'
+          && bytes[from] <= '9'
+          && type.kind() != DataType.Kind.DECIMAL;
+    }
+    boolean startsWithDate =
+        length >= DATE.length() && bytes[from + 4] == '-' && bytes[from + 7] == '-';
+    return startsWithDate
+        && (length == DATE.length()
+            ? plainKinds.contains(Kind.DATE)
+            : length == SECONDS.length()
+                && bytes[to - 3] == ':'
+                && bytes[to - 6] == ':'
+                && plainKinds.contains(Kind.TIMESTAMP));
   }
 
   private boolean isPlain(UnparsedCells cells, int cell) {

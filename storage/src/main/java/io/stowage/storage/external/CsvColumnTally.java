@@ -49,7 +49,9 @@ public final class CsvColumnTally {
 
   /** Counts one column of rows that have {@code width} cells each. */
   void add(UnparsedCells cells, int column, int width, char delimiter) {
-    int words = 0;
+    // A column that has had only words is merely glanced at.
+    int words = count(Kind.WORD) > 0 && count(Kind.WORD) == filled() ? WORDS_OF_A_TEXT - 4 : 0;
+    boolean sawPoint = false;
     for (int cell = column; cell < cells.rows() * width; cell += width) {
       if (cells.isNull(cell)) {
         continue;
@@ -64,12 +66,14 @@ public final class CsvColumnTally {
         continue;
       }
       counts[kind.ordinal()]++;
-      if (kind == Kind.FRACTION || kind == Kind.LONG_FRACTION) {
-        evidence.add(DECIMAL_POINT);
-      } else if (kind == Kind.TWO_NUMBERS) {
+      sawPoint |= kind == Kind.FRACTION || kind == Kind.LONG_FRACTION;
+      if (kind == Kind.TWO_NUMBERS) {
         addTwoNumbers(DECIMAL_POINT, delimiter);
       }
       words = kind == Kind.WORD ? words : 0;
+    }
+    if (sawPoint) {
+      evidence.add(DECIMAL_POINT);
     }
   }
 

@@ -85,6 +85,9 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
         all.add(split(head, options, delimiter));
       }
     }
+    if (all.size() == 1) {
+      return commas;
+    }
     int most = all.stream().mapToInt(CsvHeadRows::tableRows).max().orElseThrow();
     if (most == 0) {
       return all.stream()
@@ -125,7 +128,8 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
     CsvSyntax syntax =
         new CsvSyntax(delimiter, quote, escape, options.trim().orElse(false), options.nullText());
     boolean mayTrim = options.trim().isEmpty() && !options.deniesHeader();
-    if (mayTrim && head.latin().contains(delimiter + " ") && isSpaced(head, syntax)) {
+    CsvHeadRows first = split(head, syntax, MOST_ROWS);
+    if (mayTrim && first.isSpaced()) {
       syntax = syntax.trimming();
     }
     if (options.escape().isEmpty() && head.latin().contains("\\" + quote)) {
@@ -135,7 +139,7 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
         syntax = escaping;
       }
     }
-    return split(head, syntax, MOST_ROWS);
+    return syntax.equals(first.syntax) ? first : split(head, syntax, MOST_ROWS);
   }
 
   private static CsvHeadRows split(Head head, CsvSyntax syntax, int mostRows) {
@@ -171,10 +175,9 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
   }
 
   /** Whether the table's first row has a space after each delimiter. */
-  private static boolean isSpaced(Head head, CsvSyntax syntax) {
-    CsvHeadRows untrimmed = split(head, syntax, MOST_ROWS);
-    int width = untrimmed.tableWidth();
-    return untrimmed.rows.stream()
+  private boolean isSpaced() {
+    int width = tableWidth();
+    return rows.stream()
         .filter(row -> row.width() == width && row.filled() > 1)
         .limit(1)
         .map(row -> row.cells().subList(1, row.usedWidth()))

@@ -11,6 +11,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -19,7 +20,7 @@ import java.util.regex.Pattern;
 /** Reads numbers with either decimal mark, and with marks between their thousands. */
 final class CsvNumberSpelling {
   /** A DOUBLE tells apart all numbers of so many digits. */
-  private static final int SAFE_DIGITS = 15;
+  static final int SAFE_DIGITS = 15;
 
   private static final int LONG_DIGITS = 18;
 
@@ -35,12 +36,15 @@ final class CsvNumberSpelling {
   private static final Pattern GROUPED =
       Pattern.compile("\\d{1,3}(?:(?: \\d{3})++|(?:\\.\\d{3}){2,}+)");
 
+  private static final List<String> CURRENCIES = List.of("EUR", "USD", "GBP", "CHF");
+
   private static final Pattern WITH_UNIT =
       Pattern.compile(
           """
           -?{money}\\h?-?{n} | -?{n}\\h?{money} | \\({money}?{n}\\) | {n}-
           | -?{n}\\h?% | -?{n}\\h(?:g|t|m|l|h) | -?{n}\\h?(?i:kgs?|lbs?|oz|km|cm|mm|ml|m[23\u00B2\u00B3]|pcs)"""
-              .replace("{money}", "(?:\\p{Sc}|(?<![A-Z])(?:EUR|USD|GBP|CHF))")
+              .replace(
+                  "{money}", "(?:\\p{Sc}|(?<![A-Z])(?:%s))".formatted(String.join("|", CURRENCIES)))
               .replace("{n}", "(?!0\\d)\\d(?:[\\d.,'\\h]*\\d)?"),
           Pattern.COMMENTS);
 
@@ -58,6 +62,9 @@ final class CsvNumberSpelling {
   }
 
   static Optional<CsvSpelling> of(String text) {
+    if (Character.isLetter(text.charAt(0)) && CURRENCIES.stream().noneMatch(text::startsWith)) {
+      return Optional.empty();
+    }
     if (CODE.matcher(text).matches()) {
       return Optional.of(new CsvSpelling(Kind.CODE, Map.of()));
     }

@@ -4,9 +4,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ValueConvention;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ValueTextFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -95,6 +97,14 @@ record CsvSpelling(Kind kind, Map<ValueConvention, String> readings) {
       return WORD;
     }
     if (hasDigit(text)) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      Kind usual = plainKindOf(bytes, 0, bytes.length);
+      if (usual == Kind.FRACTION) {
+        return new CsvSpelling(usual, Map.of(ValueConvention.DECIMAL_POINT, text));
+      }
+      if (usual == Kind.WHOLE || Kind.MOMENTS.contains(usual)) {
+        return plain(Objects.requireNonNull(usual), text);
+      }
       // 04.03.2026 has a leading zero too.
       Optional<CsvSpelling> number = CsvNumberSpelling.of(text);
       Optional<CsvSpelling> value =

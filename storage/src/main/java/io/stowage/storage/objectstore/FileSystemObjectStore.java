@@ -227,8 +227,8 @@ final class FileSystemObjectStore implements ObjectStore {
 
   @Override
   public void discardWitness(String url, String witness) {
-    if (!discard(url, witness)) {
-      var _ = discard(url, marked(witness));
+    if (!deleteIfExists(folderOf(url) + "/" + witness)) {
+      discard(url, marked(witness));
     }
   }
 
@@ -285,8 +285,8 @@ final class FileSystemObjectStore implements ObjectStore {
   }
 
   @Override
-  public boolean discard(String url, String token) {
-    return deleteIfExists(folderOf(url) + "/" + token);
+  public void discard(String url, String token) {
+    delete(folderOf(url) + "/" + token);
   }
 
   @Override

@@ -103,11 +103,8 @@ public interface ObjectStore {
   /** Whether a finished file has been neither published nor discarded. */
   boolean isPending(String url, String token);
 
-  /**
-   * Frees one unpublished file, if it is still there. It can then never appear. Returns false if it
-   * may have been gone before this call, as far as the store tells.
-   */
-  boolean discard(String url, String token);
+  /** Frees one unpublished file, if it is still there. It can then never appear. */
+  void discard(String url, String token);
 
   /**
    * Likewise for all unpublished files, and all {@linkplain #prepareDeletion prepared deletions},

@@ -285,8 +285,8 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public boolean discard(String url, String token) {
-    return abort(url, idOf(token));
+  public void discard(String url, String token) {
+    abort(url, idOf(token));
   }
 
   @Override
@@ -307,22 +307,13 @@ final class S3ObjectStore implements ObjectStore {
                 .toList());
   }
 
-  private boolean abort(String url, String uploadId) {
-    return request(
-        "discard",
-        url,
-        key -> {
-          try {
-            client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(uploadId));
-            return true;
-          } catch (S3Exception e) {
-            if (e.statusCode() != NOT_FOUND) {
-              throw e;
-            }
-            // Even if the request was repeated, the upload may have been completed instead.
-            return false;
-          }
-        });
+  private void abort(String url, String uploadId) {
+    var _ =
+        succeeds(
+            "discard",
+            url,
+            key -> client.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(uploadId)),
+            Set.of(NOT_FOUND));
   }
 
   /** If so, the first request may have succeeded. */

@@ -27,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.TimeZone;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -43,28 +44,29 @@ import picocli.CommandLine.ScopeType;
     versionProvider = ReleaseVersionProvider.class,
     description =
         "Distributed batch SQL that reuses the partitioning and order its data already has.",
-    subcommands = {
-      ClusterUpCommand.class,
-      ClusterStatusCommand.class,
-      ClusterDownCommand.class,
-      SqlShellCommand.class,
-      RunJobFilesCommand.class,
-      ImportTableCommand.class,
-      ExportTableCommand.class,
-      AdviseLayoutsCommand.class,
-      InitSecretsCommand.class,
-      StartNodeCommand.class,
-      DrainWorkerCommand.class,
-      UpgradeClusterCommand.class,
-      CatalogBackupRestoreCommand.class,
-      TlsCertificatesCommand.class,
-      ShellCompletionCommand.class
-    },
     footer = {
       "  demo     Runs a night of jobs on a temporary cluster, and shows what was saved.",
       "  bench    Times a workload, and checks every answer against DuckDB."
     })
 public final class StowageMain {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ClusterUpCommand.class,
+          ClusterStatusCommand.class,
+          ClusterDownCommand.class,
+          SqlShellCommand.class,
+          RunJobFilesCommand.class,
+          ImportTableCommand.class,
+          ExportTableCommand.class,
+          AdviseLayoutsCommand.class,
+          InitSecretsCommand.class,
+          StartNodeCommand.class,
+          DrainWorkerCommand.class,
+          UpgradeClusterCommand.class,
+          CatalogBackupRestoreCommand.class,
+          TlsCertificatesCommand.class,
+          ShellCompletionCommand.class);
+
   /** What the JVM puts in the place of an argument's bytes that it cannot decode. */
   private static final int UNDECODED = 0xFFFD;
 
@@ -92,7 +94,7 @@ public final class StowageMain {
       err.println("stowage: an argument is not text in the locale's encoding; put it in a file");
       return CommandLine.ExitCode.USAGE;
     }
-    int exit = commandLine(out, err).execute(args);
+    int exit = commandLine(args, out, err).execute(args);
     if (exit == CommandLine.ExitCode.OK && out.checkError()) {
       err.println("stowage: the command has ended, but its output could not be written");
       return CommandLine.ExitCode.SOFTWARE;
@@ -100,8 +102,19 @@ public final class StowageMain {
     return exit;
   }
 
-  private static CommandLine commandLine(PrintWriter out, PrintWriter err) {
-    return new CommandLine(new StowageMain())
+  /** Reading the options of all subcommands takes longer than many a command does. */
+  private static List<Class<?>> subcommandsFor(String[] args) {
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(it -> args.length > 0 && it.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    return named.isEmpty() || named.contains(ShellCompletionCommand.class) ? SUBCOMMANDS : named;
+  }
+
+  private static CommandLine commandLine(String[] args, PrintWriter out, PrintWriter err) {
+    CommandLine stowage = new CommandLine(new StowageMain());
+    subcommandsFor(args).forEach(stowage::addSubcommand);
+    return stowage
         .setOut(out)
         .setErr(err)
         .setExpandAtFiles(false)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.IcebergIdentities;
 import io.stowage.cli.night.JobDependencyGraph;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
@@ -360,7 +361,12 @@ final class CommandOutcomesTest {
     try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
       var jobs = JobFileParser.parse("f", "/f", night);
       var history = new NightHistory("n", jobs, Map.of());
-      var steps = JobDependencyGraph.of(jobs, submitter.clusterNames(), history);
+      var steps =
+          JobDependencyGraph.of(
+              jobs,
+              submitter.clusterNames(),
+              _ -> new IcebergIdentities.Identity.Unknown(),
+              history);
       var endings =
           CompletableFuture.supplyAsync(
               () -> new JobGraphRunner(history, submitter, 1, _ -> {}).run(steps));

@@ -136,13 +136,14 @@ final class CsvLayoutDetector {
     }
     throw error(
         top,
-        "it has %d values, but line %d has %d with the delimiter '%s'; if the table starts there, use skip => %d, and otherwise mend the header, or use skip => 0 and delimiter => ','"
+        "it has %d values, but line %d has %d with the delimiter '%s'; if the table starts there, use skip => %d, and otherwise mend the header, or name the real delimiter, as in delimiter => '%s'"
             .formatted(
                 top.filled(),
                 found.line(),
                 found.filled(),
                 syntax.delimiterText(),
-                found.line() - 1));
+                found.line() - 1,
+                syntax.delimiter() == ',' ? ';' : ','));
   }
 
   /** Either the header or the rows may end with a delimiter that the others lack. */

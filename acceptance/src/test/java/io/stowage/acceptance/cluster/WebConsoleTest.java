@@ -185,7 +185,8 @@ final class WebConsoleTest {
     }
     assertThat(CLUSTER.folder().resolve("logs/coordinator-0.log"))
         .content()
-        .contains("job %s of admin ended as failed (22012): division by zero".formatted(id));
+        .contains("job %s of admin ended as failed (22012)".formatted(id))
+        .doesNotContain("division by zero");
   }
 
   private static String value(Connection connection, String sql) {

@@ -20,7 +20,7 @@ public final class NodeMain {
   private static final String LOGGING =
       """
       handlers = java.util.logging.ConsoleHandler
-      java.util.logging.SimpleFormatter.format = %1$tF %1$tT.%1$tL %4$s %5$s%6$s%n
+      java.util.logging.ConsoleHandler.formatter = io.stowage.cli.node.NodeLogFormatter
       org.apache.ratis.level = SEVERE
       """;
 

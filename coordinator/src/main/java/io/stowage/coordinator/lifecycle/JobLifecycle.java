@@ -124,9 +124,7 @@ final class JobLifecycle {
     JobRecord job = end(() -> jobClient.abort(definite, metrics.total(0, 0)));
     count(job);
     if (job.failure().equals(Optional.of(JobFailure.of(definite)))) {
-      monitor.log(
-          "ended as %s (%s): %s"
-              .formatted(job.state(), definite.state().code(), definite.getMessage()));
+      monitor.log("ended as %s %s".formatted(job.state(), definite.forLog()));
       throw definite;
     }
     return new AttemptOutcome.Recorded(job);

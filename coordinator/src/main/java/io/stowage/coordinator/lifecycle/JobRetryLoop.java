@@ -86,7 +86,8 @@ final class JobRetryLoop {
       } catch (StowageException e) {
         if (e.state() == SqlState.FALSE_FILE_CLAIM && settings.trustContents()) {
           LOGGER.log(
-              System.Logger.Level.WARNING, "planning a job again, because " + e.getMessage());
+              System.Logger.Level.WARNING,
+              "planning a job again, because its files are not as they claim");
           settings = settings.distrustingContents();
           metrics.replanned();
         } else if (e.state() == SqlState.INTERNAL_ERROR) {
@@ -141,14 +142,14 @@ final class JobRetryLoop {
   private void fallBack(StowageException fault) {
     LOGGER.log(
         System.Logger.Level.ERROR,
-        "BUG with planner %s in: %s".formatted(settings.planner(), request.statement().text()),
+        "BUG with planner %s in a %s; system.jobs has its text"
+            .formatted(settings.planner(), request.statement().getClass().getSimpleName()),
         fault);
     if (settings.planner() == PlannerMode.NAIVE) {
       throw fault;
     }
     settings = settings.with(PlannerMode.NAIVE);
-    monitor.log(
-        "is tried again with the naive plan, after an internal error: " + fault.getMessage());
+    monitor.log("is tried again with the naive plan, after an internal error");
     metrics.fellBack("the naive plan was run after an internal error: " + fault.getMessage());
   }
 }

@@ -133,8 +133,8 @@ public final class MaintenanceRunner {
       failures.put(job, new RetryTime(clock.get().plus(delay), delay));
       LOGGER.log(
           System.Logger.Level.INFO,
-          "%s failed, and may be tried again in %d s: %s"
-              .formatted(job.sql(), delay.toSeconds(), e.getMessage()));
+          "%s failed, and may be tried again in %d s %s"
+              .formatted(job.sql(), delay.toSeconds(), e.forLog()));
     }
   }
 }

@@ -24,6 +24,16 @@ public class StowageException extends RuntimeException {
     return state;
   }
 
+  /**
+   * What a node's log may say of it. Only messages about nodes, disks and conflicts are kept, since
+   * the others may quote a value of a row. The client and system.jobs have them all.
+   */
+  public String forLog() {
+    return state.code().matches("(08|40|53|55|57|58)...|XX001")
+        ? "(%s): %s".formatted(state.code(), getMessage())
+        : "(%s)".formatted(state.code());
+  }
+
   /** Keeps both ends: the start says what happened, and the end what to do. */
   private static String abbreviated(String message) {
     if (message.length() <= LONGEST_MESSAGE) {

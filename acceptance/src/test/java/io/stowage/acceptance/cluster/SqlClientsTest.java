@@ -8,10 +8,14 @@ import io.stowage.bench.reference.DuckDbDatabase;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -43,6 +47,51 @@ final class SqlClientsTest {
   private static final String PYTHON = "/usr/bin/python3";
 
   @TempDir Path folder;
+
+  /**
+   * Whoever has the TCP port while the cluster is down is never called, and so cannot ask for a
+   * password.
+   */
+  @Test
+  void psqlReachesALocalClusterOnlyThroughItsOwnFolderByTheFirstUrlOfUp() throws IOException {
+    ExternalProcessRun.run("psql", "--version").require("psql (postgresql-client)");
+    try (var own = new MultiProcessTestCluster("--catalogs", "1", "--workers", "2", "--tls")) {
+      String first =
+          own.stowage("up")
+              .succeeded()
+              .lines()
+              .map(String::strip)
+              .filter(line -> line.startsWith("postgresql://"))
+              .findFirst()
+              .orElseThrow();
+      assertThat(
+              ExternalProcessRun.run("psql", first, "-XAt", "-c", "\\conninfo", "-c", "SELECT 42")
+                  .succeeded())
+          .contains("via socket", "42");
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(own.folder().resolve("sockets"))))
+          .isEqualTo("rwx------");
+      String wrong = first.replaceFirst("admin:", "admin:wrong");
+      assertThat(ExternalProcessRun.run("psql", wrong, "-c", "SELECT 42").err())
+          .contains("password authentication failed");
+
+      own.stowage("down").succeeded();
+      assertThat(own.folder().resolve("sockets")).isEmptyDirectory();
+      try (var squatter =
+          ServerSocketChannel.open()
+              .bind(
+                  new InetSocketAddress(
+                      InetAddress.getLoopbackAddress(), own.urls().getFirst().getPort()))) {
+        assertThat(
+                ExternalProcessRun.run("psql", first + "?connect_timeout=5", "-c", "SELECT 42")
+                    .exit())
+            .isNotZero();
+        squatter.configureBlocking(false);
+        assertThat(squatter.accept()).isNull();
+      }
+    }
+  }
 
   @Test
   void psqlCopiesQueriesAndShowsWhereAnErrorIs() throws IOException {

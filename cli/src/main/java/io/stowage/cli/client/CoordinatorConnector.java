@@ -24,7 +24,7 @@ public final class CoordinatorConnector {
           || !List.of("postgresql", "postgres").contains(String.valueOf(url.getScheme()))) {
         throw new StowageException(
             SqlState.INVALID_PARAMETER_VALUE,
-            "write a cluster's URL as postgresql://admin:PASSWORD@HOST:PORT/stowage");
+            "write a cluster's URL as postgresql://admin:PASSWORD@HOST:PORT/stowage, or name a local one with --dir");
       }
     }
     this.urls = List.copyOf(urls);

@@ -23,7 +23,8 @@ public final class ClusterStatusCommand extends CliSubcommand {
   @Option(names = "--json", description = "Print JSON.")
   boolean json;
 
-  record StatusReport(List<URI> urls, URI console, List<NodeStatusRow> nodes) {}
+  record StatusReport(
+      List<URI> urls, List<String> socketUrls, URI console, List<NodeStatusRow> nodes) {}
 
   record NodeStatusRow(
       String name,
@@ -56,6 +57,7 @@ public final class ClusterStatusCommand extends CliSubcommand {
     StatusReport report =
         new StatusReport(
             cluster.urls(),
+            cluster.socketUrls(),
             cluster.console(),
             LocalClusterStatus.of(cluster).nodes().stream().map(NodeStatusRow::of).toList());
     if (json) {
@@ -68,6 +70,7 @@ public final class ClusterStatusCommand extends CliSubcommand {
       new ResultTablePrinter(headings, out())
           .print(report.nodes().stream().map(NodeStatusRow::cells).toList());
       out().println();
+      report.socketUrls().forEach(out()::println);
       report.urls().forEach(out()::println);
     }
     return OK;

@@ -10,6 +10,7 @@ import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.repair.RepairSettings;
 import java.io.IOException;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -163,7 +164,17 @@ public final class ClusterUpCommand extends CliSubcommand {
     LocalClusterFolder cluster = LocalClusterFolder.create(folder.path());
     int started = LocalClusterStarter.run(cluster, options, tls);
     out().printf("Started %d nodes. The cluster in %s takes jobs at%n", started, folder.path());
+    List<String> sockets = cluster.socketUrls();
+    sockets.forEach(url -> out().println("  " + url));
+    out()
+        .println(
+            sockets.isEmpty()
+                ? "(Its folder's path does not suit a Unix socket.)"
+                : "through Unix sockets, for psql and other clients of libpq, and through TCP at");
     cluster.urls().forEach(url -> out().println("  " + url));
+    out()
+        .println(
+            "All its machines share this host, so it survives the loss of processes, but not of the host or its disk.");
     return OK;
   }
 }

@@ -88,7 +88,8 @@ public final class StartNodeCommand extends CliSubcommand {
   @Option(
       names = "--machine",
       paramLabel = "NAME",
-      description = "Workers of one machine count as one copy. Default: the host's name.")
+      description =
+          "Workers of one machine count as one copy. Default: the host's name, or that of another worker on the same kernel.")
   @Nullable String machine;
 
   @Option(names = "--rack", paramLabel = "NAME", description = "Copies are spread over racks.")
@@ -197,7 +198,9 @@ public final class StartNodeCommand extends CliSubcommand {
                 sqlTlsOptional),
             Optional.ofNullable(http),
             Optional.empty(),
+            Optional.empty(),
             machine == null ? InetAddress.getLocalHost().getHostName() : machine,
+            machine == null ? MachineResources.kernelId() : "",
             rack,
             Files.createDirectories(data).toRealPath(),
             secrets.toAbsolutePath(),

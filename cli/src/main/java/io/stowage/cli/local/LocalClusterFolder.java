@@ -33,6 +33,9 @@ import java.util.Optional;
 public final class LocalClusterFolder {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** Linux allows a few bytes more, but macOS does not. */
+  private static final int LONGEST_SOCKET_PATH = 102;
+
   private final Path root;
 
   private LocalClusterFolder(Path root) {
@@ -41,8 +44,9 @@ public final class LocalClusterFolder {
 
   public static LocalClusterFolder create(Path root) throws IOException {
     // A folder that is there already may have other uses. Each node closes its own within it.
-    Path created = Files.exists(root) ? root : OwnerOnlyFiles.folder(root);
-    var _ = OwnerOnlyFiles.folder(created.resolve("logs"));
+    if (!Files.exists(root)) {
+      var _ = OwnerOnlyFiles.folder(root);
+    }
     return new LocalClusterFolder(root.toRealPath());
   }
 
@@ -58,9 +62,7 @@ public final class LocalClusterFolder {
 
   /** Returns one URL for each coordinator, including the password. */
   public List<URI> urls() throws IOException {
-    String password =
-        URLEncoder.encode(ClusterSecrets.read(secrets()).adminPassword(), StandardCharsets.UTF_8)
-            .replace("+", "%20");
+    String password = escaped(ClusterSecrets.read(secrets()).adminPassword());
     return config().nodes(NodeRole.COORDINATOR).stream()
         .map(
             entry ->
@@ -68,6 +70,39 @@ public final class LocalClusterFolder {
                     "postgresql://admin:%s@%s/stowage"
                         .formatted(password, NodeAddress.loopback(entry.sqlPort()))))
         .toList();
+  }
+
+  /**
+   * The same for libpq's clients, through the Unix sockets, which no other account can reach or
+   * take over. There are none if the folder's path is too long for a socket.
+   */
+  public List<String> socketUrls() throws IOException {
+    String login = urls().getFirst().getRawUserInfo();
+    return config().nodes(NodeRole.COORDINATOR).stream()
+        .filter(entry -> socketOf(entry).isPresent())
+        .map(
+            entry ->
+                "postgresql://%s@%s:%d/stowage"
+                    .formatted(login, escaped(sockets().toString()), entry.sqlPort()))
+        .toList();
+  }
+
+  private static String escaped(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  /** It has the name that libpq makes of a folder and a port. libpq takes a comma for a list. */
+  private Optional<Path> socketOf(LocalClusterConfig.NodeEntry entry) {
+    return Optional.of(sockets().resolve(".s.PGSQL." + entry.sqlPort()))
+        .filter(_ -> entry.role() == NodeRole.COORDINATOR)
+        .filter(
+            path ->
+                path.toString().getBytes(StandardCharsets.UTF_8).length <= LONGEST_SOCKET_PATH
+                    && !path.toString().contains(","));
+  }
+
+  private Path sockets() {
+    return root.resolve("sockets");
   }
 
   /**
@@ -155,7 +190,9 @@ public final class LocalClusterFolder {
                     NodeLaunchSpec.SqlTls.DEFAULT,
                     Optional.of(NodeAddress.loopback(entry.httpPort())),
                     Optional.of(guardedPorts()),
+                    socketOf(entry),
                     entry.machine(),
+                    "",
                     "",
                     root.resolve(entry.name()),
                     secrets(),

@@ -42,6 +42,7 @@ public final class LocalClusterStarter {
   private LocalClusterStarter(LocalClusterFolder folder, List<NodeLaunchSpec> nodes) {
     this.folder = folder;
     awaited = NodeProcesses.of(nodes);
+    awaited.forEach(LocalClusterStarter::requireThisRelease);
     unstarted =
         nodes.stream()
             .filter(node -> !awaited.containsKey(node))
@@ -97,6 +98,20 @@ public final class LocalClusterStarter {
         NodeProcesses.start(node, folder.log(node));
       }
       return missing.size();
+    }
+  }
+
+  private static void requireThisRelease(NodeLaunchSpec node, ProcessHandle process) {
+    // A process that has just ended has no arguments.
+    if (process
+        .info()
+        .arguments()
+        .filter(words -> !List.of(words).contains(NodeLaunchSpec.VERSION_ARGUMENT))
+        .isPresent()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s runs another release, and a cluster runs one at a time; to upgrade, run `stowage down` first"
+              .formatted(node.name()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,6 +34,13 @@ public final class LocalClusterStopper {
                 .filter(entry -> (entry.getKey().role() == NodeRole.COORDINATOR) == coordinators)
                 .map(Map.Entry::getValue)
                 .toList());
+      }
+      // A coordinator that was killed leaves its socket, which tools that copy folders stumble
+      // over.
+      for (NodeLaunchSpec node : folder.nodes()) {
+        if (node.sqlSocket().isPresent()) {
+          Files.deleteIfExists(node.sqlSocket().get());
+        }
       }
       return running.size();
     }

@@ -2,6 +2,7 @@ package io.stowage.cli.local;
 
 import io.stowage.cli.node.NodeJvmCommandLine;
 import io.stowage.cli.node.NodeLaunchSpec;
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -48,6 +49,7 @@ final class NodeProcesses {
 
   static ProcessHandle start(NodeLaunchSpec node, Path log) throws IOException {
     Files.createDirectories(node.data());
+    var _ = OwnerOnlyFiles.folder(log.resolveSibling(""));
     List<String> command = new ArrayList<>(List.of(DETACH));
     command.addAll(NodeJvmCommandLine.current().command(node));
     return new ProcessBuilder(command)

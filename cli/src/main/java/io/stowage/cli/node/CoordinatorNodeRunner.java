@@ -14,8 +14,11 @@ import io.stowage.gateway.login.LoginAccounts;
 import io.stowage.gateway.server.ConnectionLimits;
 import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.model.stage.TaskCounters;
+import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -28,7 +31,7 @@ import java.util.stream.Stream;
 record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer gateway)
     implements RunningNode {
 
-  static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) {
+  static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) throws IOException {
     ClientTlsPolicy tls = clientTls(node, secrets);
     CoordinatorNode coordinator =
         CoordinatorNode.start(
@@ -45,15 +48,20 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
                 node.layoutBudgetPercent()));
     LoginAccounts accounts =
         new LoginAccounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
-    return new CoordinatorNodeRunner(
-        coordinator,
+    PostgresProtocolServer gateway =
         PostgresProtocolServer.start(
             node.sql().orElseThrow(),
             node.guardedPorts().isPresent(),
             accounts,
             tls,
             coordinator::session,
-            ConnectionLimits.DEFAULT));
+            ConnectionLimits.DEFAULT);
+    if (node.sqlSocket().isPresent()) {
+      Path socket = node.sqlSocket().get();
+      var _ = OwnerOnlyFiles.folder(socket.resolveSibling(""));
+      gateway.alsoListenOn(socket);
+    }
+    return new CoordinatorNodeRunner(coordinator, gateway);
   }
 
   private static ClientTlsPolicy clientTls(NodeLaunchSpec node, ClusterSecrets secrets) {

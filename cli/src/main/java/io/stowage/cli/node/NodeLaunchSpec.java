@@ -3,6 +3,7 @@ package io.stowage.cli.node;
 import static java.util.function.Predicate.not;
 
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
  * @param sqlTls how a coordinator encrypts its clients' connections
  * @param http the address of the health and metrics endpoint
  * @param guardedPorts for a node of a local cluster, the list of its {@link PortGuard}
+ * @param sqlSocket for a coordinator of a local cluster, the Unix socket that it also listens on
+ * @param kernel identifies the running kernel, or is empty if an operator has named the machine
  * @param memory the memory that the whole process may use
  */
 public record NodeLaunchSpec(
@@ -32,7 +35,9 @@ public record NodeLaunchSpec(
     SqlTls sqlTls,
     Optional<NodeAddress> http,
     Optional<Path> guardedPorts,
+    Optional<Path> sqlSocket,
     String machine,
+    String kernel,
     String rack,
     Path data,
     Path secrets,
@@ -46,6 +51,10 @@ public record NodeLaunchSpec(
   public record SqlTls(List<String> hosts, Optional<Path> certificate, boolean optional) {
     public static final SqlTls DEFAULT = new SqlTls(List.of(), Optional.empty(), false);
   }
+
+  /** Tells a process of this release from one of another. */
+  public static final String VERSION_ARGUMENT =
+      "version=" + SoftwareRelease.CURRENT.newestVersion();
 
   public NodeLaunchSpec {
     seeds = List.copyOf(seeds);
@@ -66,6 +75,7 @@ public record NodeLaunchSpec(
   List<String> toArguments() {
     return List.of(
         "role=" + role.name(),
+        VERSION_ARGUMENT,
         "name=" + name,
         identifyingArgument(),
         "listen=" + listen,
@@ -77,7 +87,9 @@ public record NodeLaunchSpec(
         "sqlTlsOptional=" + sqlTls.optional(),
         "http=" + http.map(NodeAddress::toString).orElse(""),
         "guardedPorts=" + guardedPorts.map(Path::toString).orElse(""),
+        "sqlSocket=" + sqlSocket.map(Path::toString).orElse(""),
         "machine=" + machine,
+        "kernel=" + kernel,
         "rack=" + rack,
         "secrets=" + secrets,
         "cores=" + cores,
@@ -102,11 +114,13 @@ public record NodeLaunchSpec(
         optionalAddress(value.apply("sql")),
         new SqlTls(
             Stream.of(value.apply("sqlHosts").split(",")).filter(not(String::isEmpty)).toList(),
-            Optional.of(value.apply("sqlCertificate")).filter(not(String::isEmpty)).map(Path::of),
+            optionalPath(value.apply("sqlCertificate")),
             Boolean.parseBoolean(value.apply("sqlTlsOptional"))),
         optionalAddress(value.apply("http")),
-        Optional.ofNullable(values.get("guardedPorts")).filter(not(String::isEmpty)).map(Path::of),
+        optionalPath(value.apply("guardedPorts")),
+        optionalPath(value.apply("sqlSocket")),
         value.apply("machine"),
+        value.apply("kernel"),
         value.apply("rack"),
         Path.of(value.apply("data")),
         Path.of(value.apply("secrets")),
@@ -115,6 +129,10 @@ public record NodeLaunchSpec(
         Integer.parseInt(value.apply("maxQueued")),
         Integer.parseInt(value.apply("copyDeadline")),
         Integer.parseInt(value.apply("layoutBudget")));
+  }
+
+  private static Optional<Path> optionalPath(String text) {
+    return Optional.of(text).filter(not(String::isEmpty)).map(Path::of);
   }
 
   private static Optional<NodeAddress> optionalAddress(String text) {

@@ -31,7 +31,8 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
                 node.cores(),
                 new NodeMemoryBudget(node.memory()).operators().bytes(),
                 node.data(),
-                secrets)));
+                secrets,
+                node.kernel())));
   }
 
   @Override

@@ -111,7 +111,8 @@ public final class MembershipService implements CoordinatorApi {
             said.rack(),
             said.cores(),
             said.memory(),
-            said.release());
+            said.release(),
+            said.kernel());
     return new WorkerIncarnation(
         said.worker(),
         catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, said.token())).incarnation(),

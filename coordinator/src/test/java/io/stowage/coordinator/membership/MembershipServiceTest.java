@@ -72,7 +72,8 @@ class MembershipServiceTest {
                 1,
                 UUID.randomUUID().toString(),
                 SoftwareRelease.CURRENT,
-                Optional.empty()));
+                Optional.empty(),
+                ""));
     assertThat(a.reportInventory(member, FileIdRange.ALL, List.of()).current()).isTrue();
     return member;
   }

@@ -89,6 +89,7 @@ final class RefoundedCatalogTest {
             1,
             "w",
             SoftwareRelease.CURRENT,
-            remembered));
+            remembered,
+            ""));
   }
 }

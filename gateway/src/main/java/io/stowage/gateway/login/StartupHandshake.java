@@ -55,7 +55,7 @@ public final class StartupHandshake {
     if (code >>> 16 != MAJOR_VERSION) {
       throw FrontendMessage.violation("it does not speak version 3 of PostgreSQL's protocol");
     }
-    if (shown.isEmpty() && tls.isRequiredOf(socket.peer())) {
+    if (shown.isEmpty() && !socket.isUnix() && tls.isRequiredOf(socket.peer())) {
       throw new StowageException(
           SqlState.INVALID_AUTHORIZATION,
           "this coordinator takes only encrypted connections; connect with sslmode=require");

@@ -22,10 +22,13 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
+import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
@@ -47,7 +50,10 @@ public final class PostgresProtocolServer implements AutoCloseable {
       System.getLogger(PostgresProtocolServer.class.getName());
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
 
-  private final ServerSocket port;
+  /** A client of a Unix socket gets an error at once if this many wait to be accepted. */
+  private static final int UNIX_BACKLOG = 4096;
+
+  private final ServerSocketChannel port;
   private final boolean sharesPort;
   private final LoginAccounts accounts;
   private final ClientTlsPolicy tls;
@@ -55,10 +61,10 @@ public final class PostgresProtocolServer implements AutoCloseable {
   private final UnauthenticatedConnections unauthenticated;
   private final SessionRegistry sessions;
   private final ClientMemoryPool memory;
-  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
 
   private PostgresProtocolServer(
-      ServerSocket port,
+      ServerSocketChannel port,
       boolean sharesPort,
       LoginAccounts accounts,
       ClientTlsPolicy tls,
@@ -89,7 +95,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
       ConnectionLimits limits) {
     try {
       InetSocketAddress local = address.resolve();
-      ServerSocket port = ServerSocketChannel.open().socket();
+      ServerSocketChannel port = ServerSocketChannel.open();
       try {
         if (sharesPort) {
           port.setOption(StandardSocketOptions.SO_REUSEPORT, true);
@@ -101,11 +107,24 @@ public final class PostgresProtocolServer implements AutoCloseable {
       }
       PostgresProtocolServer gateway =
           new PostgresProtocolServer(port, sharesPort, accounts, tls, sessionFor, limits);
-      Thread.ofVirtual().name("gateway").start(gateway::acceptUntilClosed);
+      gateway.startAccepting(port);
       return gateway;
     } catch (IOException e) {
       throw address.cannotListen(e);
     }
+  }
+
+  /** Takes clients at a Unix socket too, in place of any that a killed process has left there. */
+  public void alsoListenOn(Path socket) throws IOException {
+    Files.deleteIfExists(socket);
+    startAccepting(
+        ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+            .bind(UnixDomainSocketAddress.of(socket), UNIX_BACKLOG));
+  }
+
+  private void startAccepting(ServerSocketChannel listener) {
+    sockets.add(listener);
+    Thread.ofVirtual().name("gateway").start(() -> acceptUntilClosed(listener));
   }
 
   public boolean sharesPort() {
@@ -138,7 +157,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
   }
 
   public int port() {
-    return port.getLocalPort();
+    return port.socket().getLocalPort();
   }
 
   /**
@@ -147,27 +166,27 @@ public final class PostgresProtocolServer implements AutoCloseable {
    */
   @Override
   public void close() {
-    closeQuietly(port);
+
     sockets.forEach(PostgresProtocolServer::closeQuietly);
   }
 
-  private void acceptUntilClosed() {
-    while (!port.isClosed()) {
+  private void acceptUntilClosed(ServerSocketChannel listener) {
+    while (listener.isOpen()) {
       try {
-        Socket socket = port.accept();
+        SocketChannel socket = listener.accept();
         sockets.add(socket);
-        unauthenticated.add(socket, socket.getInetAddress(), () -> closeQuietly(socket));
+        unauthenticated.add(socket, ClientSocket.peerOf(socket), () -> closeQuietly(socket));
         Thread.ofVirtual().name("client").start(() -> serve(socket));
       } catch (IOException e) {
         LOGGER.log(
-            port.isClosed() ? System.Logger.Level.DEBUG : System.Logger.Level.WARNING,
+            listener.isOpen() ? System.Logger.Level.WARNING : System.Logger.Level.DEBUG,
             "cannot accept a client: " + e.getMessage());
         LockSupport.parkNanos(PAUSE_AFTER_FAILURE.toNanos());
       }
     }
   }
 
-  private void serve(Socket socket) {
+  private void serve(SocketChannel socket) {
     try (socket;
         ClientSocket client = new ClientSocket(socket)) {
       try {
@@ -212,7 +231,10 @@ public final class PostgresProtocolServer implements AutoCloseable {
   }
 
   private void runSession(
-      StartupOutcome.Login login, Socket socket, FrontendMessageReader in, BackendMessageWriter out)
+      StartupOutcome.Login login,
+      SocketChannel socket,
+      FrontendMessageReader in,
+      BackendMessageWriter out)
       throws IOException {
     try (ClientSession session = newSession(login.account().user());
         SessionMemory held = memory.open(login.account().user().name())) {

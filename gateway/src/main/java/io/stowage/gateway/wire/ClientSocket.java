@@ -6,10 +6,13 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.security.NoSuchAlgorithmException;
 import javax.net.ssl.SSLContext;
@@ -21,18 +24,36 @@ import tlschannel.TlsChannel;
 
 /** The two directions of a client's socket, which begin in the clear and may change to TLS. */
 public final class ClientSocket implements Closeable {
-  private final Socket socket;
+  private final SocketChannel socket;
+  private final InetAddress peer;
+  private final boolean isUnix;
   private FrontendMessageReader in;
   private BackendMessageWriter out;
   private @Nullable SSLEngine engine;
 
-  /** The socket must belong to a channel. */
-  public ClientSocket(Socket socket) throws IOException {
+  /** The channel must block. */
+  public ClientSocket(SocketChannel socket) throws IOException {
     this.socket = socket;
-    socket.setTcpNoDelay(true);
-    socket.setKeepAlive(true);
-    in = new FrontendMessageReader(socket.getInputStream());
-    out = new BackendMessageWriter(socket.getOutputStream());
+    peer = peerOf(socket);
+    isUnix = socket.getLocalAddress() instanceof UnixDomainSocketAddress;
+    if (!isUnix) {
+      socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+    }
+    in = new FrontendMessageReader(Channels.newInputStream(socket));
+    out = new BackendMessageWriter(Channels.newOutputStream(socket));
+  }
+
+  /** A client of a Unix socket counts as one on loopback. */
+  public static InetAddress peerOf(SocketChannel socket) throws IOException {
+    return socket.getRemoteAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress()
+        : InetAddress.getLoopbackAddress();
+  }
+
+  /** Over such a socket libpq never uses TLS, and nobody can listen in. */
+  public boolean isUnix() {
+    return isUnix;
   }
 
   public FrontendMessageReader in() {
@@ -44,7 +65,7 @@ public final class ClientSocket implements Closeable {
   }
 
   public InetAddress peer() {
-    return socket.getInetAddress();
+    return peer;
   }
 
   /**
@@ -52,11 +73,11 @@ public final class ClientSocket implements Closeable {
    * so that a man in the middle cannot inject a message before the handshake.
    */
   public void startTls(SslContext context) throws IOException {
-    socket.getOutputStream().write('S');
+    Channels.newOutputStream(socket).write('S');
     SSLEngine created = context.newEngine(ByteBufAllocator.DEFAULT);
     engine = created;
     TlsChannel channel =
-        ServerTlsChannel.newBuilder(socket.getChannel(), unusedContext())
+        ServerTlsChannel.newBuilder(socket, unusedContext())
             .withEngineFactory(_ -> created)
             .build();
     channel.handshake();

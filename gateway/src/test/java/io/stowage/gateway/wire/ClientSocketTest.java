@@ -34,7 +34,7 @@ final class ClientSocketTest {
     Socket plain;
     try (var port = ServerSocketChannel.open().bind(new InetSocketAddress(loopback, 0))) {
       plain = new Socket(loopback, port.socket().getLocalPort());
-      server = new ClientSocket(port.accept().socket());
+      server = new ClientSocket(port.accept());
     }
     KeyAndCertificate key =
         ClusterCertificateAuthority.generate().issueForServer(List.of("127.0.0.1"));

@@ -27,6 +27,7 @@ public interface CoordinatorApi {
    *
    * @param token unique to one registration, and the same when that is sent again
    * @param origin the origin of the catalog that it has joined before, if any
+   * @param kernel empty if an operator has named its machine
    */
   record WorkerRegistration(
       WorkerId worker,
@@ -37,7 +38,8 @@ public interface CoordinatorApi {
       long memory,
       String token,
       SoftwareRelease release,
-      Optional<CatalogOrigin> origin) {}
+      Optional<CatalogOrigin> origin,
+      String kernel) {}
 
   /** One incarnation of a worker, as numbered by the catalog of this origin. */
   record WorkerIncarnation(WorkerId worker, long incarnation, CatalogOrigin origin) {}

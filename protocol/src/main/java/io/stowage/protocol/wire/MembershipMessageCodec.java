@@ -32,6 +32,7 @@ public final class MembershipMessageCodec {
             .setAddress(registration.address().toString())
             .setMachine(registration.machine())
             .setRack(registration.rack())
+            .setKernel(registration.kernel())
             .setCores(registration.cores())
             .setMemory(registration.memory())
             .setToken(registration.token())
@@ -50,7 +51,8 @@ public final class MembershipMessageCodec {
         message.getMemory(),
         message.getToken(),
         VersionedMessageCodec.decode(message.getRelease()),
-        message.hasOrigin() ? Optional.of(decode(message.getOrigin())) : Optional.empty());
+        message.hasOrigin() ? Optional.of(decode(message.getOrigin())) : Optional.empty(),
+        message.getKernel());
   }
 
   public static MembershipProto.CatalogOrigin encode(CatalogOrigin origin) {

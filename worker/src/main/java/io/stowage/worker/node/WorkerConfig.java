@@ -14,6 +14,7 @@ import java.util.List;
  * @param catalog the members that it asks for coordinators when none that it knows answers
  * @param rack empty if racks are not named
  * @param memory the bytes that its operators and task outputs may use; the heap must be larger
+ * @param kernel identifies the running kernel, or is empty if an operator has named the machine
  */
 public record WorkerConfig(
     String name,
@@ -26,7 +27,36 @@ public record WorkerConfig(
     int cores,
     long memory,
     Path data,
-    ClusterSecrets secrets) {
+    ClusterSecrets secrets,
+    String kernel) {
+  /** A worker whose machine an operator has named. */
+  public WorkerConfig(
+      String name,
+      NodeAddress listen,
+      NodeAddress advertise,
+      List<NodeAddress> coordinators,
+      List<NodeAddress> catalog,
+      String machine,
+      String rack,
+      int cores,
+      long memory,
+      Path data,
+      ClusterSecrets secrets) {
+    this(
+        name,
+        listen,
+        advertise,
+        coordinators,
+        catalog,
+        machine,
+        rack,
+        cores,
+        memory,
+        data,
+        secrets,
+        "");
+  }
+
   public WorkerConfig {
     coordinators = List.copyOf(coordinators);
     catalog = List.copyOf(catalog);

@@ -96,7 +96,8 @@ public final class WorkerMembershipService implements AutoCloseable {
         config.memory(),
         UUID.randomUUID().toString(),
         SoftwareRelease.CURRENT,
-        joined.origin());
+        joined.origin(),
+        config.kernel());
   }
 
   private Duration sendHeartbeats() {

@@ -90,7 +90,8 @@ class WorkerMembershipStateMachineTest {
                 1,
                 "t" + count.incrementAndGet(),
                 SoftwareRelease.CURRENT,
-                Optional.empty()));
+                Optional.empty(),
+                ""));
   }
 
   private void follow(WorkerMembershipStateMachine membership, Object... script) {

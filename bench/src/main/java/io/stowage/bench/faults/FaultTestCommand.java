@@ -9,12 +9,15 @@ import io.stowage.bench.faults.inject.InjectedFaultKind;
 import io.stowage.bench.faults.inject.LinuxNamespaceSandbox;
 import io.stowage.bench.faults.inject.RandomFaultSchedule;
 import io.stowage.bench.faults.inject.SkewableProcessClock;
+import io.stowage.bench.faults.inject.UpgradeDriver;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +80,15 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "Clients that each run a freight night.")
   int analysts = 3;
 
+  // On, it adds the steps of an upgrade to the faults. It is off because it needs a build of an
+  // earlier release. Turn it on before a release. See journal/one-release-at-a-time.md.
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "FILE",
+      description =
+          "Start with the release of this launcher, and upgrade between the faults, killing all nodes while they migrate.")
+  Optional<Path> upgradeFrom = Optional.empty();
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     Set<InjectedFaultKind> chosen =
@@ -103,7 +115,7 @@ public final class FaultTestCommand implements Callable<Integer> {
         FaultTestRun.run(
             setting,
             shape,
-            shape.launcher,
+            upgradeFrom.orElse(shape.launcher),
             "A night under faults",
             FaultHistoryEvent.AllowedFailures.DURING_FAULTS,
             test -> runScenario(test, schedule));
@@ -117,19 +129,34 @@ public final class FaultTestCommand implements Callable<Integer> {
     command.commandLine().getErr().println(need + " They are skipped.");
   }
 
-  /** Injects faults until enough faults and enough jobs have been recorded. */
+  /**
+   * Injects faults until enough faults and enough jobs have been recorded. An upgrade takes one
+   * step before each episode.
+   */
   private void runScenario(FaultTestRun test, RandomFaultSchedule schedule)
       throws IOException, InterruptedException {
     HistoryRecorder recorder = test.clients().recorder();
     FaultEpisodeRunner episodeRunner =
         new FaultEpisodeRunner(test.cluster(), test.auditor(), recorder);
 
+    Optional<UpgradeDriver> upgrade =
+        upgradeFrom.map(
+            previous ->
+                new UpgradeDriver(
+                    test.cluster(),
+                    test.auditor(),
+                    recorder,
+                    previous,
+                    shape.launcher,
+                    setting.seed));
     test.workload().startContention();
     test.workload().startNight(analysts, true);
     int injected = 0;
     while (test.workload().isRunning()) {
       boolean faultsAreDue = injected < faults || test.clients().jobsSent() < jobs;
-      if (!faultsAreDue) {
+      if (upgrade.isPresent() && !upgrade.get().isOver()) {
+        report(test, "change   ", upgrade.get().advance());
+      } else if (!faultsAreDue) {
         return;
       }
       Thread.sleep(CALM);

@@ -36,6 +36,10 @@ public final class ClusterStateProbe implements AutoCloseable {
     return single("SELECT min(min_copies) FROM system.tables");
   }
 
+  public long clusterVersion() throws IOException, InterruptedException {
+    return single("SELECT max(cluster_version) FROM system.nodes");
+  }
+
   public long workersUp() throws IOException, InterruptedException {
     return single("SELECT count(*) FROM system.nodes WHERE role = 'worker' AND state = 'up'");
   }

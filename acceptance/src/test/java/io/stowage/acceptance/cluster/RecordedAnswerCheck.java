@@ -75,6 +75,11 @@ final class RecordedAnswerCheck implements AutoCloseable {
     }
   }
 
+  void expectAlike(String query, String reference) {
+    Answer wanted = ask(ADMIN, reference);
+    expect(new Answer(ADMIN, query, wanted.columns(), wanted.rows(), null));
+  }
+
   void expectNumber(String query, long count) {
     expect(new Answer(ADMIN, query, List.of("count"), List.of(List.of("" + count)), null));
   }

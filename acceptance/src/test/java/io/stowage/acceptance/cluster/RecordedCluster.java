@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 record RecordedCluster(int version) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern PORT = Pattern.compile("(?<=[pP]ort\" : |127\\.0\\.0\\.1:)\\d{5}");
-  private static final List<String> MEMBERS = List.of("catalog-0", "catalog-1", "catalog-2");
+
+  /** An option of {@code up} that changes nothing. */
+  static final String AS_RECORDED = "--worker-cores=1";
+
+  static final List<String> MEMBERS = List.of("catalog-0", "catalog-1", "catalog-2");
 
   /** What the release answered to a user: columns and rows as text, or else a SQLSTATE. */
   record Answer(
@@ -77,6 +81,10 @@ record RecordedCluster(int version) {
   /** Leaves the workers' folders, and a catalog that is restored from the backup. */
   void unpackAndRestore(Path folder) {
     unpack(folder);
+    restore(folder, folder.resolve("backup"));
+  }
+
+  static void restore(Path folder, Path backup) {
     try {
       for (String member : MEMBERS) {
         MoreFiles.deleteRecursively(folder.resolve(member));
@@ -85,12 +93,7 @@ record RecordedCluster(int version) {
       throw new UncheckedIOException(e);
     }
     ExternalProcessRun.run(
-            ExternalProcessRun.STOWAGE,
-            "catalog",
-            "restore",
-            folder.resolve("backup"),
-            "--dir",
-            folder)
+            ExternalProcessRun.STOWAGE, "catalog", "restore", backup, "--dir", folder)
         .succeeded();
   }
 

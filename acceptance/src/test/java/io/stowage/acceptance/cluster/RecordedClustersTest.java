@@ -33,13 +33,13 @@ import org.postgresql.PGConnection;
  * see docs/upgrades.md.
  */
 final class RecordedClustersTest {
-  private static final String[] AS_RECORDED = {"--worker-cores", "1"};
 
   @ParameterizedTest
   @ValueSource(ints = {4, 5})
   void aStoppedClusterOpensWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
-        new MultiProcessTestCluster(new RecordedCluster(version)::unpack, AS_RECORDED)) {
+        new MultiProcessTestCluster(
+            new RecordedCluster(version)::unpack, RecordedCluster.AS_RECORDED)) {
       Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
       requireAsRecorded(cluster, recorded);
       try (var check = new RecordedAnswerCheck(cluster)) {
@@ -59,7 +59,8 @@ final class RecordedClustersTest {
   @ValueSource(ints = {4, 5})
   void aBackupRestoresWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
-        new MultiProcessTestCluster(new RecordedCluster(version)::unpackAndRestore, AS_RECORDED)) {
+        new MultiProcessTestCluster(
+            new RecordedCluster(version)::unpackAndRestore, RecordedCluster.AS_RECORDED)) {
       Answers recorded = new RecordedCluster(version).answersIn(cluster.folder());
       requireAsRecorded(cluster, recorded);
       try (var check = new RecordedAnswerCheck(cluster)) {
@@ -78,6 +79,7 @@ final class RecordedClustersTest {
               .flatMap(Collection::stream)
               .toList(),
           check::expect);
+      check.each(recorded.views().keySet(), view -> requireListedAsRead(check, view));
       for (String schema : List.of("early", "late")) {
         check.expectInOrder(requireNonNull(recorded.tables().get(schema + ".ordered")));
       }
@@ -120,6 +122,15 @@ final class RecordedClustersTest {
       }
       assertThat(told).as(row).isEqualTo(version == 5 && row.startsWith("1") ? "done" : "40003");
     }
+  }
+
+  /** A release may give a function another type, and must then list old views with that. */
+  private static void requireListedAsRead(RecordedAnswerCheck check, String view) {
+    String types =
+        "SELECT attname, atttypid, atttypmod FROM pg_attribute WHERE attnum > 0 AND attrelid = '%s'::regclass";
+    check.execute("CREATE VIEW %s_anew AS TABLE %1$s".formatted(view));
+    check.expectAlike(types.formatted(view), types.formatted(view + "_anew"));
+    check.execute("DROP VIEW %s_anew".formatted(view));
   }
 
   /**

@@ -56,6 +56,11 @@ public final class LocationRegistry {
     }
   }
 
+  /** Gives a location other options, and keeps its grants. */
+  public void replace(Location location) {
+    create(location, true);
+  }
+
   void forgetUser(String user) {
     List<Privilege> both = List.of(Privilege.SELECT, Privilege.INSERT);
     byName.replaceAll(

@@ -9,6 +9,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -41,8 +42,14 @@ public final class CatalogMemberFolder implements AutoCloseable {
    *
    * @param promised the highest epoch that may be in use
    * @param blank whether the folder was found empty, and the member has not caught up since
+   * @param version the cluster version of the release that wrote it, or 0 before version 6. Earlier
+   *     releases refuse the folder because of it.
    */
-  record MemberMetadata(MemberIdentity owner, long promised, boolean blank) {}
+  record MemberMetadata(MemberIdentity owner, long promised, boolean blank, int version) {
+    MemberMetadata(MemberIdentity owner, long promised, boolean blank) {
+      this(owner, promised, blank, SoftwareRelease.CURRENT.newestVersion());
+    }
+  }
 
   static final ProtoCodec<MemberMetadata, MembersProto.MemberMetadata> METADATA =
       new ProtoCodec<>(MemberMetadata.class, MembersProto.MemberMetadata.getDefaultInstance());
@@ -83,8 +90,11 @@ public final class CatalogMemberFolder implements AutoCloseable {
                     metadata.owner().members(),
                     metadata.owner().cluster()));
       }
+      SoftwareRelease.CURRENT.requireAbleToOpen(metadata.version());
       // Ratis cannot send a snapshot from a folder that is named by a relative path.
-      return new CatalogMemberFolder(root.toRealPath(), lock, metadata);
+      var folder = new CatalogMemberFolder(root.toRealPath(), lock, metadata);
+      folder.backUpIfOfEarlierRelease();
+      return folder;
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -101,6 +111,18 @@ public final class CatalogMemberFolder implements AutoCloseable {
     write(
         new MemberMetadata(
             metadata.owner(), Math.max(promised(), found.promised()), found.isBlank()));
+  }
+
+  /** The card changes last, so a start that is killed here begins again with the same files. */
+  private synchronized void backUpIfOfEarlierRelease() throws IOException {
+    if (metadata.version() < SoftwareRelease.CURRENT.newestVersion()) {
+      upgradeBackup().save(List.of(root.resolve("card"), raft()));
+      write(new MemberMetadata(metadata.owner(), metadata.promised(), metadata.blank()));
+    }
+  }
+
+  public UpgradeBackupFolder upgradeBackup() {
+    return new UpgradeBackupFolder(root);
   }
 
   public Path raft() {

@@ -49,7 +49,7 @@ public record ChangedFiles(
           new TableChange.Rewrite(
               old.layoutVersion(), old.dataVersion(), old.layout(), named, written);
       case TableChange.Compact old ->
-          new TableChange.Compact(old.secondLayout(), named, written, old.erases());
+          new TableChange.Compact(old.secondLayout(), named, written, old.erases(), old.regroups());
       case TableChange other -> other.withFiles(written);
     };
   }

@@ -36,7 +36,8 @@ public sealed interface TableChange {
           new Append(old.layoutVersion(), old.layout(), old.uniqueKeys(), old.statistics(), files);
       case Rewrite old ->
           new Rewrite(old.layoutVersion(), old.dataVersion(), old.layout(), old.kept(), files);
-      case Compact old -> new Compact(old.secondLayout(), old.replaced(), files, old.erases());
+      case Compact old ->
+          new Compact(old.secondLayout(), old.replaced(), files, old.erases(), old.regroups());
       case BuildLayout old ->
           new BuildLayout(
               old.name(),
@@ -232,12 +233,18 @@ public sealed interface TableChange {
    * @param secondLayout the layout whose files these are, or empty for the table's own
    * @param replaced files that each second layout of the table covers either all or none of
    * @param erases whether it also makes it the table's goal to erase what has been deleted so far
+   * @param regroups whether rows may change subpartitions, because a release has corrected a
+   *     function of those
    */
   record Compact(
-      Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files, boolean erases)
+      Optional<String> secondLayout,
+      List<FileId> replaced,
+      List<DataFile> files,
+      boolean erases,
+      boolean regroups)
       implements TableChange {
     public Compact(Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files) {
-      this(secondLayout, replaced, files, false);
+      this(secondLayout, replaced, files, false, false);
     }
 
     /** The part of the table whose files are replaced. */

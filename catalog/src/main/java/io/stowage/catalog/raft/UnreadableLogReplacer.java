@@ -18,6 +18,7 @@ final class UnreadableLogReplacer {
   private final RatisStateMachine machine;
   private final AtomicBoolean inDoubt = new AtomicBoolean();
   private OptionalLong replaceUpTo = OptionalLong.empty();
+  private boolean wasAsked;
 
   UnreadableLogReplacer(RatisStateMachine machine) {
     this.machine = machine;
@@ -26,6 +27,15 @@ final class UnreadableLogReplacer {
   /** Takes note that sending the log has failed. Safe from any thread. */
   void doubt() {
     inDoubt.set(true);
+  }
+
+  /** Replaces the applied entries although they can be read. Returns whether that is done. */
+  boolean replaceOnce() {
+    if (!wasAsked) {
+      wasAsked = true;
+      replaceUpTo = OptionalLong.of(machine.getLastAppliedTermIndex().getIndex());
+    }
+    return replaceUpTo.isEmpty();
   }
 
   /** To be called a few times a second, by one thread. */

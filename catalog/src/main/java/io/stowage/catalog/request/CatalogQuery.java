@@ -173,6 +173,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** Whether the catalog has been migrated, and the upgrade is not finalized yet. */
   record IsUpgradePending() implements CatalogQuery<Boolean> {}
 
+  /** Whether the catalog has been migrated, and no coordinator has bound all its views again. */
+  record HasUnboundViews() implements CatalogQuery<Boolean> {}
+
   /** The topology, or empty if it still has this version. No topology has version 0. */
   record ReadTopology(long knownVersion) implements CatalogQuery<Optional<ClusterTopology>> {}
 

@@ -3,6 +3,8 @@ package io.stowage.catalog.request;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.model.external.Location;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.CatalogOrigin;
@@ -128,8 +130,21 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
   /**
    * The first command that a release logs in a catalog that an earlier one has stored. It keeps all
    * files until {@link FinalizeUpgrade}, and migrates the state. Replies with the version in force.
+   *
+   * @param encrypted the stored locations, with their options encrypted
    */
-  record MigrateCluster(int version) implements MembershipCatalogCommand<Integer> {}
+  record MigrateCluster(int version, List<Location> encrypted)
+      implements MembershipCatalogCommand<Integer> {}
+
+  /**
+   * Lists a view of an earlier release with these fields, unless it has changed since it was read.
+   * Replies whether it has them now.
+   */
+  record RetypeView(String name, long version, List<Field> fields)
+      implements MembershipCatalogCommand<Boolean> {}
+
+  /** Notes that every view has been bound again since the migration. Replies with the version. */
+  record FinishRebinding() implements MembershipCatalogCommand<Integer> {}
 
   /** Gives up the backup from before the migration. Replies with the version. */
   record FinalizeUpgrade() implements MembershipCatalogCommand<Integer> {}

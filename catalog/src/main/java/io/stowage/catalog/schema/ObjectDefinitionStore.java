@@ -4,11 +4,13 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.View;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -36,6 +38,20 @@ public final class ObjectDefinitionStore {
   /** Whether there is a schema or a view with this key, or a table with comments. */
   public boolean has(String key) {
     return definitions.containsKey(key);
+  }
+
+  /**
+   * Returns false if the view is not at this version. It keeps the version, since plans are made of
+   * its text, and not of the types that it is listed with.
+   */
+  public boolean retypeView(String key, long version, List<Field> fields) {
+    ObjectDefinition old = of(key);
+    Optional<View> retyped =
+        old.view().filter(view -> view.version() == version).map(view -> view.withFields(fields));
+    if (retyped.isPresent()) {
+      put(old.withFollowingView(retyped.get()));
+    }
+    return retyped.isPresent();
   }
 
   ObjectDefinition of(String key) {

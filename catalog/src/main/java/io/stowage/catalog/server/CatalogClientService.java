@@ -15,6 +15,7 @@ import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.CatalogOrigin;
@@ -55,6 +56,7 @@ final class CatalogClientService {
   private final Supplier<String> whileStopped;
   private final CatalogBackupSource backups;
   private final SmallestMemberHeap smallestHeap;
+  private final LocationEncryption locations;
   private final LargeRequestGate largeRequests = new LargeRequestGate();
   private final AnswerEncoder answers =
       new AnswerEncoder(Runtime.getRuntime().maxMemory(), LONGEST_WAIT);
@@ -72,6 +74,7 @@ final class CatalogClientService {
     this.transport = transport;
     this.runningMember = runningMember;
     smallestHeap = new SmallestMemberHeap(config.group(), transport);
+    locations = new LocationEncryption(config.secrets().credentialKey());
     backups = new CatalogBackupSource(config.data());
   }
 
@@ -181,9 +184,17 @@ final class CatalogClientService {
             .filter(
                 state ->
                     state.clusterVersion().orElse(version) == version
-                        || answer(replica, new MembershipCatalogCommand.MigrateCluster(version))
-                            .isPresent())
+                        || answer(replica, migration(state, version)).isPresent())
             .isPresent();
+  }
+
+  private MembershipCatalogCommand.MigrateCluster migration(CatalogState stored, int version) {
+    // Another request may have migrated it just now, and then this command changes nothing.
+    return new MembershipCatalogCommand.MigrateCluster(
+        version,
+        stored.read(new CatalogQuery.ListLocations(UserIdentity.ADMIN)).stream()
+            .map(usable -> locations.encrypt(usable.location()))
+            .toList());
   }
 
   /**
@@ -227,8 +238,12 @@ final class CatalogClientService {
   private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {
     return switch (request) {
       case CatalogCommand<R> command ->
-          clock.now().flatMap(now -> replica.apply(command, now, smallestHeap.bytes()));
-      case CatalogRead<R> query -> replica.currentState().map(state -> state.read(query));
+          clock
+              .now()
+              .flatMap(
+                  now -> replica.apply(locations.encryptIn(command), now, smallestHeap.bytes()));
+      case CatalogRead<R> query ->
+          replica.currentState().map(state -> locations.decryptIn(state.read(query)));
     };
   }
 

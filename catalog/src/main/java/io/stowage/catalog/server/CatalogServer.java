@@ -206,11 +206,21 @@ public final class CatalogServer implements AutoCloseable {
       }
       clock.refresh();
       replica.checkFiles();
+      deleteUpgradeBackupOnceFinalized(replica);
       Optional<String> unfit = fitness.observe(clock.takeWasAsked(), replica.firstUnsyncedEntry());
       if (unfit.isPresent() && replica.yieldLeadership()) {
         LOGGER.log(System.Logger.Level.WARNING, "this member gives up leading: " + unfit.get());
       }
       Thread.sleep(WATCH_INTERVAL);
+    }
+  }
+
+  /** The log and the snapshot of the earlier release go too, since they have plain credentials. */
+  private void deleteUpgradeBackupOnceFinalized(RaftReplica replica) throws IOException {
+    if (folder.upgradeBackup().exists()
+        && replica.appliedState().isUpgradeFinalized()
+        && replica.replaceLogBySnapshot()) {
+      folder.upgradeBackup().delete();
     }
   }
 

@@ -153,7 +153,8 @@ public final class CatalogImage {
             nodes.placement(),
             nodes.clusterVersion(),
             List.of(),
-            nodes.lastUnrecordedPublisher());
+            nodes.lastUnrecordedPublisher(),
+            nodes.hasUnboundViews());
     // Forget the revocations: a revoked replica may since have become one of the last.
     // Of the backups, only this one still has its files.
     var copies =

@@ -51,9 +51,11 @@ import io.stowage.catalog.table.UnmetGoalFinder;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.Location;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.Table;
@@ -317,6 +319,12 @@ public final class CatalogState {
     originState.requireTrusted();
   }
 
+  /** Whether it is at this release's version, and keeps nothing for going back. */
+  public synchronized boolean isUpgradeFinalized() {
+    return nodes.clusterVersion() == SoftwareRelease.CURRENT.newestVersion()
+        && !replicas.keepsFilesForUpgrade();
+  }
+
   public boolean isTrusted() {
     return originState.isTrusted();
   }
@@ -385,7 +393,18 @@ public final class CatalogState {
         nodes.requireSupportByLiveNodes(version);
         yield migration().to(version);
       }
-      case MembershipCatalogCommand.MigrateCluster(int version) -> migration().to(version);
+      case MembershipCatalogCommand.MigrateCluster(int version, List<Location> encrypted) -> {
+        if (nodes.clusterVersion() < version) {
+          encrypted.forEach(accessControl.locations()::replace);
+        }
+        yield migration().to(version);
+      }
+      case MembershipCatalogCommand.RetypeView(String name, long version, List<Field> fields) ->
+          definitions.retypeView(name, version, fields);
+      case MembershipCatalogCommand.FinishRebinding() -> {
+        nodes.setUnboundViews(false);
+        yield nodes.clusterVersion();
+      }
       case MembershipCatalogCommand.FinalizeUpgrade() -> {
         replicas.releaseFilesOfUpgrade();
         yield nodes.clusterVersion();
@@ -462,6 +481,7 @@ public final class CatalogState {
       case CatalogQuery.OpenListingSnapshotAtBegin(String token) ->
           ready(snapshots.awaitBegin(token));
       case CatalogQuery.CloseListingSnapshot(long id) -> ready(snapshots.remove(id));
+      case CatalogQuery.HasUnboundViews() -> ready(nodes.hasUnboundViews());
       case CatalogQuery.IsUpgradePending() -> ready(replicas.keepsFilesForUpgrade());
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->

@@ -36,5 +36,6 @@ record ClusterMigration(
   private void toVersion6() {
     replicas.keepFilesForUpgrade();
     tables.assumeGoals();
+    nodes.setUnboundViews(true);
   }
 }

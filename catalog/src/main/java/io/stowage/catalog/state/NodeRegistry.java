@@ -49,9 +49,10 @@ final class NodeRegistry {
       Optional<ClusterPlacement> placement,
       int clusterVersion,
       List<FormerPlacement> formerPlacements,
-      long lastUnrecordedPublisher) {
+      long lastUnrecordedPublisher,
+      boolean hasUnboundViews) {
     static final Image EMPTY =
-        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of(), 0);
+        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of(), 0, false);
   }
 
   private final CatalogSequence sequence;
@@ -68,6 +69,9 @@ final class NodeRegistry {
   /** The newest job that was writing outside the cluster when publications came to be recorded. */
   private long lastUnrecordedPublisher;
 
+  /** Whether views are still listed with the types that an earlier release gave them. */
+  private boolean hasUnboundViews;
+
   private @Nullable ClusterTopology topology;
 
   NodeRegistry(Image image, CatalogSequence sequence) {
@@ -81,6 +85,7 @@ final class NodeRegistry {
     version = image.version();
     clusterVersion = image.clusterVersion();
     lastUnrecordedPublisher = image.lastUnrecordedPublisher();
+    hasUnboundViews = image.hasUnboundViews();
   }
 
   Image image() {
@@ -91,7 +96,8 @@ final class NodeRegistry {
         placement,
         clusterVersion,
         List.copyOf(formerPlacements),
-        lastUnrecordedPublisher);
+        lastUnrecordedPublisher,
+        hasUnboundViews);
   }
 
   long version() {
@@ -112,6 +118,14 @@ final class NodeRegistry {
    */
   void startRecordingPublications(long lastPublisher) {
     lastUnrecordedPublisher = lastPublisher;
+  }
+
+  boolean hasUnboundViews() {
+    return hasUnboundViews;
+  }
+
+  void setUnboundViews(boolean unbound) {
+    hasUnboundViews = unbound;
   }
 
   void raiseClusterVersion(int to) {
@@ -182,7 +196,7 @@ final class NodeRegistry {
     requireCompatible(command.spec().release(), command.spec().id().name());
     return store(
         new RegisteredWorker(
-            command.spec(),
+            command.spec().among(specs(_ -> true)),
             sequence.next(),
             command.token(),
             WorkerState.JOINING,

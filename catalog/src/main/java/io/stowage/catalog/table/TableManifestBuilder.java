@@ -122,14 +122,14 @@ final class TableManifestBuilder {
             table.layoutVersion(),
             table.dataVersion());
     require(
-        rowsByPartitionAndSlice(next).equals(rowsByPartitionAndSlice(current)),
+        rowsByPartitionAndSlice(next, compact).equals(rowsByPartitionAndSlice(current, compact)),
         table.name(),
         "compacting it changed the number of rows in a partition");
     return next;
   }
 
   private static Map<Integer, Map<Optional<Value>, Long>> rowsByPartitionAndSlice(
-      TableManifest manifest) {
+      TableManifest manifest, TableChange.Compact compact) {
     Optional<Scheme> cuts =
         manifest.table().layout().partitioning()
                 instanceof TablePartitioning.Partitioned partitioned
@@ -142,7 +142,8 @@ final class TableManifestBuilder {
                     cuts.flatMap(scheme -> file.interval().from().map(scheme::partitionOf))
                         .orElse(file.partition()),
                 Collectors.groupingBy(
-                    DataFile::subpartition, Collectors.summingLong(DataFile::rows))));
+                    file -> file.subpartition().filter(_ -> !compact.regroups()),
+                    Collectors.summingLong(DataFile::rows))));
   }
 
   static TableManifest of(

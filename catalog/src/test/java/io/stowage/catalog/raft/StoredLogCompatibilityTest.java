@@ -82,7 +82,8 @@ class StoredLogCompatibilityTest {
     try (SoleMember member = new SoleMember(folder)) {
       assertThat(member.topology().clusterVersion()).isEqualTo(version);
       member.call(
-          new MembershipCatalogCommand.MigrateCluster(SoftwareRelease.CURRENT.newestVersion()));
+          new MembershipCatalogCommand.MigrateCluster(
+              SoftwareRelease.CURRENT.newestVersion(), List.of()));
       assertThat(member.topology().workers().values())
           .extracting(worker -> worker.spec().machine(), worker -> worker.state())
           .containsExactly(

@@ -26,7 +26,8 @@ class ClusterVersionTest {
   private static final SoftwareRelease NEW = new SoftwareRelease("new", 4, 5);
 
   private static final MembershipCatalogCommand.MigrateCluster MIGRATE =
-      new MembershipCatalogCommand.MigrateCluster(SoftwareRelease.CURRENT.newestVersion());
+      new MembershipCatalogCommand.MigrateCluster(
+          SoftwareRelease.CURRENT.newestVersion(), List.of());
 
   private final ReplayCheckingCatalog catalog = new ReplayCheckingCatalog();
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.coordinator.activity.ClusterActivity;
@@ -13,6 +14,7 @@ import io.stowage.coordinator.maintenance.MaintenanceJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import io.stowage.coordinator.maintenance.RangeGrowthJobGenerator;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
+import io.stowage.coordinator.maintenance.ViewRebinder;
 import io.stowage.coordinator.membership.ClusterMembership;
 import io.stowage.coordinator.membership.WorkerConfirmedCatalog;
 import io.stowage.coordinator.repair.RepairSettings;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 
 /** A running coordinator: its catalog client, its cluster membership, and its jobs. */
@@ -50,6 +53,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** Describing the plans of finished jobs may take at most a tenth of one core. */
   private static final Duration PLAN_TIME_PER_TICK = TICK.dividedBy(10);
+
+  /** After an upgrade. Beyond this it takes jobs, and binds the remaining views meanwhile. */
+  private static final Duration LONGEST_WAIT_FOR_VIEWS = Duration.ofSeconds(20);
 
   private final RpcTransport transport;
   private final Catalog catalog;
@@ -212,6 +218,15 @@ public final class CoordinatorNode implements AutoCloseable {
               var _ = jobs.workload().catchUp();
               return HISTORY_INTERVAL;
             }));
+    var viewsAreBound = new CountDownLatch(1);
+    tasks.add(
+        new PeriodicTask(
+            "binding views again",
+            () -> {
+              new ViewRebinder(catalog).run();
+              viewsAreBound.countDown();
+              return Duration.ofDays(1);
+            }));
     MaintenanceRunner maintenance =
         new MaintenanceRunner(
             catalog, membership.view(), jobs, () -> Duration.ofNanos(System.nanoTime()));
@@ -226,6 +241,7 @@ public final class CoordinatorNode implements AutoCloseable {
     localActivity.watchRepairs(started.replicaMaintenance()::repairsUnderWay);
     tasks.forEach(PeriodicTask::start);
     warm.join();
+    var _ = Uninterruptibles.awaitUninterruptibly(viewsAreBound, LONGEST_WAIT_FOR_VIEWS);
     if (!running.complete(started)) {
       started.close();
     }

@@ -125,7 +125,7 @@ record CompactStatementPlanner(
       // Stored joins and open transactions may still have what the table itself has given up.
       return goals.erasedThrough() == stated.erasedThrough()
           ? AttemptResult.NOTHING
-          : AttemptResult.of(replacing(List.of(), List.of()));
+          : AttemptResult.of(replacing(input, List.of(), List.of()));
     }
     List<TaskReport> reports =
         context.runStage(stageOf(input.table()), tasksOf(input.table(), merges), input);
@@ -136,11 +136,17 @@ record CompactStatementPlanner(
     }
     List<FileId> replaced =
         merges.stream().flatMap(merge -> merge.files().stream()).map(DataFile::id).toList();
-    return AttemptResult.of(replacing(replaced, written));
+    return AttemptResult.of(replacing(input, replaced, written));
   }
 
-  private TableChange replacing(List<FileId> replaced, List<DataFile> written) {
-    return new TableChange.Compact(statement.secondLayout(), replaced, written, statement.erases());
+  private TableChange replacing(
+      TableManifest input, List<FileId> replaced, List<DataFile> written) {
+    return new TableChange.Compact(
+        statement.secondLayout(),
+        replaced,
+        written,
+        statement.erases(),
+        input.subpartitionsMayBeStale());
   }
 
   private static PhysicalPlan stageOf(Table table) {

@@ -79,6 +79,10 @@ public record View(
     return new View(other, query, timeZone, fields, inputs, version);
   }
 
+  public View withFields(List<Field> others) {
+    return new View(name, query, timeZone, others, inputs, version);
+  }
+
   public View atVersion(long other) {
     return new View(name, query, timeZone, fields, inputs, other);
   }

@@ -2,6 +2,7 @@ package io.stowage.protocol.rpc;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.security.CredentialKey;
 import io.stowage.protocol.security.TlsKeyring;
 import java.io.IOException;
 import java.io.Reader;
@@ -32,12 +33,22 @@ import java.util.stream.Collectors;
  * @param adminPassword what the user {@code admin} logs in with
  * @param keyring the certificates as they are now, the same object for as long as they do not
  *     change
+ * @param credentialKey stays the same when the certificates change
  */
-public record ClusterSecrets(UUID clusterId, String adminPassword, Supplier<TlsKeyring> keyring) {
+public record ClusterSecrets(
+    UUID clusterId,
+    String adminPassword,
+    Supplier<TlsKeyring> keyring,
+    CredentialKey credentialKey) {
+  private static final String CREDENTIAL_KEY = "credential_key";
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rw-------");
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+
+  public ClusterSecrets(UUID clusterId, String adminPassword, Supplier<TlsKeyring> keyring) {
+    this(clusterId, adminPassword, keyring, CredentialKey.derivedFrom(keyring.get()));
+  }
 
   /** The secrets of a new cluster. */
   public static ClusterSecrets generate() {
@@ -58,7 +69,10 @@ public record ClusterSecrets(UUID clusterId, String adminPassword, Supplier<TlsK
       return new ClusterSecrets(
           UUID.fromString(required(values, "cluster_id")),
           required(values, "admin_password"),
-          () -> keyring);
+          () -> keyring,
+          values.containsKey(CREDENTIAL_KEY)
+              ? new CredentialKey(values.getProperty(CREDENTIAL_KEY).strip())
+              : CredentialKey.derivedFrom(keyring));
     } catch (IOException | IllegalArgumentException e) {
       throw new StowageException(
           SqlState.IO_ERROR,
@@ -73,7 +87,8 @@ public record ClusterSecrets(UUID clusterId, String adminPassword, Supplier<TlsK
     ClusterSecrets first = read(file);
     AtomicReference<TlsKeyring> keyring = new AtomicReference<>(first.keyring.get());
     Thread.ofVirtual().name("secrets-watcher").start(() -> first.follow(file, keyring));
-    return new ClusterSecrets(first.clusterId, first.adminPassword, keyring::get);
+    return new ClusterSecrets(
+        first.clusterId, first.adminPassword, keyring::get, first.credentialKey);
   }
 
   private void follow(Path file, AtomicReference<TlsKeyring> keyring) {
@@ -101,16 +116,20 @@ public record ClusterSecrets(UUID clusterId, String adminPassword, Supplier<TlsK
     }
   }
 
-  /** Changes the keyring in a file in one step, and keeps its other lines. */
+  /**
+   * Changes the keyring in a file in one step, and keeps its other lines. A key for credentials
+   * that was derived from the keyring is written down, so that it outlasts that.
+   */
   public static TlsKeyring update(Path file, UnaryOperator<TlsKeyring> change) throws IOException {
-    TlsKeyring changed = change.apply(read(file).keyring.get());
+    ClusterSecrets before = read(file);
+    TlsKeyring changed = change.apply(before.keyring.get());
     String others =
         Files.readAllLines(file).stream()
-            .filter(line -> !line.startsWith(TlsKeyring.PREFIX))
+            .filter(line -> !line.startsWith(TlsKeyring.PREFIX) && !line.startsWith(CREDENTIAL_KEY))
             .collect(Collectors.joining("\n", "", "\n"));
     Path draft = file.resolveSibling(file.getFileName() + ".part");
     Files.deleteIfExists(draft);
-    create(draft, others + changed.encode());
+    create(draft, others + before.credentialKeyLine() + changed.encode());
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     syncFolderOf(file);
     return changed;
@@ -123,7 +142,7 @@ public record ClusterSecrets(UUID clusterId, String adminPassword, Supplier<TlsK
   public void write(Path file) {
     String identity = "cluster_id=%s\nadmin_password=%s\n".formatted(clusterId, adminPassword);
     try {
-      create(file, identity + keyring.get().encode());
+      create(file, identity + credentialKeyLine() + keyring.get().encode());
       syncFolderOf(file);
     } catch (FileAlreadyExistsException e) {
       throw new StowageException(
@@ -140,6 +159,10 @@ public record ClusterSecrets(UUID clusterId, String adminPassword, Supplier<TlsK
   @Override
   public String toString() {
     return "secrets of cluster " + clusterId;
+  }
+
+  private String credentialKeyLine() {
+    return "%s=%s\n".formatted(CREDENTIAL_KEY, credentialKey.hex());
   }
 
   private static void create(Path file, String text) throws IOException {

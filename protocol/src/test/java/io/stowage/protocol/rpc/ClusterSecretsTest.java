@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.protocol.security.ClusterCertificateAuthority;
+import io.stowage.protocol.security.CredentialKey;
 import io.stowage.protocol.security.TlsKeyring;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +33,24 @@ class ClusterSecretsTest {
         .hasMessageContaining("already exists");
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     assertThatThrownBy(() -> ClusterSecrets.read(file)).hasMessageContaining("chmod 600");
+  }
+
+  @Test
+  void aFileWithoutAKeyForCredentialsKeepsItsDerivedOneThroughARotation(@TempDir Path folder)
+      throws IOException {
+    Path file = folder.resolve("secrets");
+    ClusterSecrets.generate().write(file);
+    Files.writeString(file, Files.readString(file).replaceFirst("credential_key=.*\n", ""));
+    byte[] plain = {1, 2, 3};
+    String encrypted = ClusterSecrets.read(file).credentialKey().encrypt(plain, "lake");
+    for (int step = 0; step < 3; step++) {
+      ClusterSecrets.update(file, TlsKeyring::advanced);
+    }
+
+    CredentialKey key = ClusterSecrets.read(file).credentialKey();
+    assertThat(key.decrypt(encrypted, "lake")).contains(plain);
+    assertThat(key.decrypt(encrypted, "another")).isEmpty();
+    assertThat(ClusterSecrets.generate().credentialKey().decrypt(encrypted, "lake")).isEmpty();
   }
 
   @Test

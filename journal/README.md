@@ -94,6 +94,8 @@ The entries also use these terms:
 - [Write errors](write-errors.md). After a failed write, a member restarts Raft and rejoins as if its process had restarted.
 - [Schemas](schemas.md). The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.
 - [Cluster versions](versions.md). A version in the log, which the operator raises, keeps newer commands out until every node is upgraded.
+- [One release at a time](one-release-at-a-time.md). Rolling upgrades are withdrawn; members copy their folders, one command migrates, and recorded clusters are the test.
+- [Safe defaults of nodes](safe-defaults-of-nodes.md). A Unix socket, shared kernels, time zone rules, encrypted credentials, and logs without values.
 - [Transactions](transactions.md). Private copies of tables' metadata, swapped in by one command, with no locks. What a job key means in a transaction.
 - [Names and views](names-and-views.md). A name stays one string, a statement is parsed again under a search path, and a view is its text with what its names meant.
 
@@ -173,17 +175,19 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md). Wrong answer: a value of a plain NUMERIC column loses the zeros that it was written with, so 1.50 becomes the text 1.5.
 - [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
 - [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). A user who may only INSERT into a range table can find its bounds. It has no fix, and the manual states it as a limit.
+- [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.
+- [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
 - [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
 - [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 if both are NUMERICs without a scale or for a user who reads them only through a view, fail with 22003, where the release before rounded them.
 - [`job-moved-table-misses-comment`](bugs/job-moved-table-misses-comment.md). Broken promise: a statement about a table itself, such as COMMENT, GRANT or RENAME, is told that the table does not exist while that moves between two schemas of its search path.
 - [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md). Broken promise: a query that is sent again under its key gets 0A000, and not the rows of its first outcome.
-- [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md). Broken promise: a keyed message or batch of several writes that is sent once to a coordinator of the release before version 5, and once to one of this release, gets 22023 instead of its first outcome. It writes nothing. No fix is possible, since the older release records the key for the first write alone.
 - [`sql-rare-types-differ`](bugs/sql-rare-types-differ.md). Broken promise: `x::numeric` fails with 22003 for a DOUBLE from 1e18 on, if it is computed or if its column also holds numbers below 1.
 
 ### Open, for want of time
 - [`outcome-error-undone-by-driver-then-published`](bugs/outcome-error-undone-by-driver-then-published.md). Wrong answer: a keyed transaction that is sent again fails with a definite error and is rolled back, and its first sending is published afterwards. It takes a client that sends ROLLBACK TO by itself before it reports the error, as psycopg's nested transaction() does.
 - [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md). Broken promise: until the upgrade to cluster version 5 is finalized, system.jobs shows a write that was rolled back as done.
 - [`sql-old-view-lists-former-type`](bugs/sql-old-view-lists-former-type.md). Broken promise: a view of the release before version 5 with `date_trunc` of a DATE, or with a root, power or logarithm of a DECIMAL, is listed in the catalogs with its former type, while its rows come in the present one.
+- [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). Broken promise: if an open transaction has updated, deleted from or altered a table, its COMMIT puts back the files that another session's `ALTER TABLE t COMPACT` has replaced meanwhile. Their deleted rows stay deleted, but are on disk again.
 - [`sql-rare-parameters-fail`](bugs/sql-rare-parameters-fail.md). Broken promise: asyncpg cannot prepare `read_csv($1)`, and in a JDBC transaction `power(n, ?)` of a DECIMAL fails with 0A000 once the statement has run five times, if an exponent gives its result another type.
 - [`sql-written-spaces-differ`](bugs/sql-written-spaces-differ.md). A written value that was longer than its VARCHAR(n) only by spaces failed.
 
@@ -251,6 +255,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`replica-worker-with-many-files-cannot-rejoin`](bugs/replica-worker-with-many-files-cannot-rejoin.md). A worker with over 1.3 million files could never join again.
 
 ### Transactions, keys and what a client is told
+- [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md). Until an upgrade was finalized, a write that was rolled back showed as done.
+- [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md). A keyed message could be repeated through a coordinator of another release.
 - [`outcome-added-layout-fails-append`](bugs/outcome-added-layout-fails-append.md). A transaction that had only appended failed because a second layout was added.
 - [`outcome-api-cancel-after-publishing`](bugs/outcome-api-cancel-after-publishing.md). The job API called a published write cancelled.
 - [`outcome-api-changes-text`](bugs/outcome-api-changes-text.md). The job API stored U+FFFD for bytes that are not UTF-8, and reported tables as done that ended with their jobs.
@@ -512,6 +518,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`external-unsynced-file-confirmed`](bugs/external-unsynced-file-confirmed.md). A COPY to a single file was confirmed although its folder could not be synced.
 
 ### SQL's values
+- [`sql-old-view-lists-former-type`](bugs/sql-old-view-lists-former-type.md). A view of an earlier release was listed with its former types.
 - [`sql-abs-taken-for-a-product`](bugs/sql-abs-taken-for-a-product.md). An absolute value could fail as a product that is too small.
 - [`sql-asyncpg-float-beside-numeric-fails`](bugs/sql-asyncpg-float-beside-numeric-fails.md). A float from asyncpg failed beside any NUMERIC.
 - [`sql-asyncpg-round-refuses-float`](bugs/sql-asyncpg-round-refuses-float.md). `round($1, 2)` failed for a float from asyncpg.
@@ -604,6 +611,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`sql-zones-ut-and-zulu-are-refused`](bugs/sql-zones-ut-and-zulu-are-refused.md). A timestamp could not end in UT or ZULU.
 
 ### Rights and secrets
+- [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). While a local cluster was down, a process on its port could ask a client for its password.
 - [`access-added-coordinator-unguarded`](bugs/access-added-coordinator-unguarded.md). Nobody guarded the ports of a coordinator that was added to a running cluster.
 - [`access-admin-password-breaks-commands`](bugs/access-admin-password-breaks-commands.md). A local cluster's commands failed, and printed the password, if that had a sign in it.
 - [`access-asyncpg-login-fails-at-random`](bugs/access-asyncpg-login-fails-at-random.md). One login in a few hundred with asyncpg failed.
@@ -840,7 +848,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Security and upgrades
 - All nodes share one certificate, and every machine has the authority's key.
-- `RollingUpgradeTest` upgrades from the same build, held at the older cluster version. [An upgrade from 9b87dbd5](cost-of-fixes.md) was run by hand.
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 
 ### Tests

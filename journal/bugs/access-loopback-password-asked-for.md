@@ -1,4 +1,6 @@
-# While every node is down, a process on a coordinator's port can ask a client for its password (open)
+# While every node is down, a process on a coordinator's port can ask a client for its password
+
+**Closed.** A local cluster now listens on [a Unix socket](../safe-defaults-of-nodes.md), whose URL `up` prints first. `SqlClientsTest` replaces the script. The TCP port is as described below, and the manual says so.
 
 **Scripts.** `access-loopback-password-asked-for`
 

@@ -1,6 +1,8 @@
 # A keyed message of several writes that is repeated across the two releases gets 22023
 
-**Scripts.** `outcome-message-key-across-releases`, which is open.
+**Closed.** [Two releases no longer run together](../one-release-at-a-time.md), so the script is gone. A key that version 4 stored for the first write of a message still names only that write.
+
+**Scripts.** `outcome-message-key-across-releases`.
 
 **Found by.** [A review of the last fixes to the catalog](catalog-last-review.md).
 

@@ -1,5 +1,7 @@
 # Until the upgrade is finalized, system.jobs says `done` of a write that was rolled back
 
+**Closed.** [No cluster runs at version 4 any more](../one-release-at-a-time.md), so the script is gone.
+
 **Scripts.** `outcome-rolled-back-write-done-at-version-4`
 
 **Found by.** A tester who ran this release at cluster version 4.

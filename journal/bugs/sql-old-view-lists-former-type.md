@@ -1,6 +1,8 @@
 # A view of the release before is listed with its former types
 
-**Scripts.** `sql-old-view-lists-former-type`, which is open.
+**Closed.** [The migration](../one-release-at-a-time.md) binds every view again. `RecordedClustersTest` replaces the script.
+
+**Scripts.** `sql-old-view-lists-former-type`.
 
 **Found by.** A tester of upgrades and backups.
 

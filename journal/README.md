@@ -73,6 +73,7 @@ The entries also use these terms:
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
 - [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
 - [Goals of a table](table-goals.md). COMPACT records on the table what must be erased, and ordinary background compactions work that off.
+- [Lasting ids](object-ids.md). A directory maps names to ids, and views, grants, pins and copies hold the ids. A write still goes to what its name means at the commit.
 - [Closed by default](closed-by-default.md). A new cluster lets nobody take names in `public`, and gives each user a schema instead.
 - [Deletion vectors](deletion-vectors.md). A change rewrites no file. Deleted rows are listed in a small file beside each run, and the changes of one table are serial.
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.

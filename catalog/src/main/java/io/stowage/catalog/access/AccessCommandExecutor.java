@@ -4,7 +4,6 @@ import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Publication;
-import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
@@ -201,8 +200,8 @@ public final class AccessCommandExecutor {
         .forEach(grant -> accessControl.grants.add(TableGrant.closing(grant.table())));
   }
 
-  private static Optional<TableGrant> onAllTables(TableGrant grant) {
-    return !TableGrant.isAmongAllTables(grant.table())
+  private Optional<TableGrant> onAllTables(TableGrant grant) {
+    return !TableGrant.isAmongAllTables(accessControl.nameOf(grant.table()))
         ? Optional.empty()
         : Optional.of(new TableGrant(TableGrant.ALL_TABLES, grant.grantee(), grant.privilege()));
   }
@@ -319,7 +318,7 @@ public final class AccessCommandExecutor {
 
   private void requireOwner(CatalogUser actor, String table) {
     if (!accessControl.exists(table)) {
-      String name = StorageKeys.nameOf(table);
+      String name = accessControl.nameOf(table);
       throw (ObjectNames.isSchema(name) ? ObjectKind.SCHEMA : ObjectKind.TABLE).missing(name);
     }
     accessControl.require(

@@ -1,6 +1,7 @@
 package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
@@ -52,14 +53,16 @@ public final class AccessControl {
   private final Map<String, TableOwnership> owners = new TreeMap<>();
   final NavigableSet<TableGrant> grants = new TreeSet<>();
   private final SequencedSet<String> expectedNames = new LinkedHashSet<>();
-  private final Predicate<String> tableExists;
+  private final ObjectDirectory directory;
+ private final Predicate<String> tableExists;
 
   public AccessControl(
       List<CatalogUser> users,
       List<TableOwnership> owners,
       List<TableGrant> grants,
       List<String> expectedNames,
-      Predicate<String> tableExists) {
+      ObjectDirectory directory, Predicate<String> tableExists) {
+ this.directory = directory;
     this.users.put(BuiltInUsers.ADMIN, CatalogUser.ADMIN);
     users.forEach(user -> this.users.put(user.name(), user));
     owners.forEach(each -> this.owners.put(each.table(), each));
@@ -398,7 +401,7 @@ public final class AccessControl {
       throw new StowageException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
-              .formatted(name, StorageKeys.nameOf(owned.get())));
+              .formatted(name, nameOf(owned.get())));
     }
   }
 
@@ -430,7 +433,11 @@ public final class AccessControl {
                 : old);
   }
 
-  boolean exists(String table) {
+  String nameOf(String key) {
+ return directory.nameOf(key);
+ }
+
+ boolean exists(String table) {
     return tableExists.test(table);
   }
 
@@ -442,7 +449,7 @@ public final class AccessControl {
 
   boolean has(CatalogUser user, Privilege privilege, String table) {
     return owns(user, table)
-        || (TableGrant.isAmongAllTables(table) && isGranted(user, privilege, TableGrant.ALL_TABLES))
+        || (TableGrant.isAmongAllTables(nameOf(table)) && isGranted(user, privilege, TableGrant.ALL_TABLES))
         || isGranted(user, privilege, table);
   }
 
@@ -461,13 +468,13 @@ public final class AccessControl {
   }
 
   /**
-   * The object's schema, if the user may not use it. A schema that is not published yet was created
+   * The key of the object's schema, if the user may not use it. A schema that is not published yet was created
    * by the user's own transaction.
    */
   private Optional<String> closedSchema(CatalogUser user, RequiredPrivilege required) {
-    return ObjectNames.requiredSchema(StorageKeys.nameOf(required.table()))
+    return ObjectNames.requiredSchema(nameOf(required.table()))
         .filter(_ -> required.right() != RequiredPrivilege.Right.NONE)
-        .filter(schema -> exists(schema) && !has(user, Privilege.USAGE, schema));
+        .map(directory::keyOf).filter(schema -> exists(schema) && !has(user, Privilege.USAGE, schema));
   }
 
   private boolean mayCreateIn(CatalogUser user, String openByDefault) {
@@ -505,7 +512,7 @@ public final class AccessControl {
   private StowageException denial(CatalogUser user, RequiredPrivilege required) {
     Optional<String> closedSchema = closedSchema(user, required);
     String key = closedSchema.orElse(required.table());
-    String name = StorageKeys.nameOf(key);
+    String name = nameOf(key);
     String object =
         (ObjectNames.isSchema(name) ? ObjectKind.SCHEMA : ObjectKind.TABLE).describe(name);
     return new StowageException(

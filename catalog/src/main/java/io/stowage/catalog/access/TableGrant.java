@@ -20,9 +20,9 @@ public record TableGrant(String table, String grantee, Privilege privilege)
           .thenComparing(TableGrant::grantee)
           .thenComparing(TableGrant::privilege);
 
-  /** Whether a grant on {@link #ALL_TABLES} applies to the object with this key. */
-  static boolean isAmongAllTables(String key) {
-    return ObjectNames.schemaOf(StorageKeys.nameOf(key)).equals(ObjectNames.PUBLIC_SCHEMA);
+  /** Whether a grant on {@link #ALL_TABLES} applies to the object with this scoped name. */
+ static boolean isAmongAllTables(String scopedName) {
+    return ObjectNames.schemaOf(StorageKeys.nameOf(scopedName)).equals(ObjectNames.PUBLIC_SCHEMA);
   }
 
   /**

@@ -3,7 +3,6 @@ package io.stowage.catalog.client;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
-import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
@@ -54,7 +53,7 @@ public final class ManifestReader {
     }
     Map<String, TableManifest> inputs = new TreeMap<>(begun.inputs());
     for (ManifestPosition next : begun.unread()) {
-      String table = StorageKeys.nameOf(next.key());
+      String table = next.table();
       var first = new ManifestPage(Objects.requireNonNull(inputs.get(table)), Optional.of(next));
       Optional<TableManifest> whole = new ManifestReader().read(catalog, first);
       if (whole.isEmpty()) {

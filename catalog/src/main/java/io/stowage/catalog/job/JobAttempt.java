@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param number catalog-wide, rising and never reused; it names the attempt's files
  * @param turn how many earlier attempts the owning coordinator has made at this job
- * @param target by its {@linkplain StorageKeys key}, as are the inputs
+ * @param target by its {@linkplain StorageKeys scoped name}, since a write goes to what that means when it is committed
  * @param inputs the table versions that it pinned
  */
 public record JobAttempt(
@@ -25,13 +25,25 @@ public record JobAttempt(
     inputs = List.copyOf(inputs);
   }
 
+  public JobAttempt withInputs(List<PinnedInput> others) {
+    return new JobAttempt(number, owner, turn, begunAt, target, others, purpose);
+  }
+
   /** Whether it has pinned the table that it writes. */
   public boolean readsTarget() {
     return inputs.stream().anyMatch(input -> target.equals(Optional.of(input.table())));
   }
 
-  /** One version of a table. */
-  public record PinnedInput(String table, long dataVersion) {
+  /**
+   * One version of the table with this id.
+   *
+   * @param table the scoped name that it had then
+   */
+  public record PinnedInput(String table, long dataVersion, long id) {
+    public String key() {
+      return StorageKeys.of(table, id);
+    }
+
     @Override
     public String toString() {
       return StorageKeys.nameOf(table) + "@" + dataVersion;

@@ -85,6 +85,11 @@ public record JobRecord(
         id, submission, submittedAt, owner, attempt, outcome, crashHistory, Optional.of(started));
   }
 
+  /** The same job, with another description of the same attempt. */
+  public JobRecord withAttempt(JobAttempt same) {
+    return new JobRecord(id, submission, submittedAt, owner, Optional.of(same), outcome, crashHistory, publication);
+  }
+
   public JobRecord running(JobAttempt next) {
     return new JobRecord(
         id,

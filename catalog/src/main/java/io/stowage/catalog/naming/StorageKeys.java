@@ -1,36 +1,71 @@
 package io.stowage.catalog.naming;
 
-import java.util.SortedMap;
+import io.stowage.model.schema.ObjectIds;
 
 /**
- * The keys under which the catalog stores tables, views and schemas. A published object's key is
- * its name. An object that only one session sees has the number of its workspace in front, as in
- * {@code .812.sales.orders}. No name starts with a dot, so SQL cannot spell such a key.
+ * Spells scoped names, and the keys under which tables, views and schemas are stored. Both say
+ * which workspace an object is in, if only one session sees it. No name starts with a dot, so SQL
+ * cannot spell a key, or the scoped name of another session's object.
+ *
+ * <pre>
+ *                      scoped name         key of the object with id 57
+ * published            sales.orders        .0#57
+ * in workspace 812     .812.sales.orders   .812#57
+ * </pre>
+ *
+ * A scoped name that no object has serves as a key under which nothing is stored. Up to cluster
+ * version 5 objects had no ids, and were stored under their scoped names.
  */
 public final class StorageKeys {
+  private static final String PUBLISHED = ".0#";
+
   private StorageKeys() {}
 
+  /** The scoped name of an object in a workspace. */
   public static String inWorkspace(long workspace, String name) {
     return "." + workspace + "." + name;
   }
 
+  /** The key of an object in a workspace, or for 0 that of a published one. */
+  public static String of(long workspace, long id) {
+    return "." + workspace + "#" + id;
+  }
+
+  /** The key of the object with this id, which is in the same place as the name. */
+  public static String of(String scopedName, long id) {
+    return id == ObjectIds.NONE ? scopedName : of(workspaceOf(scopedName), id);
+  }
+
+  /** How views refer to an object in any workspace: by its id, or by its name if it has none. */
+  public static String referenceTo(String name, long id) {
+    return id == ObjectIds.NONE ? name : of(0, id);
+  }
+
+  /** Takes a key or a scoped name. */
   public static boolean isPrivate(String key) {
-    return key.startsWith(".");
+    return key.startsWith(".") && !key.startsWith(PUBLISHED);
   }
 
-  /** The number in a private key. */
+  /** The number in a key or a scoped name, or 0 if it is published. */
   public static long workspaceOf(String key) {
-    return Long.parseLong(key, 1, key.indexOf('.', 1), 10);
+    return isPrivate(key) ? Long.parseLong(key, 1, endOfNumber(key), 10) : 0;
   }
 
-  /** The name by which SQL knows the object. */
-  public static String nameOf(String key) {
-    return isPrivate(key) ? key.substring(key.indexOf('.', 1) + 1) : key;
+  /** The name by which SQL knows the object with this scoped name. */
+  public static String nameOf(String scopedName) {
+    return isPrivate(scopedName) ? scopedName.substring(endOfNumber(scopedName) + 1) : scopedName;
   }
 
-  /** The entries whose keys start with a prefix. */
-  public static <V> SortedMap<String, V> startingWith(String prefix, SortedMap<String, V> entries) {
-    int last = prefix.length() - 1;
-    return entries.subMap(prefix, prefix.substring(0, last) + (char) (prefix.charAt(last) + 1));
+  /** Whether this is the key of an object with an id, and no scoped name. */
+  public static boolean hasId(String key) {
+    return key.startsWith(".") && key.charAt(endOfNumber(key)) == '#';
+  }
+
+  private static int endOfNumber(String key) {
+    int end = 1;
+    while (Character.isDigit(key.charAt(end))) {
+      end++;
+    }
+    return end;
   }
 }

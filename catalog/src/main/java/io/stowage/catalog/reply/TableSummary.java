@@ -10,5 +10,4 @@ import io.stowage.model.table.Table;
  *     many as a new file would get
  * @param pendingCopyBytes what must still be copied to have every file on three machines
  */
-public record TableSummary(
-    Table table, String owner, long bytes, int minCopies, long pendingCopyBytes) {}
+public record TableSummary(long id, Table table, String owner, long bytes, int minCopies, long pendingCopyBytes) {}

@@ -159,7 +159,7 @@ public final class CatalogMemoryLimit {
     return access
         .ownedBy(access.ownerOf(key))
         .filter(
-            own -> StorageKeys.isPrivate(own) && !ObjectNames.isTemporary(StorageKeys.nameOf(own)))
+            own -> StorageKeys.isPrivate(own) && !ObjectNames.isTemporary(objects.directory().nameOf(own)))
         .mapToLong(this::bytesOf)
         .sum();
   }
@@ -193,14 +193,14 @@ public final class CatalogMemoryLimit {
   }
 
   public long usedBytes() {
-    return objects.tables().heapBytes()
+    return objects.directory().heapBytes() + objects.tables().heapBytes()
         + objects.definitions().heapBytes()
         + (long) MetadataSize.ENTRY * objects.accessControl().countGrants()
         + draftBytes.getAsLong();
   }
 
   private long bytesOf(String key) {
-    return objects.tables().versionsOf(key).heapBytes()
+    return objects.directory().heapBytesOf(objects.directory().scopedNameOf(key)) + objects.tables().versionsOf(key).heapBytes()
         + objects.definitions().heapBytesOf(key)
         + (long) MetadataSize.ENTRY * objects.accessControl().countGrantsOn(key);
   }
@@ -246,12 +246,12 @@ public final class CatalogMemoryLimit {
     return MetadataSize.of(table) - MetadataSize.ofStatistics(table);
   }
 
-  private static void requireSmallEnough(String key, long before, long after) {
+  private void requireSmallEnough(String key, long before, long after) {
     if (after > MOST_OBJECT_BYTES && after > before) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the definition of \"%s\" would take more than %d MB; use shorter or fewer names, defaults, bounds and comments"
-              .formatted(StorageKeys.nameOf(key), MOST_OBJECT_BYTES >> 20));
+              .formatted(objects.directory().nameOf(key), MOST_OBJECT_BYTES >> 20));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.job.TableChange;
-import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersion;
@@ -12,15 +11,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
-import io.stowage.model.table.View;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,49 +31,58 @@ import java.util.stream.Stream;
  *
  * Had A replaced or deleted rows, its copy could not catch up, and COMMIT would fail with 40001.
  *
- * @param committedKeyOf gives the key of what a name means outside the transaction
+ * @param committedNameOf gives the scoped name that a name has outside the transaction
  */
-record CatalogTransaction(
-    Workspace workspace, CatalogObjects objects, UnaryOperator<String> committedKeyOf) {
+public record CatalogTransaction(
+    Workspace workspace, CatalogObjects objects, UnaryOperator<String> committedNameOf) {
   static StowageException lost() {
     return new StowageException(
         SqlState.SERIALIZATION_FAILURE,
         "the transaction was rolled back, because its client left or its coordinator was declared dead; send it again");
   }
 
-  static StowageException conflict(String reason) {
+  public static StowageException conflict(String reason) {
     return new StowageException(
         SqlState.SERIALIZATION_FAILURE,
         reason
             + ", so this transaction cannot be published; send it again, under a new job key if it had one");
   }
 
+  public static String newDependency(String dependent, String name) {
+    return "another session made \"%s\" depend on \"%s\"".formatted(dependent, name);
+  }
+
   /** The names that the transaction has taken over. */
-  Set<String> names() {
+  public Set<String> names() {
     return workspace.drafts.keySet();
   }
 
-  Optional<String> keyOf(String name) {
-    return names().contains(name) ? Optional.of(privateKeyOf(name)) : Optional.empty();
+  Optional<String> scopedNameOf(String name) {
+    return names().contains(name) ? Optional.of(privateNameOf(name)) : Optional.empty();
   }
 
-  /** Takes a name over, unless it has been already, and returns the key of the copy. */
+  boolean hasCopyOf(long id) {
+    return objects.directory().hasKey(StorageKeys.of(workspace.number, id));
+  }
+
+  /** Takes a name over, unless it has been already, and returns the scoped name of the copy. */
   String draft(String name) {
     if (!names().contains(name)) {
-      String committed = committedKeyOf.apply(name);
-      objects.copy(committed, privateKeyOf(name));
+      if (conflictOver(name).isPresent()) {
+        throw conflictOver(name).orElseThrow();
+      }
+      String committed = committedKeyOf(name);
+      objects.copy(committedNameOf.apply(name), privateNameOf(name));
       revokeFromReplacedUsers(name);
-      workspace.put(
+      var draft =
           new Draft(
               name,
               objects.stateOf(committed).filter(_ -> !belongsToReplacedUser(committed)),
               versionOf(name).map(version -> new Draft.Origin(name, version, Optional.empty())),
-              objects
-                  .kindOf(committed)
-                  .filter(_ -> objects.findsAllConflicts() && !ObjectNames.isTemporary(name))
-                  .map(_ -> Ancestor.unchanged(name))));
+              Optional.empty());
+      workspace.put(objects.tracking().begin(draft, objects));
     }
-    return privateKeyOf(name);
+    return privateNameOf(name);
   }
 
   /**
@@ -144,7 +148,7 @@ record CatalogTransaction(
   }
 
   private Optional<String> attributesOf(String name) {
-    return objects.stateOf(committedKeyOf.apply(name)).map(ObjectState::attributes);
+    return objects.stateOf(committedKeyOf(name)).map(ObjectState::attributes);
   }
 
   /** Notes the rights with which the user is about to change an object. */
@@ -173,59 +177,22 @@ record CatalogTransaction(
 
   void noteRename(String from, String to) {
     workspace.put(
-        draftOf(to).withOrigin(draftOf(from).origin()).withAncestor(reshapedAncestorOf(from)));
+        draftOf(to).withOrigin(draftOf(from).origin()));
     noteDrop(from);
   }
 
-  /** See {@link Ancestor#withColumnsRenamed}. */
-  void noteColumnChanges(String table, Map<String, Optional<String>> newNames) {
-    workspace.put(
-        draftOf(table)
-            .withAncestor(
-                reshapedAncestorOf(table).map(ancestor -> ancestor.withColumnsRenamed(newNames))));
-  }
 
-  /** By their present names, the published objects that it has renamed, or whose columns it has. */
-  Map<String, Ancestor> reshapedObjects() {
-    Map<String, Ancestor> reshaped = new TreeMap<>();
-    workspace.drafts.forEach(
-        (name, draft) ->
-            draft
-                .ancestor()
-                .filter(ancestor -> ancestor.reshapedAt() != 0)
-                .ifPresent(ancestor -> reshaped.put(name, ancestor)));
-    return reshaped;
-  }
 
-  /** The names of the published objects that it has dropped, whatever has those names now. */
-  List<String> droppedObjects() {
-    Set<String> kept =
-        workspace.drafts.values().stream()
-            .flatMap(draft -> draft.ancestor().stream())
-            .map(Ancestor::name)
-            .collect(Collectors.toSet());
-    return workspace.drafts.values().stream()
-        .filter(draft -> objects.findsAllConflicts() && draft.replaced().isPresent())
-        .map(Draft::name)
-        .filter(name -> !kept.contains(name) && !ObjectNames.isTemporary(name))
-        .toList();
-  }
 
-  /** The published object that a name stands for, unless the transaction has created it. */
-  Optional<Ancestor> ancestorOf(String name) {
-    return names().contains(name)
-        ? draftOf(name).ancestor()
-        : Optional.of(Ancestor.unchanged(name));
-  }
 
-  private Optional<Ancestor> reshapedAncestorOf(String name) {
-    return draftOf(name).ancestor().map(ancestor -> ancestor.reshaped(objects.sequence()));
-  }
 
   /** The error to raise if what this name stands for can no longer be published. */
   Optional<StowageException> conflictOver(String name) {
     if (!names().contains(name)) {
-      return Optional.empty();
+      // Another session has given this name to an object that the transaction has a copy of.
+      return Optional.of(name)
+          .filter(_ -> hasCopyOf(objects.directory().idOf(committedNameOf.apply(name))))
+          .map(_ -> conflict("\"%s\" was changed by another session".formatted(name)));
     }
     return Stream.concat(Stream.of(name), draftOf(name).origin().map(Draft.Origin::name).stream())
         .filter(used -> wasChangedByOthers(used) || hasLostRights(used))
@@ -250,7 +217,7 @@ record CatalogTransaction(
     if (latest == origin.version()) {
       return;
     }
-    String committed = committedKeyOf.apply(origin.name());
+    String committed = committedKeyOf(origin.name());
     long number = objects.sequence().getAsLong();
     objects.tables().copyAndAppend(committed, privateKeyOf(name), origin.appended(), number);
     objects.accessControl().copyKeeperOfBounds(committed, privateKeyOf(name));
@@ -274,7 +241,7 @@ record CatalogTransaction(
                 objects
                     .accessControl()
                     .haveSameKeeperOfBounds(
-                        committedKeyOf.apply(origin.name()), privateKeyOf(name)))
+                        committedKeyOf(origin.name()), privateKeyOf(name)))
         .flatMap(
             origin ->
                 versionOf(origin.name())
@@ -284,7 +251,7 @@ record CatalogTransaction(
                             objects
                                 .tables()
                                 .withCopy(
-                                    committedKeyOf.apply(origin.name()),
+                                    committedKeyOf(origin.name()),
                                     privateKeyOf(name),
                                     origin.appended(),
                                     latest)));
@@ -306,35 +273,16 @@ record CatalogTransaction(
         .filter(file -> tables.tablesOf(file.id()).allMatch(this::isOwnKey));
   }
 
-  /** Puts copies in place of the objects that have their names. They must not have conflicts. */
-  void publish(List<String> names) {
-    names.forEach(this::catchUp);
-    names.forEach(this::publishCopy);
-  }
 
-  private void publishCopy(String name) {
-    String key = committedKeyOf.apply(name);
-    long definedAt = objects.definitions().of(key).definedAt();
-    TableGoals goals = objects.tables().versionsOf(key).goals();
-    objects.copy(privateKeyOf(name), key);
-    objects.tables().inheritGoals(key, goals);
-    Optional<View> view = objects.view(key).filter(_ -> objects.findsAllConflicts());
-    // Other transactions tell by its version that they have not seen a view.
-    if (objects.definitions().of(key).definedAt() == definedAt) {
-      view.ifPresent(same -> objects.putFollowingView(key, same));
-    } else {
-      view.ifPresent(other -> objects.putView(key, other));
-    }
-  }
 
   private boolean hasLostRights(String name) {
     HeldRights held = workspace.heldRights.get(name);
-    return held != null && !held.areKept(objects.accessControl());
+    return held != null && !held.areKept(objects);
   }
 
   private boolean wasChangedByOthers(String name) {
     Optional<ObjectState> then = draftOf(name).replaced();
-    Optional<ObjectState> now = objects.stateOf(committedKeyOf.apply(name));
+    Optional<ObjectState> now = objects.stateOf(committedKeyOf(name));
     return !now.equals(then)
         && !(now.isPresent()
             && then.filter(now.get()::differsOnlyInRowsFrom).isPresent()
@@ -353,20 +301,28 @@ record CatalogTransaction(
   private Optional<Long> versionOf(String name) {
     return objects
         .tables()
-        .versionsOf(committedKeyOf.apply(name))
+        .versionsOf(committedKeyOf(name))
         .current()
         .map(TableVersion::number);
   }
 
-  private Draft draftOf(String name) {
+  public Draft draftOf(String name) {
     return Objects.requireNonNull(workspace.drafts.get(name));
   }
 
-  private String privateKeyOf(String name) {
+  public String privateNameOf(String name) {
     return StorageKeys.inWorkspace(workspace.number, name);
   }
 
+  private String privateKeyOf(String name) {
+    return objects.keyOf(privateNameOf(name));
+  }
+
+  private String committedKeyOf(String name) {
+    return objects.keyOf(committedNameOf.apply(name));
+  }
+
   boolean isOwnKey(String key) {
-    return key.startsWith(privateKeyOf(""));
+    return StorageKeys.workspaceOf(key) == workspace.number;
   }
 }

@@ -65,28 +65,14 @@ final class ColumnChangePropagation {
   void apply() {
     editor.withDependents(brokenViews, true).forEach(editor::drop);
     CatalogObjects objects = names.objects();
-    for (View view : names.viewsReading(table)) {
-      View changed = view.withColumnsRenamed(table, this::newName);
-      if (!changed.equals(view)) {
-        objects.putFollowingView(names.keyForChange(view.name()), changed);
-      }
-    }
     Map<String, Optional<String>> changes =
         Map.copyOf(
             Maps.filterEntries(
                 newNames, each -> !each.getValue().equals(Optional.of(each.getKey()))));
     if (!changes.isEmpty()) {
-      names
-          .transaction()
-          .ifPresentOrElse(
-              own -> own.noteColumnChanges(table, changes),
-              () ->
-                  names
-                      .othersViews()
-                      .follow(
-                          Map.of(table, Ancestor.unchanged(table).withColumnsRenamed(changes))));
-    }
-    String key = names.keyOf(table);
+      objects.tracking().renameColumns(names, table, changes);
+}
+String key = names.keyOf(table);
     if (objects.definitions().has(key)) {
       objects.definitions().put(objects.definitions().of(key).withColumnsRenamed(this::newName));
     }

@@ -1,6 +1,7 @@
 package io.stowage.catalog.schema;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.replay.stored.Ancestor;
 import io.stowage.catalog.table.AppendStatisticsMerger;
 import io.stowage.catalog.table.MetadataSize;
 import java.util.Optional;
@@ -12,9 +13,9 @@ import java.util.Optional;
  * @param replaced the object that had the name, which must be unchanged at COMMIT
  * @param origin present while the copy is a published table with, at most, rows appended. Such a
  *     copy can be made again from a later version of that table, so other writers do not conflict.
- * @param ancestor present if the copy is of a published object, from cluster version 5
+ * @param ancestor present only in logs of cluster version 5
  */
-record Draft(
+public record Draft(
     String name,
     Optional<ObjectState> replaced,
     Optional<Origin> origin,
@@ -25,7 +26,7 @@ record Draft(
    * @param version the number of its version that was copied
    * @param appended all the rows that the transaction has added to it
    */
-  record Origin(String name, long version, Optional<TableChange.Append> appended) {
+  public record Origin(String name, long version, Optional<TableChange.Append> appended) {
     Origin plus(TableChange.Append rows) {
       return new Origin(
           name,
@@ -49,7 +50,7 @@ record Draft(
     return new Draft(name, replaced, other, ancestor);
   }
 
-  Draft withAncestor(Optional<Ancestor> other) {
+  public Draft withAncestor(Optional<Ancestor> other) {
     return new Draft(name, replaced, origin, other);
   }
 

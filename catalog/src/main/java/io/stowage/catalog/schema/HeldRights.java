@@ -22,7 +22,7 @@ record HeldRights(String name, UserIdentity user, List<RequiredPrivilege> rights
   static HeldRights of(
       String name, UserIdentity user, CatalogObjects objects, Optional<HeldRights> earlier) {
     Stream<RequiredPrivilege> relevant =
-        objects.kindOf(name).isPresent()
+        objects.directory().has(name)
             ? TO_CHANGE.stream().map(right -> new RequiredPrivilege(name, right))
             : ObjectNames.requiredSchema(name).or(() -> AccessControl.openObjectFor(name)).stream()
                 .flatMap(
@@ -35,12 +35,16 @@ record HeldRights(String name, UserIdentity user, List<RequiredPrivilege> rights
         user,
         Stream.concat(
                 earlier.stream().flatMap(noted -> noted.rights.stream()),
-                relevant.filter(right -> objects.accessControl().allows(user, right)))
+                relevant.filter(right -> has(user, right, objects)))
             .distinct()
             .toList());
   }
 
-  boolean areKept(AccessControl accessControl) {
-    return rights.stream().allMatch(right -> accessControl.allows(user, right));
+  boolean areKept(CatalogObjects objects) {
+    return rights.stream().allMatch(right -> has(user, right, objects));
+  }
+
+  private static boolean has(UserIdentity user, RequiredPrivilege onName, CatalogObjects objects) {
+    return objects.accessControl().allows(user, new RequiredPrivilege(objects.keyOf(onName.table()), onName.right()));
   }
 }

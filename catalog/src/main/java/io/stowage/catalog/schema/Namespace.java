@@ -16,10 +16,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,9 +31,10 @@ import java.util.stream.Stream;
  * has inserted into {@code t}:
  *
  * <pre>
- * u           u              the published table
- * t           .9.t           the transaction's copy, which has t's files and the new ones
- * pg_temp.x   .7.pg_temp.x
+ * name        scoped name    key
+ * u           u              .0#12    the published table
+ * t           .9.t           .9#15    the transaction's copy, with t's id, its files and new ones
+ * pg_temp.x   .7.pg_temp.x   .7#31
  * </pre>
  */
 public final class Namespace {
@@ -56,23 +57,50 @@ public final class Namespace {
     this.transaction =
         workspaces
             .find(scope.transaction())
-            .map(workspace -> new CatalogTransaction(workspace, objects, this::committedKeyOf));
+            .map(workspace -> new CatalogTransaction(workspace, objects, this::committedNameOf));
+  }
+
+  public String scopedNameOf(String name) {
+    return transaction.flatMap(own -> own.scopedNameOf(name)).orElseGet(() -> committedNameOf(name));
   }
 
   public String keyOf(String name) {
-    return transaction.flatMap(own -> own.keyOf(name)).orElseGet(() -> committedKeyOf(name));
+    return objects.keyOf(scopedNameOf(name));
+  }
+
+  public long idOf(String name) {
+    return objects.directory().idOf(scopedNameOf(name));
   }
 
   /** The name of a key, unless it is hidden from this session. */
   public Optional<String> nameOf(String key) {
-    return Optional.of(StorageKeys.nameOf(key)).filter(name -> keyOf(name).equals(key));
+    return Optional.of(objects.directory().nameOf(key)).filter(name -> keyOf(name).equals(key));
   }
 
-  /** The key to change an object under. A transaction makes its copy here. */
-  public String keyForChange(String name) {
+  /** Empty if the session sees no such object. */
+  Optional<String> nameOfId(long id) {
+    return LongStream.of(scope.transaction(), scope.temporary(), 0)
+        .mapToObj(workspace -> StorageKeys.of(workspace, id))
+        .filter(objects.directory()::hasKey)
+        .flatMap(key -> nameOf(key).stream())
+        .findFirst();
+  }
+
+  /** The scoped name to change, create or drop an object under. A transaction makes its copy here. */
+  public String scopedNameForChange(String name) {
     requireOpenTransaction();
     transaction.ifPresent(own -> writer.ifPresent(user -> own.noteRights(name, user)));
-    return transaction.map(own -> own.draft(name)).orElseGet(() -> committedKeyOf(name));
+    return transaction.map(own -> own.draft(name)).orElseGet(() -> committedNameOf(name));
+  }
+
+  /** Likewise the key, for an object that exists. */
+  public String keyForChange(String name) {
+    return objects.keyOf(scopedNameForChange(name));
+  }
+
+  /** Likewise, for one that is about to be created if it does not exist. */
+  public String keyForStoring(String name) {
+    return objects.keyForStoring(scopedNameForChange(name));
   }
 
   /** Takes {@link #keyForChange} back for a write that has failed, unless another made a change. */
@@ -89,11 +117,9 @@ public final class Namespace {
     return keyOf(name);
   }
 
-  /** The table under a key, with what others have appended if it is the transaction's copy. */
-  public TableVersionSet latestVersionsOf(String key) {
-    return transaction
-        .flatMap(own -> own.caughtUp(StorageKeys.nameOf(key)))
-        .orElseGet(() -> objects.tables().versionsOf(key));
+  /** A table, with what others have appended if it is the transaction's copy. */
+  public TableVersionSet latestVersionsOf(String name) {
+    return transaction.flatMap(own -> own.caughtUp(name)).orElseGet(() -> objects.tables().versionsOf(keyOf(name)));
   }
 
   /** Why the session's transaction can no longer use this object, if it cannot. */
@@ -110,16 +136,9 @@ public final class Namespace {
     }
   }
 
-  /** The keys of the session's tables whose names come after {@code after}, in their order. */
-  public Stream<String> tableKeysAfter(String after) {
-    return keysAfter(objects.tables().versionSets(), after)
-        .filter(key -> objects.tables().table(key).isPresent());
-  }
-
-  /** Likewise, the definitions of schemas and views, and of tables with comments. */
-  Stream<ObjectDefinition> definitionsAfter(String after) {
-    ObjectDefinitionStore definitions = objects.definitions();
-    return keysAfter(definitions.all(), after).filter(definitions::has).map(definitions::of);
+  /** The names of the session's tables that come after {@code after}, in their order. */
+  public Stream<String> tablesAfter(String after) {
+    return namesAfter(after).filter(name -> objects.tables().table(keyOf(name)).isPresent());
   }
 
   /** Throws unless the transaction, if there is one, has room to change these objects. */
@@ -134,7 +153,7 @@ public final class Namespace {
 
   private List<String> keysToCopy(Collection<String> names) {
     return transaction.stream()
-        .flatMap(own -> names.stream().filter(name -> own.keyOf(name).isEmpty()))
+        .flatMap(own -> names.stream().filter(name -> own.scopedNameOf(name).isEmpty()))
         .map(this::committedKeyOf)
         .toList();
   }
@@ -143,8 +162,12 @@ public final class Namespace {
     return workspaces.memory();
   }
 
-  PrivateViewUpdater othersViews() {
-    return new PrivateViewUpdater(objects, workspaces, scope);
+  public SessionScope scope() {
+    return scope;
+  }
+
+  public WorkspaceRegistry workspaces() {
+    return workspaces;
   }
 
   /** The second layouts that users have added to the published table. */
@@ -169,16 +192,15 @@ public final class Namespace {
   }
 
   void createSchema(String name, String owner) {
-    String key = keyForChange(name);
-    objects.definitions().put(ObjectDefinition.empty(key));
+    String key = keyForStoring(name); objects.definitions().put(ObjectDefinition.empty(key));
     objects.accessControl().setOwner(key, owner);
   }
 
-  CatalogObjects objects() {
+  public CatalogObjects objects() {
     return objects;
   }
 
-  Optional<CatalogTransaction> transaction() {
+  public Optional<CatalogTransaction> transaction() {
     return transaction;
   }
 
@@ -214,14 +236,21 @@ public final class Namespace {
   }
 
   Optional<View> view(String name) {
-    return objects.view(keyOf(name));
+    String key = keyOf(name);
+ return objects.definitions().has(key) ? new ViewResolver(this).resolve(objects.definitions().of(key)) : Optional.empty();
   }
 
   /** The views that name a table or a view in their own queries. */
-  List<View> viewsReading(String name) {
-    return objects
-        .definitions()
-        .readersOf(name)
+  public List<View> viewsReading(String name) {
+    return viewsReferringTo(referenceTo(name));
+  }
+
+  String referenceTo(String name) {
+    return StorageKeys.referenceTo(name, idOf(name));
+  }
+
+  List<View> viewsReferringTo(String reference) {
+    return objects.definitions().readersOf(reference)
         .flatMap(key -> nameOf(key).stream())
         .sorted()
         .flatMap(reader -> view(reader).stream())
@@ -233,23 +262,7 @@ public final class Namespace {
    * an open transaction has made does not count, since its COMMIT would fail.
    */
   Stream<View.Input> usesByOthersTemporaryViews(String name) {
-    if (ObjectNames.isTemporary(name) || !objects.findsAllConflicts()) {
-      return Stream.empty();
-    }
-    return transaction
-        .map(own -> own.ancestorOf(name))
-        .orElseGet(() -> Optional.of(Ancestor.unchanged(name)))
-        .stream()
-        .flatMap(
-            ancestor ->
-                objects
-                    .definitions()
-                    .readersOf(ancestor.name())
-                    .filter(this::isOthersTemporary)
-                    .flatMap(key -> objects.view(key).orElseThrow().inputs().stream())
-                    .filter(input -> input.relation().equals(ancestor.name()))
-                    .filter(input -> !input.equals(input.dropped()))
-                    .map(input -> ancestor.follow(input, name)));
+    return ObjectNames.isTemporary(name) ? Stream.empty() : objects.tracking().usesBy(this, name, this::isOthersTemporary);
   }
 
   private boolean isOthersTemporary(String key) {
@@ -264,7 +277,7 @@ public final class Namespace {
             schema,
             StorageKeys.inWorkspace(scope.temporary(), schema),
             StorageKeys.inWorkspace(scope.transaction(), schema))
-        .flatMap(prefix -> objects.keysStartingWith(prefix).stream())
+        .flatMap(prefix -> objects.directory().scopedNamesStartingWith(prefix).stream())
         .map(StorageKeys::nameOf)
         .filter(name -> !name.equals(schema))
         .filter(name -> kindOf(name).isPresent())
@@ -277,9 +290,13 @@ public final class Namespace {
     return scope.transaction() != 0 && transaction.isEmpty();
   }
 
-  /** The key of what the name means outside the transaction. */
   private String committedKeyOf(String name) {
-    if (StorageKeys.isPrivate(name)) {
+    return objects.keyOf(committedNameOf(name));
+  }
+
+  /** The scoped name that a name has outside the transaction. */
+  private String committedNameOf(String name) {
+    if (name.startsWith(".")) {
       // SQL cannot spell such a name, but a filter on a system table can. Nothing has this key.
       return StorageKeys.inWorkspace(0, name);
     }
@@ -288,22 +305,21 @@ public final class Namespace {
 
   private NavigableSet<String> privateNames() {
     NavigableSet<String> names = new TreeSet<>();
-    objects
-        .keysStartingWith(StorageKeys.inWorkspace(scope.temporary(), ""))
+    objects.directory().scopedNamesStartingWith(StorageKeys.inWorkspace(scope.temporary(), ""))
         .forEach(key -> names.add(StorageKeys.nameOf(key)));
     transaction.ifPresent(own -> names.addAll(own.names()));
     return names;
   }
 
-  private Stream<String> keysAfter(NavigableMap<String, ?> stored, String after) {
+  /** The names of the session's objects, and those that its transaction has freed, in order. */
+  Stream<String> namesAfter(String after) {
     NavigableSet<String> own = privateNames();
     Iterator<String> others =
         Iterators.filter(
-            stored.navigableKeySet().tailSet(after, false).iterator(),
+            objects.directory().scopedNames().tailSet(after, false).iterator(),
             key -> !StorageKeys.isPrivate(key) && !own.contains(key));
     return Streams.stream(
             Iterators.mergeSorted(
-                List.of(others, own.tailSet(after, false).iterator()), Comparator.naturalOrder()))
-        .map(this::keyOf);
+                List.of(others, own.tailSet(after, false).iterator()), Comparator.naturalOrder()));
   }
 }

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -236,9 +235,8 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   void drop(String name) {
     noteTakenAway(name);
     names.objects().remove(names.keyForChange(name));
-    names
-        .transaction()
-        .ifPresentOrElse(own -> own.noteDrop(name), () -> names.othersViews().forget(name));
+    names.transaction().ifPresent(own -> own.noteDrop(name));
+ names.objects().tracking().noteDropped(names, name);
   }
 
   /** Throws unless the catalog has room for the longer names, and for a transaction's copies. */
@@ -248,29 +246,20 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       renamed.addAll(names.membersOf(from));
     }
     List<String> changed = new ArrayList<>(renamed);
-    renamed.forEach(name -> names.viewsReading(name).forEach(view -> changed.add(view.name())));
+    renamed.forEach(name -> changed.addAll(names.objects().tracking().viewsRewrittenWith(names, name)));
     names
         .memory()
         .requireRoom(user.name(), (MetadataSize.of(to) - MetadataSize.of(from)) * changed.size());
     names.requireRoomToChange(user.name(), Set.copyOf(changed));
   }
 
-  /** The views that read the object, and the objects in a schema, follow it. */
+  /** The name of a schema is a part of its members' names, so those change too. */
   void rename(String from, String to) {
-    CatalogObjects objects = names.objects();
     List<String> members = ObjectNames.isSchema(from) ? names.membersOf(from) : List.of();
     noteTakenAway(from);
-    objects.copy(names.keyForChange(from), names.keyForChange(to));
-    objects.remove(names.keyOf(from));
+    names.objects().tracking().rename(names, from, to);
     noteNamed(to);
-    names
-        .transaction()
-        .ifPresentOrElse(
-            own -> own.noteRename(from, to),
-            () -> names.othersViews().follow(Map.of(to, Ancestor.unchanged(from))));
-    for (View view : names.viewsReading(from)) {
-      objects.putFollowingView(names.keyForChange(view.name()), view.withInputRenamed(from, to));
-    }
+    names.transaction().ifPresent(own -> own.noteRename(from, to));
     members.forEach(member -> rename(member, to + ObjectNames.localName(member)));
   }
 

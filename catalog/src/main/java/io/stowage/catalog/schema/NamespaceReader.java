@@ -5,7 +5,6 @@ import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobReadWriteSet;
-import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.MetadataSize;
@@ -266,27 +265,29 @@ public record NamespaceReader(Namespace names) {
             .isPresent();
   }
 
-  public record OwnedDefinition(ObjectDefinition definition, String owner) {
-    public String name() {
-      return StorageKeys.nameOf(definition.key());
-    }
+  /** A listed object, and the heap that it takes. */
+  public record ListedDefinition(SchemaObject object, long bytes) {}
+
+  /** The schemas, the views and the tables with comments whose names come after this one. */
+  public Stream<ListedDefinition> definitionsAfter(String after) {
+    ObjectDefinitionStore definitions = names.objects().definitions();
+    return names.namesAfter(after).filter(name -> definitions.has(names.keyOf(name))).map(this::listed);
   }
 
-  public Stream<OwnedDefinition> definitionsAfter(String after) {
-    return names
-        .definitionsAfter(after)
-        .map(each -> new OwnedDefinition(each, accessControl().ownerOf(each.key())));
+  private ListedDefinition listed(String name) {
+    ObjectDefinition definition = names.objects().definitions().of(names.keyOf(name));
+    return new ListedDefinition(
+        new SchemaObject(names.idOf(name), name, accessControl().ownerOf(definition.key()), names.view(name), definition.comments()),
+        definition.heapBytes());
   }
 
-  public static List<SchemaObject> pageOf(Stream<OwnedDefinition> all) {
+  public static List<SchemaObject> pageOf(Stream<ListedDefinition> all) {
     List<SchemaObject> page = new ArrayList<>();
-    Iterator<OwnedDefinition> definitions = all.iterator();
+    Iterator<ListedDefinition> definitions = all.iterator();
     for (long bytes = 0; bytes < PAGE_BYTES && definitions.hasNext(); ) {
-      OwnedDefinition next = definitions.next();
-      ObjectDefinition definition = next.definition();
-      page.add(
-          new SchemaObject(next.name(), next.owner(), definition.view(), definition.comments()));
-      bytes += definition.heapBytes();
+      ListedDefinition next = definitions.next();
+      page.add(next.object());
+      bytes += next.bytes();
     }
     return page;
   }
@@ -307,7 +308,7 @@ public record NamespaceReader(Namespace names) {
 
   public SystemTableVisibility visibilityFor(UserIdentity user) {
     boolean hasSchemas =
-        names.definitionsAfter("").map(ObjectDefinition::key).anyMatch(ObjectNames::isSchema);
+        names.namesAfter("").anyMatch(name -> ObjectNames.isSchema(name) && names.has(name));
     return accessControl().visibilityFor(user, names::nameOf, hasSchemas);
   }
 

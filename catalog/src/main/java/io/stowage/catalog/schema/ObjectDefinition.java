@@ -2,48 +2,69 @@ package io.stowage.catalog.schema;
 
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.MetadataSize;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.table.View;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What is stored of an object beside its rows and its rights. Every schema and view has one, and a
- * table has one if it was ever commented on.
+ * table has one if it was ever commented on, or has had a column renamed or dropped.
  *
  * @param comments as in {@link io.stowage.catalog.reply.SchemaObject}
- * @param firstVersion if its view has followed renames, the version that it had before, or else 0
+ * @param view with the names that its inputs had when it was created: see {@link ViewResolver}
+ * @param inputIds one for each of the view's inputs
+ * @param firstVersion in logs of cluster version 5, the version that a view had before it was
+ *     rewritten to follow renames, or else 0
  */
 public record ObjectDefinition(
-    String key, Optional<View> view, Map<String, String> comments, long firstVersion) {
+    String key, Optional<View> view, Map<String, String> comments, List<InputIds> inputIds, ColumnIds columnIds, long firstVersion) {
+
+  /** The id of a view's input, or none if the system provides it, and those of its columns. */
+  public record InputIds(long object, List<ColumnIds.ColumnId> columns) {}
+
   public ObjectDefinition {
     comments = Collections.unmodifiableMap(new TreeMap<>(comments));
   }
 
   static ObjectDefinition empty(String key) {
-    return new ObjectDefinition(key, Optional.empty(), Map.of(), 0);
+    return new ObjectDefinition(key, Optional.empty(), Map.of(), List.of(), ColumnIds.NONE, 0);
   }
 
-  ObjectDefinition withView(View other) {
-    return new ObjectDefinition(key, Optional.of(other), comments, 0);
+  ObjectDefinition withView(View other, List<InputIds> ids) { return new ObjectDefinition(key, Optional.of(other), comments, ids, columnIds, 0);
   }
 
-  ObjectDefinition withFollowingView(View other) {
-    return new ObjectDefinition(key, Optional.of(other), comments, definedAt());
+  public ObjectDefinition firstDefinedAt(long version) {
+    return new ObjectDefinition(key, view, comments, inputIds, columnIds, version);
+  }
+
+  ObjectDefinition withColumnIds(ColumnIds other) {
+    return new ObjectDefinition(key, view, comments, inputIds, other, firstVersion);
+  }
+
+  /** What its view reads, as in {@link StorageKeys#referenceTo}. */
+  Stream<String> references() {
+    List<View.Input> inputs = view.map(View::inputs).orElse(List.of());
+    return IntStream.range(0, inputs.size())
+        .mapToObj(i -> StorageKeys.referenceTo(inputs.get(i).relation(), inputIds.isEmpty() ? ObjectIds.NONE : inputIds.get(i).object()));
   }
 
   /** The version with which its view was created or replaced, or 0 if it has none. */
-  long definedAt() {
+  public long definedAt() {
     return firstVersion != 0 ? firstVersion : view.map(View::version).orElse(0L);
   }
 
   ObjectDefinition withComment(String column, Optional<String> text) {
     Map<String, String> changed = new TreeMap<>(comments);
     changed.compute(column, (_, _) -> text.orElse(null));
-    return new ObjectDefinition(key, view, changed, firstVersion);
+    return new ObjectDefinition(key, view, changed, inputIds, columnIds, firstVersion);
   }
 
   /** {@code newName} gives a column's name from now on, or empty if it was dropped. */
@@ -51,19 +72,19 @@ public record ObjectDefinition(
     Map<String, String> kept = new TreeMap<>();
     comments.forEach(
         (column, text) -> newName.apply(column).ifPresent(name -> kept.put(name, text)));
-    return new ObjectDefinition(key, view, kept, firstVersion);
+    return new ObjectDefinition(key, view, kept, inputIds, columnIds, firstVersion);
   }
 
-  ObjectDefinition copiedTo(String otherKey) {
+  ObjectDefinition copiedTo(String otherKey, String name) {
     return new ObjectDefinition(
-        otherKey, view.map(own -> own.named(StorageKeys.nameOf(otherKey))), comments, firstVersion);
+        otherKey, view.map(own -> own.named(name)), comments, inputIds, columnIds, firstVersion);
   }
 
   /** The heap that it takes, as {@link MetadataSize} counts it. */
   long heapBytes() {
     return MetadataSize.OBJECT
         + MetadataSize.of(key)
-        + view.map(ObjectDefinition::heapBytes).orElse(0L)
+        + view.map(ObjectDefinition::heapBytes).orElse(0L) + inputIds.stream().mapToLong(ids -> MetadataSize.ENTRY * (1L + ids.columns().size())).sum() + columnIds.heapBytes()
         + comments.entrySet().stream()
             .mapToLong(each -> entryBytes(each.getKey(), each.getValue()))
             .sum();

@@ -2,6 +2,7 @@ package io.stowage.catalog.schema;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
@@ -49,18 +50,18 @@ public final class ObjectDefinitionStore {
     Optional<View> retyped =
         old.view().filter(view -> view.version() == version).map(view -> view.withFields(fields));
     if (retyped.isPresent()) {
-      put(old.withFollowingView(retyped.get()));
+      put(old.withView(retyped.get(), old.inputIds()));
     }
     return retyped.isPresent();
   }
 
-  ObjectDefinition of(String key) {
+  public ObjectDefinition of(String key) {
     return Objects.requireNonNullElseGet(definitions.get(key), () -> ObjectDefinition.empty(key));
   }
 
-  /** The keys of the views that name a table or a view, in any session and in no order. */
-  Stream<String> readersOf(String name) {
-    return readers.get(name).stream();
+  /** The keys of the views that have this {@linkplain StorageKeys#referenceTo reference}, in any session and in no order. */
+  public Stream<String> readersOf(String reference) {
+    return readers.get(reference).stream();
   }
 
   long bytes() {
@@ -89,12 +90,12 @@ public final class ObjectDefinitionStore {
     }
   }
 
-  void put(ObjectDefinition definition) {
+  public void put(ObjectDefinition definition) {
     remove(definition.key());
     definitions.put(definition.key(), definition);
     bytes += definition.bytes();
     heapBytes += definition.heapBytes();
-    inputsOf(definition).forEach(input -> readers.put(input, definition.key()));
+    definition.references().forEach(input -> readers.put(input, definition.key()));
   }
 
   void remove(String key) {
@@ -102,13 +103,8 @@ public final class ObjectDefinitionStore {
     if (old != null) {
       bytes -= old.bytes();
       heapBytes -= old.heapBytes();
-      inputsOf(old).forEach(input -> readers.remove(input, key));
+      old.references().forEach(input -> readers.remove(input, key));
     }
   }
 
-  private static Stream<String> inputsOf(ObjectDefinition definition) {
-    return definition.view().stream()
-        .flatMap(view -> view.inputs().stream())
-        .map(View.Input::relation);
-  }
 }

@@ -16,9 +16,8 @@ import java.util.Optional;
  * @param declaredLayouts the second layouts that users have added
  * @param attributes a digest of the owner, the grants and the comments
  */
-record ObjectState(
-    long definitionVersion, long dataVersion, List<String> declaredLayouts, String attributes) {
-  static ObjectState of(Optional<Table> table, ObjectDefinition definition, String rights) {
+public record ObjectState(long id, long definitionVersion, long dataVersion, List<String> declaredLayouts, String attributes) {
+  static ObjectState of(long id, Optional<Table> table, ObjectDefinition definition, String rights) {
     Hasher attributes = Hashing.sha256().newHasher().putUnencodedChars(rights);
     definition
         .comments()
@@ -26,7 +25,7 @@ record ObjectState(
             (column, text) ->
                 attributes.putUnencodedChars(
                     " " + SqlIdentifiers.quote(column) + " " + SqlIdentifiers.quote(text)));
-    return new ObjectState(
+    return new ObjectState(id, 
         table.map(Table::layoutVersion).orElseGet(definition::definedAt),
         table.map(Table::dataVersion).orElse(0L),
         table.stream()
@@ -38,16 +37,16 @@ record ObjectState(
   }
 
   ObjectState withAttributes(String other) {
-    return new ObjectState(definitionVersion, dataVersion, declaredLayouts, other);
+    return new ObjectState(id, definitionVersion, dataVersion, declaredLayouts, other);
   }
 
   /** A state that no table is in, whatever layouts it is given, since none has an empty name. */
   ObjectState withLostLayout() {
-    return new ObjectState(definitionVersion, dataVersion, List.of(""), attributes);
+    return new ObjectState(id, definitionVersion, dataVersion, List.of(""), attributes);
   }
 
   /** Whether the two are the same table, with at most other rows and second layouts. */
   boolean differsOnlyInRowsFrom(ObjectState other) {
-    return definitionVersion == other.definitionVersion && attributes.equals(other.attributes);
+    return id == other.id && definitionVersion == other.definitionVersion && attributes.equals(other.attributes);
   }
 }

@@ -94,11 +94,8 @@ public final class SchemaCommandExecutor {
         throw ObjectKind.TABLE.missing(relation);
       }
     }
-    names
-        .memory()
-        .requireRoomFor(actor.name(), objects.definitions().of(names.keyOf(name)).withView(view));
-    String key = names.keyForChange(name);
-    objects.putView(key, view);
+    var inputIds = new ViewResolver(names).idsOf(view);
+ names.memory().requireRoomFor(actor.name(), objects.definitions().of(names.keyOf(name)).withView(view, inputIds)); String key = names.keyForStoring(name); objects.putView(key, view, inputIds);
     if (!replaces) {
       objects.accessControl().setOwner(key, actor.name());
       editor.noteNamed(name);

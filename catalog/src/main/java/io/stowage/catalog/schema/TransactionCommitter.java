@@ -1,7 +1,6 @@
 package io.stowage.catalog.schema;
 
 import com.google.common.collect.Maps;
-import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
@@ -10,14 +9,12 @@ import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.View;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Publishes all that a session's transaction has written, or nothing. */
@@ -84,42 +81,12 @@ public record TransactionCommitter(Namespace names) {
         throw conflict.get();
       }
     }
-    Map<String, Ancestor> reshaped = transaction.reshapedObjects();
-    reshaped
-        .values()
-        .forEach(old -> requireNoView(old.name(), view -> view.definedAt() > old.reshapedAt()));
-    List<String> dropped = transaction.droppedObjects();
-    for (String name : dropped) {
-      requireNoView(
-          name,
-          view ->
-              !dropped.contains(view.key()) && view.definedAt() > transaction.workspace().number);
-    }
+    Runnable publish = names.objects().tracking().prepareToPublish(names, changed);
     new TransactionUserChanges(names).commit(editor.user());
     Map<String, List<SecondLayout>> layouts = Maps.toMap(changed, names::publishedLayoutsOf);
-    transaction.publish(changed);
+    changed.forEach(transaction::catchUp);
+    publish.run();
     layouts.forEach(names::noteLayoutsLostSince);
-    dropped.forEach(names.othersViews()::forget);
-    names.othersViews().follow(reshaped);
-  }
-
-  /**
-   * Such a view was published too late to follow the transaction's changes of names, or to stop its
-   * DROP.
-   */
-  private void requireNoView(String name, Predicate<ObjectDefinition> isLater) {
-    CatalogObjects objects = names.objects();
-    Optional<String> later =
-        objects
-            .definitions()
-            .readersOf(name)
-            .filter(key -> !StorageKeys.isPrivate(key))
-            .filter(key -> isLater.test(objects.definitions().of(key)))
-            .min(Comparator.naturalOrder());
-    if (later.isPresent()) {
-      throw CatalogTransaction.conflict(
-          "another session made \"%s\" depend on \"%s\"".formatted(later.get(), name));
-    }
   }
 
   /** Others may have dropped a column that a view uses, or made one of its inputs read it. */
@@ -131,10 +98,8 @@ public record TransactionCommitter(Namespace names) {
     if (view.isEmpty()) {
       return Optional.empty();
     }
-    if (view.get().inputs().stream()
-        .flatMap(input -> input.columns().stream())
-        .anyMatch(column -> column.used() && column.presentName().isEmpty())) {
-      return Optional.of("\"%s\" needs a column that another session dropped".formatted(name));
+    if (view.get().lacksUsedColumn()) {
+return Optional.of("\"%s\" needs a column that another session dropped".formatted(name));
     }
     return readsItself(view.get())
         ? Optional.of("another session made \"%s\" read itself".formatted(name))
@@ -162,7 +127,7 @@ public record TransactionCommitter(Namespace names) {
     if (names.kindOf(name).isEmpty()) {
       return editor.dependentsOf(name).stream()
           .findFirst()
-          .map(added -> "another session made \"%s\" depend on \"%s\"".formatted(added, name));
+          .map(added -> CatalogTransaction.newDependency(added, name));
     }
     Stream<String> inputs =
         names.view(name).stream()

@@ -77,7 +77,7 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
           successor.name(),
           key ->
               !transaction.isOwnKey(key)
-                  && !transaction.names().contains(key)
+                  && !transaction.names().contains(names.objects().directory().scopedNameOf(key))
                   && !schemas.droppedWith(successor.name()).equals(Optional.of(key)));
     }
     for (CatalogUser successor : successors) {

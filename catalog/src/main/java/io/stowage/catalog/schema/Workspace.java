@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.node.CoordinatorId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -80,7 +81,16 @@ public final class Workspace {
         heldFailure);
   }
 
-  void put(Draft draft) {
+  public long number() {
+    return number;
+  }
+
+  /** A view, by name. */
+  public Map<String, Draft> drafts() {
+    return Collections.unmodifiableMap(drafts);
+  }
+
+  public void put(Draft draft) {
     remove(draft.name());
     drafts.put(draft.name(), draft);
     draft.origin().ifPresent(origin -> origins.add(origin.name()));
@@ -96,7 +106,7 @@ public final class Workspace {
   }
 
   /** Whether one of the copies was made from this table, and has only had rows appended. */
-  boolean hasOrigin(String name) {
+  public boolean hasOrigin(String name) {
     return origins.contains(name);
   }
 

@@ -87,33 +87,10 @@ public final class WorkspaceRegistry {
         .forEach(this::close);
   }
 
-  /**
-   * Gives ancestors to the drafts of an older cluster version, which COMMIT would otherwise take
-   * for dropped. A copy with an origin is known through its renames. Any other stands for the
-   * object whose name it has, as in that version, unless that object is known to live on elsewhere.
-   */
-  public void startTrackingAncestors() {
-    for (Workspace workspace : byNumber.values()) {
-      for (Draft draft : List.copyOf(workspace.drafts.values())) {
-        if (!ObjectNames.isTemporary(draft.name())) {
-          workspace.put(draft.withAncestor(likelyAncestorOf(draft, workspace)));
-        }
-      }
-    }
+  public List<Workspace> all() {
+    return List.copyOf(byNumber.values());
   }
 
-  private Optional<Ancestor> likelyAncestorOf(Draft draft, Workspace workspace) {
-    String name = draft.name();
-    if (draft.origin().isPresent()) {
-      Ancestor origin = Ancestor.unchanged(draft.origin().get().name());
-      // The rename came at some time after the transaction began.
-      return Optional.of(
-          origin.name().equals(name) ? origin : origin.reshaped(() -> workspace.number));
-    }
-    return Optional.of(Ancestor.unchanged(name))
-        .filter(_ -> draft.replaced().isPresent() && !workspace.hasOrigin(name))
-        .filter(_ -> objects.kindOf(StorageKeys.inWorkspace(workspace.number, name)).isPresent());
-  }
 
   /** Whether an open transaction has changed the object of this name. */
   public boolean isDrafted(String name) {
@@ -194,13 +171,13 @@ public final class WorkspaceRegistry {
     workspace.successors.clear();
     for (String name : List.copyOf(workspace.drafts.keySet())) {
       if (!ObjectNames.isTemporary(name)) {
-        objects.remove(StorageKeys.inWorkspace(transaction, name));
+        objects.remove(objects.keyOf(StorageKeys.inWorkspace(transaction, name)));
         workspace.remove(name);
       }
     }
   }
 
-  Optional<Workspace> find(long number) {
+  public Optional<Workspace> find(long number) {
     return Optional.ofNullable(byNumber.get(number));
   }
 
@@ -209,9 +186,7 @@ public final class WorkspaceRegistry {
     byToken.remove(workspace.token);
     onClose.accept(workspace.number);
     workspace.heldFailure.ifPresent(abandonedFailures::add);
-    objects
-        .keysStartingWith(StorageKeys.inWorkspace(workspace.number, ""))
-        .forEach(objects::remove);
+    objects.directory().scopedNamesStartingWith(StorageKeys.inWorkspace(workspace.number, "")).forEach(name -> objects.remove(objects.keyOf(name)));
     return workspace.number;
   }
 

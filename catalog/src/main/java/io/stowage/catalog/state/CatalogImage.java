@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import com.google.common.collect.Maps;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.GrantedLocation;
@@ -9,6 +10,8 @@ import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.naming.ObjectDirectory;
+import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.request.JobCatalogCommand;
@@ -17,12 +20,14 @@ import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.schema.ObjectIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A snapshot of the catalog's whole state at one point of the log. It is immutable and cheap to
@@ -50,7 +55,7 @@ public final class CatalogImage {
           List.of(),
           JobHistoryImage.EMPTY,
           Map.of(),
-          new SchemaImage(List.of(), List.of()));
+          new SchemaImage(ObjectDirectory.Image.EMPTY, List.of(), List.of()));
 
   private static final JobFailure FORGOTTEN_OUTCOME =
       new JobFailure(
@@ -93,9 +98,8 @@ public final class CatalogImage {
     }
   }
 
-  /** The schemas, views and comments, and the sessions' workspaces. */
-  record SchemaImage(
-      List<ObjectDefinition> definitions, List<Workspace.WorkspaceImage> workspaces) {}
+  /** The names of all objects, the schemas, views and comments, and the sessions' workspaces. */
+  record SchemaImage(ObjectDirectory.Image directory, List<ObjectDefinition> definitions, List<Workspace.WorkspaceImage> workspaces) {}
 
   final ImageHeader head;
   final List<JobRecord> unfinished;
@@ -117,6 +121,17 @@ public final class CatalogImage {
     this.stagedFiles = stagedFiles;
     this.history = history;
     this.lineages = versionSets;
+  }
+
+  /** The directory, with the objects of older cluster versions, whose keys are their names. */
+  ObjectDirectory directory() {
+    var directory = new ObjectDirectory(schemas.directory());
+    Stream.concat(
+            Maps.filterValues(lineages, table -> table.current().isPresent()).keySet().stream(),
+            schemas.definitions().stream().map(ObjectDefinition::key))
+        .filter(key -> !StorageKeys.hasId(key))
+        .forEach(key -> directory.put(key, ObjectIds.NONE));
+    return directory;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -12,7 +13,7 @@ import io.stowage.catalog.codec.RecordsProto;
 import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobRecord;
-import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,7 +50,8 @@ final class CatalogImageFormat {
   private static final ProtoCodec<TableGrant, RecordsProto.TableGrant> GRANT =
       new ProtoCodec<>(TableGrant.class, RecordsProto.TableGrant.getDefaultInstance());
 
-  private static final int BUFFER_BYTES = 1 << 16;
+  private static final int NAMES_PER_PART = 1000;
+ private static final int BUFFER_BYTES = 1 << 16;
 
   private CatalogImageFormat() {}
 
@@ -70,13 +73,11 @@ final class CatalogImageFormat {
     }
     var tables = new TableVersionSetFormat.Encoder();
     for (var table : image.lineages.entrySet()) {
-      var message = tables.encode(table.getValue()).toBuilder();
-      if (StorageKeys.isPrivate(table.getKey())) {
-        message.setPrivateKey(table.getKey());
-      }
-      out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
+      var message = tables.encode(table.getValue()).toBuilder().setKey(table.getKey());
+out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
     }
-    for (ObjectDefinition definition : image.schemas.definitions()) {
+    writeDirectory(image.schemas.directory(), out);
+ for (ObjectDefinition definition : image.schemas.definitions()) {
       out.writeMessageNoTag(
           ImagePart.newBuilder().setDefinition(DEFINITION.toMessage(definition)).build());
     }
@@ -100,6 +101,15 @@ final class CatalogImageFormat {
     }
   }
 
+  private static void writeDirectory(ObjectDirectory.Image directory, CodedOutputStream out) throws IOException {
+    Iterator<Map.Entry<String, Long>> names = directory.ids().entrySet().iterator();
+    do {
+      var message = ImageProto.ObjectDirectory.newBuilder().setLastId(directory.lastId());
+      Iterators.limit(names, NAMES_PER_PART).forEachRemaining(name -> message.putIds(name.getKey(), name.getValue()));
+      out.writeMessageNoTag(ImagePart.newBuilder().setDirectory(message).build());
+    } while (names.hasNext());
+  }
+
   static CatalogImage read(InputStream stream) throws IOException {
     CatalogFileSignature.require(stream, "this image of a catalog");
     CodedInputStream in = CodedInputStream.newInstance(stream, BUFFER_BYTES);
@@ -110,7 +120,10 @@ final class CatalogImageFormat {
     var history = new JobHistoryImage.Reader();
     Map<String, TableVersionSet> versionSets = new TreeMap<>();
     var tables = new TableVersionSetFormat.Decoder();
-    var schemas = new CatalogImage.SchemaImage(new ArrayList<>(), new ArrayList<>());
+    long lastId = 0;
+ Map<String, Long> ids = new TreeMap<>();
+ List<ObjectDefinition> definitions = new ArrayList<>();
+ List<Workspace.WorkspaceImage> workspaces = new ArrayList<>();
     while (!in.isAtEnd()) {
       ImagePart part = nextPart(in);
       switch (part.getKindCase()) {
@@ -127,17 +140,22 @@ final class CatalogImageFormat {
         case VERSION_SET -> {
           TableVersionSet versionSet = tables.decode(part.getVersionSet());
           versionSets.put(
-              part.getVersionSet().hasPrivateKey()
-                  ? part.getVersionSet().getPrivateKey()
+              part.getVersionSet().hasKey()
+                  ? part.getVersionSet().getKey()
                   : versionSet.versions().getFirst().table().name(),
               versionSet);
         }
-        case DEFINITION -> schemas.definitions().add(DEFINITION.fromMessage(part.getDefinition()));
-        case WORKSPACE -> schemas.workspaces().add(WORKSPACE.fromMessage(part.getWorkspace()));
+        case DIRECTORY -> {
+ lastId = part.getDirectory().getLastId();
+ ids.putAll(part.getDirectory().getIdsMap());
+ }
+ case DEFINITION -> definitions.add(DEFINITION.fromMessage(part.getDefinition()));
+        case WORKSPACE -> workspaces.add(WORKSPACE.fromMessage(part.getWorkspace()));
         case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
       }
     }
-    return new CatalogImage(
+    var schemas = new CatalogImage.SchemaImage(new ObjectDirectory.Image(lastId, ids), definitions, workspaces);
+ return new CatalogImage(
         head.withGrants(grants), jobs, staged, history.image(), versionSets, schemas);
   }
 

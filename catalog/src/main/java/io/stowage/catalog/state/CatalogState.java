@@ -7,11 +7,13 @@ import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.replay.TrackingByName;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ManifestPage;
@@ -93,7 +95,9 @@ public final class CatalogState {
 
   private final CatalogSequence sequence;
   private final NodeRegistry nodes;
-  private final TableMetadataStore tables;
+  private final ObjectDirectory directory;
+ private final CatalogObjects objects;
+ private final TableMetadataStore tables;
   private final AccessControl accessControl;
   private final ObjectDefinitionStore definitions;
   private final WorkspaceRegistry workspaces;
@@ -126,21 +130,22 @@ public final class CatalogState {
     originState = image.head.originState();
     nodes = new NodeRegistry(image.head.nodes(), sequence);
     garbageHints = new GarbageHintLog(image.head.garbageHints(), sequence);
-    tables = new TableMetadataStore(image.lineages, garbageHints::add, nodes::clusterVersion);
+    directory = image.directory();
+ tables = new TableMetadataStore(image.lineages, directory::nameOf, garbageHints::add, nodes::clusterVersion);
     definitions = new ObjectDefinitionStore(image.schemas.definitions());
     accessControl =
         new AccessControl(
             image.head.users(),
             image.head.owners(),
             image.head.grants(),
-            image.head.expectedNames(),
+            image.head.expectedNames(), directory,
             key -> tables.table(key).isPresent() || definitions.has(key));
-    var privateWrites = new PrivateWriteLog(image.head.privateWrites());
+    objects = new CatalogObjects(directory, tables, definitions, accessControl, sequence::next, nodes::clusterVersion, new TrackingByName());
+ var privateWrites = new PrivateWriteLog(image.head.privateWrites());
     workspaces =
         new WorkspaceRegistry(
             image.schemas.workspaces(),
-            new CatalogObjects(
-                tables, definitions, accessControl, sequence::next, nodes::clusterVersion),
+            objects,
             nodes::isAlive,
             privateWrites::noteClosed);
     accessControl.locations().restore(image.head.locations());
@@ -149,10 +154,7 @@ public final class CatalogState {
     stagedFiles = new StagedFileStore(image.stagedFiles);
     jobs =
         new JobCommandProcessor(
-            sequence,
-            nodes,
-            tables,
-            jobStore,
+            sequence, nodes, directory, tables, jobStore,
             garbageHints,
             accessControl,
             workspaces,
@@ -184,7 +186,7 @@ public final class CatalogState {
         stagedFiles.image(),
         jobStore.historyImage(),
         allVersionSets(),
-        new CatalogImage.SchemaImage(List.copyOf(definitions.all().values()), workspaces.image()));
+        new CatalogImage.SchemaImage(directory.image(), List.copyOf(definitions.all().values()), workspaces.image()));
   }
 
   /**
@@ -400,7 +402,7 @@ public final class CatalogState {
         yield migration().to(version);
       }
       case MembershipCatalogCommand.RetypeView(String name, long version, List<Field> fields) ->
-          definitions.retypeView(name, version, fields);
+          definitions.retypeView(directory.keyOf(name), version, fields);
       case MembershipCatalogCommand.FinishRebinding() -> {
         nodes.setUnboundViews(false);
         yield nodes.clusterVersion();
@@ -413,7 +415,7 @@ public final class CatalogState {
   }
 
   private ClusterMigration migration() {
-    return new ClusterMigration(nodes, jobs, workspaces, replicas, tables);
+    return new ClusterMigration(nodes, jobs, workspaces, replicas, objects);
   }
 
   private RegisteredWorker admit(MembershipCatalogCommand.ReportInventory inventory, long now) {
@@ -444,7 +446,7 @@ public final class CatalogState {
 
       case CatalogQuery.ListTables(String after, int limit) ->
           TableSummaryBuilder.page(
-              names.tableKeysAfter(after).limit(pageSize(limit)).map(key -> ownedTable(names, key)),
+              names.tablesAfter(after).limit(pageSize(limit)).map(name -> ownedTable(names, name)),
               nodes.topology());
       case CatalogQuery.ListPartitions(String name) ->
           inTurn(partitionListing, Suppliers.ofInstance(partitions(names.keyOf(name))));
@@ -522,23 +524,23 @@ public final class CatalogState {
     return new ListingSnapshot(
         reader.visibilityFor(user),
         names
-            .tableKeysAfter("")
+            .tablesAfter("")
             .collect(
-                toImmutableSortedMap(byName, StorageKeys::nameOf, key -> ownedTable(names, key))),
+                toImmutableSortedMap(byName, name -> name, name -> ownedTable(names, name))),
         List.copyOf(tables.withSecondLayouts()),
         reader
             .definitionsAfter("")
             .collect(
-                toImmutableSortedMap(byName, NamespaceReader.OwnedDefinition::name, each -> each)),
+                toImmutableSortedMap(byName, each -> each.object().name(), each -> each)),
         accessControl.users(),
         reader.grants(),
         accessControl.locations().usableBy(accessControl.requireUser(user)),
         nodes.topology());
   }
 
-  private TableSummaryBuilder.OwnedTable ownedTable(Namespace names, String key) {
+  private TableSummaryBuilder.OwnedTable ownedTable(Namespace names, String name) {
     return new TableSummaryBuilder.OwnedTable(
-        names.latestVersionsOf(key), accessControl.ownerOf(key));
+        names.idOf(name), names.latestVersionsOf(name), accessControl.ownerOf(names.keyOf(name)));
   }
 
   static int pageSize(int limit) {
@@ -661,7 +663,7 @@ public final class CatalogState {
   private synchronized Supplier<List<OvergrownTable>> overgrownTables(Optional<String> only) {
     return overgrownTables.find(
         tables.versionSets().values(),
-        key -> List.of(accessControl.ownerOf(key), accessControl.keeperOfBounds(key)),
+        name -> List.of(accessControl.ownerOf(directory.keyOf(name)), accessControl.keeperOfBounds(directory.keyOf(name))),
         nodes.topology().placement().slices(),
         only);
   }

@@ -1,7 +1,9 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.replay.TrackingByName;
+import io.stowage.catalog.schema.CatalogObjects;
+import io.stowage.catalog.schema.IdMigration;
 import io.stowage.catalog.schema.WorkspaceRegistry;
-import io.stowage.catalog.table.TableMetadataStore;
 
 /**
  * Takes the catalog's state from one cluster version to a later one, within one command. The steps
@@ -12,7 +14,7 @@ record ClusterMigration(
     JobCommandProcessor jobs,
     WorkspaceRegistry workspaces,
     ReplicaTracker replicas,
-    TableMetadataStore tables) {
+    CatalogObjects objects) {
 
   /** Returns the version that is then in force, which never falls. */
   int to(int target) {
@@ -29,13 +31,14 @@ record ClusterMigration(
 
   private void toVersion5() {
     nodes.startRecordingPublications(jobs.lastOutsideWriter());
-    workspaces.startTrackingAncestors();
+    TrackingByName.startTrackingAncestors(workspaces, objects);
     replicas.startPinningBackups();
   }
 
   private void toVersion6() {
     replicas.keepFilesForUpgrade();
-    tables.assumeGoals();
     nodes.setUnboundViews(true);
+    objects.tables().assumeGoals();
+ jobs.pinByIds(IdMigration.apply(objects, workspaces));
   }
 }

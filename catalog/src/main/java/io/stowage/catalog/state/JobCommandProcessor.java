@@ -19,6 +19,7 @@ import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -48,6 +49,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -74,7 +76,8 @@ import java.util.stream.Stream;
 final class JobCommandProcessor {
   private final CatalogSequence sequence;
   private final NodeRegistry nodes;
-  private final TableMetadataStore tables;
+  private final ObjectDirectory directory;
+ private final TableMetadataStore tables;
   private final JobRecordStore jobStore;
   private final GarbageHintLog garbageHints;
   private final AccessControl accessControl;
@@ -87,8 +90,7 @@ final class JobCommandProcessor {
 
   JobCommandProcessor(
       CatalogSequence sequence,
-      NodeRegistry nodes,
-      TableMetadataStore tables,
+      NodeRegistry nodes, ObjectDirectory directory, TableMetadataStore tables,
       JobRecordStore jobStore,
       GarbageHintLog garbageHints,
       AccessControl accessControl,
@@ -100,11 +102,12 @@ final class JobCommandProcessor {
     this.garbageHints = garbageHints;
     this.sequence = sequence;
     this.nodes = nodes;
-    this.tables = tables;
+    this.directory = directory;
+ this.tables = tables;
     this.jobStore = jobStore;
     claims = new KeyClaims(jobStore, workspaces, nodes, this::recordHeldFailures);
     oldKeys = new VersionFiveKeys(workspaces, jobStore);
-    quotas = new UserQuotaChecker(accessControl, tables, jobStore, nodes::clusterVersion);
+    quotas = new UserQuotaChecker(directory, accessControl, tables, jobStore, nodes::clusterVersion);
     jobStore.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
 
@@ -410,7 +413,7 @@ final class JobCommandProcessor {
       return new BeginReply.Stale(stale);
     }
     names.requireReserveToChange(readWriteSet.target().stream().toList());
-    Optional<String> target = readWriteSet.target().map(names::keyForChange);
+    Optional<String> target = readWriteSet.target().map(names::scopedNameForChange);
     if (target.isPresent()) {
       nodes.fixPlacement();
     }
@@ -418,11 +421,8 @@ final class JobCommandProcessor {
         readWriteSet.assumptions().stream()
             .map(TableVersionAssumption::table)
             .distinct()
-            .map(names::keyOf)
-            .map(
-                key ->
-                    new JobAttempt.PinnedInput(key, tables.table(key).orElseThrow().dataVersion()))
-            .toList();
+            .map(name -> new JobAttempt.PinnedInput(names.scopedNameOf(name), tables.table(names.keyOf(name)).orElseThrow().dataVersion(), names.idOf(name)))
+.toList();
     JobAttempt attempt =
         new JobAttempt(
             sequence.next(),
@@ -470,8 +470,7 @@ final class JobCommandProcessor {
     for (JobAttempt.PinnedInput input : attempt.inputs()) {
       String table = StorageKeys.nameOf(input.table());
       ManifestPage page =
-          tables.pinnedPage(
-              input.table(),
+          tables.pinnedPage(input.key(), table,
               attempt.number(),
               layout -> readWriteSet.readsLayout(table, layout),
               pager);
@@ -482,7 +481,7 @@ final class JobCommandProcessor {
     return new BeginReply.Begun(
         attempt.number(),
         inputs,
-        attempt.target().flatMap(tables::table),
+        attempt.target().map(directory::keyOf).flatMap(tables::table),
         nodes.version(),
         accessControl.requireUser(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES),
         unread);
@@ -507,16 +506,17 @@ final class JobCommandProcessor {
           "job %d commits without a target, or with the files of another attempt"
               .formatted(job.id()));
     }
-    String target = attempt.target().get();
-    String name = StorageKeys.nameOf(target);
+    String scopedName = attempt.target().get();
+ String name = StorageKeys.nameOf(scopedName);
+ String target = directory.keyOf(scopedName);
     NamespaceEditor editor = editorFor(job);
     editor.names().requireOpenTransaction();
     if (job.submission().transaction().filter(workspaces::isOvertaken).isPresent()
-        && !editor.names().keyOf(name).equals(target)) {
+        && !editor.names().scopedNameOf(name).equals(scopedName)) {
       return new CommitReply.Conflict("another sending of the transaction was committed");
     }
     Optional<String> conflict =
-        new CommitConflictDetector(tables, attempt).conflict(command.change());
+        new CommitConflictDetector(tables, attempt, target).conflict(command.change());
     if (conflict.isPresent()) {
       return new CommitReply.Conflict(conflict.get());
     }
@@ -557,15 +557,13 @@ final class JobCommandProcessor {
             workspaces.memory().requireRoomFor(job.submission().user(), target, change, versions));
     var _ = sequence.next();
     nodes.fixPlacement();
-    accessControl.recordChange(job.submission().user(), target, command.change());
-    next.ifPresentOrElse(versions -> tables.publish(target, versions), () -> tables.drop(target));
+    String key = editor.names().objects().keyForStoring(scopedName);
+ accessControl.recordChange(job.submission().user(), key, command.change()); next.ifPresentOrElse(versions -> tables.publish(key, versions), () -> tables.drop(key));
     updateDependents.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
       accessControl.recordBounds(
           job.submission().user(),
-          target,
-          change,
-          tables.table(target).orElseThrow(),
+          key, change, tables.table(key).orElseThrow(),
           attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
     }
     return new CommitReply.Published(
@@ -873,9 +871,23 @@ final class JobCommandProcessor {
         .ifPresent(transaction -> jobStore.privateWrites().add(write.id(), transaction));
   }
 
+  /** Has the live attempts of an older cluster version hold the ids that these names were given. */
+  void pinByIds(Map<String, Long> ids) {
+    for (JobRecord job : List.copyOf(jobStore.unfinished())) {
+      job.liveAttempt()
+          .map(live -> live.withInputs(live.inputs().stream()
+              .map(old -> new JobAttempt.PinnedInput(old.table(), old.dataVersion(), ids.getOrDefault(old.table(), ObjectIds.NONE)))
+              .toList()))
+          .ifPresent(live -> {
+            liveAttempts.put(live.number(), live);
+            jobStore.update(job.withAttempt(live));
+          });
+    }
+  }
+
   private void open(JobAttempt attempt) {
     liveAttempts.put(attempt.number(), attempt);
-    attempt.inputs().forEach(input -> tables.pin(input.table(), attempt.number()));
+    attempt.inputs().forEach(input -> tables.pin(input.key(), attempt.number()));
   }
 
   private void close(JobAttempt attempt) {
@@ -884,6 +896,6 @@ final class JobCommandProcessor {
     if (attempt.target().isPresent() && !tables.hasFilesOf(attempt.number())) {
       garbageHints.add(attempt.number());
     }
-    attempt.inputs().forEach(input -> tables.unpin(input.table(), attempt.number()));
+    attempt.inputs().forEach(input -> tables.unpin(input.key(), attempt.number()));
   }
 }

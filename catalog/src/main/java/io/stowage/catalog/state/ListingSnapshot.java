@@ -28,7 +28,7 @@ record ListingSnapshot(
     SystemTableVisibility visibility,
     NavigableMap<String, TableSummaryBuilder.OwnedTable> tables,
     List<TableVersionSet> withSecondLayouts,
-    NavigableMap<String, NamespaceReader.OwnedDefinition> definitions,
+    NavigableMap<String, NamespaceReader.ListedDefinition> definitions,
     List<CatalogUser> users,
     List<TableGrant> grants,
     List<UsableLocation> locations,

@@ -204,7 +204,7 @@ final class ReplicaTracker {
             attempt ->
                 attempt
                     .inputs()
-                    .forEach(input -> oldestReader.putIfAbsent(input.table(), attempt.number())));
+                    .forEach(input -> oldestReader.putIfAbsent(input.key(), attempt.number())));
     // An attempt that began before a replica was revoked may still be sent to read it.
     List<FileId> unread =
         barred.values().stream()

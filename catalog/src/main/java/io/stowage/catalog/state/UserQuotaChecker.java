@@ -5,6 +5,7 @@ import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -23,8 +24,7 @@ import java.util.function.IntSupplier;
 /**
  * Enforces the users' limits on what the catalog itself counts: idempotency keys and stored bytes.
  */
-record UserQuotaChecker(
-    AccessControl accessControl,
+record UserQuotaChecker(ObjectDirectory directory, AccessControl accessControl,
     TableMetadataStore tables,
     JobRecordStore jobStore,
     IntSupplier clusterVersion) {
@@ -104,7 +104,7 @@ record UserQuotaChecker(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "with table \"%s\", user \"%s\" would own more than %,d bytes; drop some tables; %s"
               .formatted(
-                  StorageKeys.nameOf(table), name, limit, UserLimit.MAX_STORED_BYTES.advice(name)));
+                  directory.nameOf(table), name, limit, UserLimit.MAX_STORED_BYTES.advice(name)));
     }
   }
 
@@ -119,9 +119,9 @@ record UserQuotaChecker(
 
   /** A transaction's copy shares files with its table, and counts as what its COMMIT would add. */
   private long countedBytes(String key) {
-    String name = StorageKeys.nameOf(key);
+    String name = directory.nameOf(key);
     Optional<Table> copy = tables.table(key);
-    if (key.equals(name) || ObjectNames.isTemporary(name) || copy.isEmpty()) {
+    if (!StorageKeys.isPrivate(key) || ObjectNames.isTemporary(name) || copy.isEmpty()) {
       return tables.bytes(key);
     }
     long written =
@@ -133,12 +133,11 @@ record UserQuotaChecker(
             .filter(file -> tables.tablesOf(file.id()).allMatch(StorageKeys::isPrivate))
             .mapToLong(DataFile::size)
             .sum();
-    boolean replaces =
-        tables
-            .table(name)
+    String published = directory.keyOf(name);
+ boolean replaces = tables.table(published)
             .filter(old -> old.layoutVersion() != copy.get().layoutVersion())
             .isPresent();
-    return replaces ? Math.clamp(tables.bytes(key) - tables.bytes(name), 0, written) : written;
+    return replaces ? Math.clamp(tables.bytes(key) - tables.bytes(published), 0, written) : written;
   }
 
   /** As older logs were applied: of all the tables and copies of one name, the largest counts. */
@@ -148,7 +147,7 @@ record UserQuotaChecker(
         .ownedBy(user)
         .forEach(
             key -> {
-              String name = StorageKeys.nameOf(key);
+              String name = directory.nameOf(key);
               bytes.merge(ObjectNames.isTemporary(name) ? key : name, tables.bytes(key), Math::max);
             });
     return bytes.values().stream().mapToLong(Long::longValue).sum();

@@ -22,21 +22,20 @@ import java.util.stream.Collectors;
 public final class CommitConflictDetector {
   private final TableMetadataStore tables;
   private final JobAttempt attempt;
-  private final String name;
+  private final String key;
 
-  /** The attempt must have a target. */
-  public CommitConflictDetector(TableMetadataStore tables, JobAttempt attempt) {
-    this.tables = tables;
+  /** The attempt must have a target, and {@code key} is that of what its name means now. */
+  public CommitConflictDetector(TableMetadataStore tables, JobAttempt attempt, String key) { this.tables = tables;
     this.attempt = attempt;
-    this.name = attempt.target().orElseThrow();
+    this.key = key;
   }
 
   /** Returns the reason why the change cannot be applied, if there is one. */
   public Optional<String> conflict(TableChange change) {
-    Optional<Table> current = tables.table(name);
+    Optional<Table> current = tables.table(key);
     boolean applies =
         current
-            .map(table -> appliesTo(table, change))
+            .map(table -> !hasPinnedAnother() && appliesTo(table, change))
             .orElseGet(
                 () ->
                     change instanceof TableChange.Create
@@ -48,7 +47,12 @@ public final class CommitConflictDetector {
     return applies
         ? Optional.empty()
         : Optional.of(
-            "table \"%s\" was %s by another job".formatted(StorageKeys.nameOf(name), event));
+            "table \"%s\" was %s by another job".formatted(StorageKeys.nameOf(attempt.target().orElseThrow()), event));
+  }
+
+  /** Whether the target's name has passed to another table since the attempt read it. */
+  private boolean hasPinnedAnother() {
+    return attempt.readsTarget() && attempt.inputs().stream().noneMatch(input -> input.key().equals(key));
   }
 
   private boolean appliesTo(Table table, TableChange change) {
@@ -94,14 +98,14 @@ public final class CommitConflictDetector {
   private boolean stillHasAll() {
     return stillHas(
         TablePart.WHOLE,
-        tables.manifest(name).orElseThrow(),
-        tables.pinnedManifest(name, attempt.number()));
+        tables.manifest(key).orElseThrow(),
+        tables.pinnedManifest(key, attempt.number()));
   }
 
   /** Likewise, for the files that a layout did not cover. */
   private boolean stillHasRemainder(String layout) {
     List<FileId> read =
-        TableExcerpt.remainder(tables.versionsOf(name), pinnedVersion(), layout).toList();
+        TableExcerpt.remainder(tables.versionsOf(key), pinnedVersion(), layout).toList();
     return stillHas(new TablePart.Remainder(layout), current(read), pinned(read));
   }
 
@@ -128,7 +132,7 @@ public final class CommitConflictDetector {
   }
 
   private TableManifest pinned(List<FileId> only) {
-    return TableExcerpt.of(tables.versionsOf(name), pinnedVersion(), only.stream()).manifest();
+    return TableExcerpt.of(tables.versionsOf(key), pinnedVersion(), only.stream()).manifest();
   }
 
   private boolean hasSameLayout(Table table) {
@@ -140,11 +144,11 @@ public final class CommitConflictDetector {
   }
 
   private TableVersion pinnedVersion() {
-    return tables.versionsOf(name).pinnedBy(attempt.number());
+    return tables.versionsOf(key).pinnedBy(attempt.number());
   }
 
   private TableManifest current(List<FileId> only) {
-    TableVersionSet versionSet = tables.versionsOf(name);
+    TableVersionSet versionSet = tables.versionsOf(key);
     return TableExcerpt.of(versionSet, versionSet.current().orElseThrow(), only.stream())
         .manifest();
   }

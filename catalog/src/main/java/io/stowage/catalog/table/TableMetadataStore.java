@@ -21,6 +21,7 @@ import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -42,8 +44,7 @@ import java.util.stream.Stream;
  * Stores the tables, the pins on their versions, and the holders of their files. A file is
  * <em>live</em> while a current or pinned version includes it.
  *
- * <p>A table is found by its key, which is its name unless only one session sees it (see {@link
- * StorageKeys}).
+ * <p>A table is found by its {@linkplain StorageKeys key}.
  */
 public final class TableMetadataStore {
   private final NavigableMap<String, TableVersionSet> versionSets = new TreeMap<>();
@@ -57,19 +58,21 @@ public final class TableMetadataStore {
    */
   private final Map<String, Long> sizes = new HashMap<>();
 
-  private final LongConsumer onLoss;
+  private final UnaryOperator<String> nameOf;
+ private final LongConsumer onLoss;
   private final IntSupplier clusterVersion;
   private long heapBytes;
 
   /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
   public TableMetadataStore(
-      Map<String, TableVersionSet> stored, LongConsumer onLoss, IntSupplier clusterVersion) {
+      Map<String, TableVersionSet> stored, UnaryOperator<String> nameOf, LongConsumer onLoss, IntSupplier clusterVersion) {
+ this.nameOf = nameOf;
     this.onLoss = onLoss;
     this.clusterVersion = clusterVersion;
     stored.forEach(this::store);
   }
 
-  /** A view of the published tables, by name. */
+  /** A view of the published tables, by key. */
   public NavigableMap<String, TableVersionSet> versionSets() {
     return Collections.unmodifiableNavigableMap(versionSets);
   }
@@ -133,10 +136,9 @@ public final class TableMetadataStore {
     return versionsOf(name).manifest(versionsOf(name).pinnedBy(attempt));
   }
 
-  /** Its first page, with only the second layouts whose names are {@code wanted}. */
+  /** Its first page, under the name that it had then, with only the second layouts whose names are {@code wanted}. */
   public ManifestPage pinnedPage(
-      String key, long attempt, Predicate<String> wanted, ManifestPager pager) {
-    return pager.first(key, versionsOf(key), versionsOf(key).pinnedBy(attempt), wanted);
+      String key, String name, long attempt, Predicate<String> wanted, ManifestPager pager) { return pager.first(key, versionsOf(key), versionsOf(key).pinnedBy(attempt).named(name), wanted);
   }
 
   /** Keeps the version that was current when the attempt began, with its second layouts. */
@@ -207,7 +209,7 @@ public final class TableMetadataStore {
       return Optional.of(withSmallChange(key, key, () -> base.pinnedBy(attempt), change, number));
     }
     return TableChangeApplier.next(
-            StorageKeys.nameOf(key),
+            nameOf.apply(key),
             Suppliers.memoize(() -> manifest(key).orElseThrow()),
             () -> pinnedManifest(key, attempt),
             change,
@@ -229,7 +231,7 @@ public final class TableMetadataStore {
     if (rows.isPresent()) {
       return withSmallChange(from, to, () -> current, rows.get(), number).with(goals);
     }
-    TableVersion version = current.copiedAs(StorageKeys.nameOf(to), number);
+    TableVersion version = current.copiedAs(nameOf.apply(to), number);
     return withCurrent(versionsOf(to).with(sharedGroups(to, version.attempts())), version, true)
         .with(goals);
   }
@@ -237,7 +239,7 @@ public final class TableMetadataStore {
   private TableVersionSet withSmallChange(
       String from, String to, Supplier<TableVersion> read, TableChange change, long number) {
     TableVersionSet base = versionsOf(from);
-    String name = StorageKeys.nameOf(to);
+    String name = nameOf.apply(to);
     TableVersion current = base.current().orElseThrow();
     var excerpt = TableExcerpt.forChange(base, current.copiedAs(name, current.number()), change);
     TableManifest changed =
@@ -349,14 +351,14 @@ public final class TableMetadataStore {
    * @param sequence gives the new versions their numbers
    */
   public void emptyLostLayouts(Predicate<WorkerId> mayServe, LongSupplier sequence) {
-    for (TableVersionSet versionSet : withSecondLayouts()) {
+    for (String key : keysWithSecondLayouts()) {
+ TableVersionSet versionSet = versionsOf(key);
       TableVersion version = versionSet.current().orElseThrow();
       for (SecondLayout layout : version.table().secondLayouts()) {
         if (!versionSet.isHeld(version, layout, mayServe)) {
           long number = sequence.getAsLong();
-          TableManifest current = manifest(version.table().name()).orElseThrow();
-          publish(
-              version.table().name(), SecondLayoutChanges.emptied(current, layout, number), number);
+          TableManifest current = manifest(key).orElseThrow();
+          publish(key, SecondLayoutChanges.emptied(current, layout, number), number);
         }
       }
     }
@@ -364,14 +366,32 @@ public final class TableMetadataStore {
 
   /** The tables whose current version has second layouts, in the order of their names. */
   public List<TableVersionSet> withSecondLayouts() {
-    return versionSets.values().stream()
-        .filter(set -> set.current().filter(version -> !version.layouts().isEmpty()).isPresent())
+    return keysWithSecondLayouts().stream().map(this::versionsOf).toList();
+  }
+
+  private List<String> keysWithSecondLayouts() {
+    return versionSets.entrySet().stream()
+        .filter(each -> each.getValue().current().filter(it -> !it.layouts().isEmpty()).isPresent())
+        .map(Map.Entry::getKey)
+        .sorted(Comparator.comparing(nameOf))
         .toList();
   }
 
   /** Whether a file is live, and belongs to a second layout. */
   public boolean isInSecondLayout(FileId file) {
     return tablesOf(file).anyMatch(name -> versionsOf(name).isInSecondLayout(file));
+  }
+
+  /** Has a table's current version carry the name that the table has now. */
+  public void relabel(String key) {
+    store(key, versionsOf(key).named(nameOf.apply(key)));
+  }
+
+  /** Moves all versions of a table to a key that has none. */
+  public void changeKey(String from, String to) {
+    sizes.remove(from);
+    store(to, versionsOf(from));
+    store(from, TableVersionSet.EMPTY);
   }
 
   public void drop(String name) {

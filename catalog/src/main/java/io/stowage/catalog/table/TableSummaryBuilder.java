@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * Builds the rows of {@code system.tables}, {@code system.layouts} and {@code system.partitions}.
  */
 public final class TableSummaryBuilder {
-  public record OwnedTable(TableVersionSet versions, String owner) {}
+  public record OwnedTable(long id, TableVersionSet versions, String owner) {}
 
   private TableSummaryBuilder() {}
 
@@ -32,7 +32,7 @@ public final class TableSummaryBuilder {
     List<OwnedTable> first = tables.toList();
     return () ->
         MetadataSize.firstPage(
-            first.stream().map(each -> table(each.versions(), each.owner(), topology)),
+            first.stream().map(each -> table(each, topology)),
             summary -> MetadataSize.of(summary.table()));
   }
 
@@ -52,8 +52,8 @@ public final class TableSummaryBuilder {
     return tables.stream().flatMap(each -> secondLayouts(each, topology).stream()).toList();
   }
 
-  public static TableSummary table(
-      TableVersionSet versionSet, String owner, ClusterTopology topology) {
+  private static TableSummary table(OwnedTable table, ClusterTopology topology) {
+ TableVersionSet versionSet = table.versions();
     TableVersion version = versionSet.current().orElseThrow();
     int wanted = topology.spares(List.of(), Copyset.COPIES).size();
     Map<List<WorkerId>, Long> bytesByHolders =
@@ -70,7 +70,7 @@ public final class TableSummaryBuilder {
       pending += Math.max(0, wanted - copies) * group.getValue();
     }
     long bytes = bytesByHolders.values().stream().mapToLong(Long::longValue).sum();
-    return new TableSummary(version.table(), owner, bytes, minCopies, pending);
+    return new TableSummary(table.id(), version.table(), table.owner(), bytes, minCopies, pending);
   }
 
   public static List<SecondLayoutSummary> secondLayouts(

@@ -98,6 +98,10 @@ public final class TableVersion {
     return number;
   }
 
+  TableVersion named(String name) {
+    return name.equals(table.name()) ? this : copiedAs(name, number);
+  }
+
   /** The same state under another name, as if it were published now. */
   TableVersion copiedAs(String name, long newNumber) {
     return new TableVersion(

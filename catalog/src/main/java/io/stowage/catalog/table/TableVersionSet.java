@@ -198,6 +198,10 @@ public final class TableVersionSet {
     return left.equals(goals) ? this : new TableVersionSet(current, retired, groups, left);
   }
 
+  TableVersionSet named(String name) {
+    return new TableVersionSet(current.map(version -> version.named(name)), retired, groups, goals);
+  }
+
   TableVersionSet with(Collection<AttemptFileGroup> changed) {
     Map<Long, AttemptFileGroup> all = new HashMap<>(groups);
     changed.forEach(group -> all.put(group.attempt, group));

@@ -90,9 +90,11 @@ record RecurringJob(List<JobRecord> runs) {
 
   /** The runs that read all of these tables with the rows that they have now. */
   long runsThatReadTheseRows(List<Table> tables) {
-    List<JobAttempt.PinnedInput> present =
-        tables.stream().map(it -> new JobAttempt.PinnedInput(it.name(), it.dataVersion())).toList();
-    return runs.stream().filter(job -> job.inputs().containsAll(present)).count();
+    return runs.stream().filter(job -> tables.stream().allMatch(table -> hasRead(job, table))).count();
+  }
+
+  private static boolean hasRead(JobRecord job, Table table) {
+    return job.inputs().stream().anyMatch(input -> input.table().equals(table.name()) && input.dataVersion() == table.dataVersion());
   }
 
   /** A measure of its size that does not depend on the layouts that it ran with. */

@@ -15,6 +15,7 @@ import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.PlanningMemory;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
@@ -60,9 +61,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
             SystemTableScanInliner.all()
                 .map(
                     table ->
-                        relation(
-                            table.name(),
-                            BuiltInUsers.ADMIN,
+                        relation(ObjectIds.NONE, table.name(), BuiltInUsers.ADMIN,
                             table.fields(),
                             ListedRelation.Computed.BUILT_IN)),
             catalog
@@ -82,9 +81,9 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     var _ = visibility.get();
     return Stream.concat(
             objects.get().schemas().stream()
-                .map(schema -> schema(ObjectNames.schemaOf(schema.name()), schema.owner())),
+                .map(schema -> schema(schema.id(), ObjectNames.schemaOf(schema.name()), schema.owner())),
             Stream.of(ObjectNames.PUBLIC_SCHEMA, ObjectNames.TEMPORARY_SCHEMA, SYSTEM_SCHEMA)
-                .map(name -> schema(name, BuiltInUsers.ADMIN)))
+                .map(name -> schema(ObjectIds.NONE, name, BuiltInUsers.ADMIN)))
         .toList();
   }
 
@@ -94,7 +93,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     return catalog.call(new CatalogQuery.ListUsers()).stream()
         .map(
             user ->
-                new ListedUser(
+                new ListedUser(user.since(), 
                     user.name(),
                     user.superuser(),
                     AccessSystemTables.canLogIn(user),
@@ -129,8 +128,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     reservation.accept(bytes);
   }
 
-  private ListedSchema schema(String name, String owner) {
-    return new ListedSchema(
+  private ListedSchema schema(long id, String name, String owner) { return new ListedSchema(id, 
         name, owner, objects.get().comment(ObjectNames.ofSchema(name), Optional.empty()));
   }
 
@@ -145,8 +143,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     PlanningMemory.holdAtLeast(tableBytes);
     var row =
         new ClusterSystemTables.TableRow(summary, visibility.get().seesBoundsOf(table.name()));
-    return relation(
-        table.name(),
+    return relation(summary.id(), table.name(),
         summary.owner(),
         table.fields(),
         new ListedRelation.Stored(table.statistics().rows(), summary.bytes(), row::layout));
@@ -156,17 +153,14 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     View view = object.view().orElseThrow();
     List<String> inputs =
         view.inputs().stream().map(input -> qualified(input.relation())).distinct().toList();
-    return relation(
-        view.name(),
+    return relation(object.id(), view.name(),
         object.owner(),
         view.fields(),
         new ListedRelation.Computed(Optional.of(view.query()), inputs));
   }
 
-  private ListedRelation relation(
-      String name, String owner, List<Field> fields, ListedRelation.Contents contents) {
-    return new ListedRelation(
-        ObjectNames.schemaOf(name),
+  private ListedRelation relation(long id, String name, String owner, List<Field> fields, ListedRelation.Contents contents) {
+    return new ListedRelation(id, ObjectNames.schemaOf(name),
         ObjectNames.localName(name),
         owner,
         ListedRelation.ListedColumn.of(fields),

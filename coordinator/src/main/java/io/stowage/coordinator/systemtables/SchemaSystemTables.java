@@ -9,6 +9,7 @@ import com.google.common.graph.Traverser;
 import io.stowage.catalog.client.SchemaListing;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ final class SchemaSystemTables {
   private SchemaSystemTables() {}
 
   private static SchemaObject publicSchema() {
-    return new SchemaObject(
+    return new SchemaObject(ObjectIds.NONE, 
         ObjectNames.ofSchema(ObjectNames.PUBLIC_SCHEMA),
         BuiltInUsers.ADMIN,
         Optional.empty(),

@@ -79,12 +79,21 @@ class ViewRacesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {SWAP, REUSE, RECREATE, "ALTER TABLE t DROP gross"})
-  void aChangeOfNamesIsNotPublishedUnderAViewThatMissedIt(String change) {
+  @ValueSource(strings = {RECREATE, "ALTER TABLE t DROP gross"}) void aDropIsNotPublishedUnderAViewThatMissedIt(String change) {
     other.run("BEGIN; CREATE " + VIEW);
     client.run("BEGIN; " + change);
     other.run("COMMIT");
     assertThat(client.error("COMMENT ON VIEW v IS 'seen late'; COMMIT")).startsWith("40001");
+    assertThat(other.run("TABLE v")).isEqualTo("100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SWAP, REUSE})
+  void aViewThatIsPublishedAfterAChangeOfNamesBeganFollowsIt(String change) {
+    other.run("BEGIN; CREATE " + VIEW);
+    client.run("BEGIN; " + change);
+    other.run("COMMIT");
+    client.run("COMMENT ON VIEW v IS 'seen late'; COMMIT");
     assertThat(other.run("TABLE v")).isEqualTo("100");
   }
 
@@ -121,12 +130,12 @@ class ViewRacesTest extends InMemoryClusterTestBase {
         "CREATE VIEW late AS SELECT t.gross FROM t, u; ALTER TABLE u RENAME TO w",
         "BEGIN; COMMENT ON VIEW v IS 'new'; ALTER TABLE u RENAME TO w; COMMIT"
       })
-  void aViewThatHasDoneMoreThanFollowStillConflicts(String change) {
+  void aViewThatOthersChangeMeanwhileKeepsItsColumns(String change) {
     client.run("CREATE TABLE u AS TABLE t; CREATE VIEW v AS SELECT t.gross FROM t, u");
     client.run("BEGIN; " + SWAP);
     other.run(change);
-    assertThat(client.error("COMMIT")).startsWith("40001");
-  }
+ assertThat(client.run("COMMIT; TABLE v")).isEqualTo("100");
+ }
 
   @ParameterizedTest
   @ValueSource(strings = {SWAP, REUSE})

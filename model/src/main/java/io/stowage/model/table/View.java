@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  *
  * @param timeZone the zone of the session that created it, in which its TIMESTAMPTZ literals are
  *     read
- * @param version changes with any other component; never reused
+ * @param version changes when the view is replaced; never reused
  */
 public record View(
     String name,
@@ -75,6 +75,11 @@ public record View(
     return inputs.stream().anyMatch(input -> input.relation().equals(relation));
   }
 
+  /** Whether its rows depend on a column, or on an input, that has been dropped. */
+  public boolean lacksUsedColumn() {
+    return inputs.stream().flatMap(input -> input.columns().stream()).anyMatch(column -> column.used() && column.presentName().isEmpty());
+  }
+
   public View named(String other) {
     return new View(other, query, timeZone, fields, inputs, version);
   }
@@ -87,19 +92,7 @@ public record View(
     return new View(name, query, timeZone, fields, inputs, other);
   }
 
-  /** The same view after one of its inputs was renamed. */
-  public View withInputRenamed(String from, String to) {
-    return withInput(from, input -> new Input(input.written(), to, input.columns()));
-  }
 
-  /**
-   * The same view after the columns of an input were altered.
-   *
-   * @param newName gives a column's name from now on, or empty if it was dropped
-   */
-  public View withColumnsRenamed(String relation, Function<String, Optional<String>> newName) {
-    return withInput(relation, input -> input.followed(relation, newName));
-  }
 
   /** The present names of the columns of an input that the view's rows depend on. */
   public Stream<String> usedColumnsOf(String relation) {
@@ -111,10 +104,11 @@ public record View(
   }
 
   public View withInputs(UnaryOperator<Input> change) {
-    return new View(name, query, timeZone, fields, inputs.stream().map(change).toList(), version);
+    return withInputs(inputs.stream().map(change).toList());
   }
 
-  private View withInput(String relation, UnaryOperator<Input> change) {
-    return withInputs(input -> input.relation().equals(relation) ? change.apply(input) : input);
+  public View withInputs(List<Input> others) {
+    return new View(name, query, timeZone, fields, others, version);
   }
+
 }

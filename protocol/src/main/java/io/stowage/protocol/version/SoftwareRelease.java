@@ -57,6 +57,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a new cluster starts closed, and users get schemas. */
   public static final int USER_SCHEMAS_VERSION = 6;
 
+  /** The cluster version from which tables, views and schemas are stored by their ids. */
+  public static final int OBJECT_IDS_VERSION = 6;
+
   private static final int VERSION = 6;
 
   public static final SoftwareRelease CURRENT =

@@ -2,6 +2,7 @@ package io.stowage.sql.pgcatalog;
 
 import com.google.common.io.Resources;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgtype.PgType;
@@ -44,8 +45,7 @@ final class CatalogDefinitions {
       String schema = tokens.name().value();
       tokens.expect(".");
       ListedRelation relation =
-          new ListedRelation(
-              schema,
+          new ListedRelation(ObjectIds.NONE, schema,
               tokens.name().value(),
               BuiltInUsers.ADMIN,
               tokens.list(

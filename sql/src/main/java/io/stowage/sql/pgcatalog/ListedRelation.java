@@ -14,9 +14,10 @@ import java.util.function.Supplier;
 /**
  * A table or a view.
  *
+ * @param id as in {@link io.stowage.model.schema.ObjectIds}
  * @param comments by column, and under "" that on the relation itself
  */
-public record ListedRelation(
+public record ListedRelation(long id, 
     String schema,
     String name,
     String owner,

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.TokenCursor;
@@ -12,10 +13,13 @@ import io.stowage.sql.pgcatalog.DatabaseListing.ListedUser;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,10 +33,13 @@ final class PgObjectDirectory {
   static final int PG_NAMESPACE_OID = 2615;
   static final int PG_REWRITE_OID = 2618;
 
+  /** PostgreSQL numbers its own views from here too. */
+  private static final int FIRST_BUILT_IN_OID = 12_000;
+
   private final Optional<CatalogSession> session;
-  private final Supplier<OidIndex<ListedRelation>> relations;
-  private final Supplier<OidIndex<ListedSchema>> schemas;
-  private final Supplier<OidIndex<ListedUser>> users;
+  private final Supplier<ListedObjects<ListedRelation>> relations;
+  private final Supplier<ListedObjects<ListedSchema>> schemas;
+  private final Supplier<ListedObjects<ListedUser>> users;
   private final Supplier<CatalogPrivileges> privileges;
 
   /** A column of a relation, numbered from 1. */
@@ -53,12 +60,8 @@ final class PgObjectDirectory {
     users =
         Suppliers.memoize(
             () ->
-                new OidIndex<>(
-                    "user",
-                    listing.users().stream(),
-                    ListedUser::name,
-                    Map.of(BuiltInUsers.ADMIN, ADMIN_OID)));
-    privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
+                new ListedObjects<>(listing.users().stream(), ListedUser::name, user -> user.name().equals(BuiltInUsers.ADMIN) ? ADMIN_OID : ObjectIds.oidOf(user.id())));
+privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
   }
 
   CatalogSession session() {
@@ -69,15 +72,15 @@ final class PgObjectDirectory {
                 "a table about sessions cannot be read by a job; use it in a query of nothing but the catalogs"));
   }
 
-  OidIndex<ListedRelation> relations() {
+  ListedObjects<ListedRelation> relations() {
     return relations.get();
   }
 
-  OidIndex<ListedSchema> schemas() {
+  ListedObjects<ListedSchema> schemas() {
     return schemas.get();
   }
 
-  OidIndex<ListedUser> users() {
+  ListedObjects<ListedUser> users() {
     return users.get();
   }
 
@@ -167,25 +170,39 @@ final class PgObjectDirectory {
         .findFirst();
   }
 
-  private static OidIndex<ListedRelation> relationsOf(DatabaseListing listing) {
-    return new OidIndex<>(
-        "relation",
-        Stream.concat(CatalogDefinitions.all().stream(), listing.relations().stream()),
+  private static ListedObjects<ListedRelation> relationsOf(DatabaseListing listing) {
+    return numbered(
+        Stream.concat(CatalogDefinitions.all().stream(), listing.relations().stream()).toList(),
         ListedRelation::qualifiedName,
+        ListedRelation::id,
         Map.of(
             "pg_catalog.pg_class", PG_CLASS_OID,
             "pg_catalog.pg_namespace", PG_NAMESPACE_OID,
             "pg_catalog.pg_rewrite", PG_REWRITE_OID));
   }
 
-  private static OidIndex<ListedSchema> schemasOf(DatabaseListing listing) {
+  private static ListedObjects<ListedSchema> schemasOf(DatabaseListing listing) {
     Stream<ListedSchema> builtIn =
         Stream.of(CatalogDefinitions.PG_CATALOG, CatalogDefinitions.INFORMATION_SCHEMA)
-            .map(name -> new ListedSchema(name, BuiltInUsers.ADMIN, Optional.empty()));
-    return new OidIndex<>(
-        "schema",
-        Stream.concat(builtIn, listing.schemas().stream()),
-        ListedSchema::name,
+            .map(name -> new ListedSchema(ObjectIds.NONE, name, BuiltInUsers.ADMIN, Optional.empty()));
+    return numbered(Stream.concat(builtIn, listing.schemas().stream()).toList(), ListedSchema::name, ListedSchema::id,
         Map.of(CatalogDefinitions.PG_CATALOG, PG_CATALOG_OID, ObjectNames.PUBLIC_SCHEMA, 2200));
+  }
+
+  /**
+   * A stored object's OID comes from its id. What the system provides is listed for every user, and
+   * is numbered in the order of its names, unless its OID is the same in every PostgreSQL.
+   */
+  private static <T> ListedObjects<T> numbered(List<T> all, Function<T, String> nameOf, ToLongFunction<T> idOf, Map<String, Integer> wellKnown) {
+    Map<String, Integer> builtIn = new HashMap<>(wellKnown);
+    all.stream()
+        .filter(object -> idOf.applyAsLong(object) == ObjectIds.NONE)
+        .map(nameOf)
+        .sorted()
+        .forEachOrdered(name -> builtIn.putIfAbsent(name, FIRST_BUILT_IN_OID + builtIn.size()));
+    return new ListedObjects<>(
+        all.stream(),
+        nameOf,
+        object -> idOf.applyAsLong(object) == ObjectIds.NONE ? builtIn.getOrDefault(nameOf.apply(object), 0) : ObjectIds.oidOf(idOf.applyAsLong(object)));
   }
 }

@@ -1,9 +1,11 @@
-package io.stowage.catalog.schema;
+package io.stowage.catalog.replay;
 
 import com.google.common.collect.Sets;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.replay.stored.Ancestor;
+import io.stowage.catalog.schema.CatalogObjects;
+import io.stowage.catalog.schema.Namespace;
 import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.View;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +18,7 @@ import java.util.function.UnaryOperator;
  * Makes other sessions' private views follow a change of names that has just been published. Those
  * are their temporary views, and the views that their open transactions have created.
  */
-record PrivateViewUpdater(
-    CatalogObjects objects, WorkspaceRegistry workspaces, SessionScope changer) {
+record PrivateViewUpdater(Namespace changer) {
   /** {@code reshaped} is by present names. All change at once, since two may have been swapped. */
   void follow(Map<String, Ancestor> reshaped) {
     Map<String, String> presentNames = new HashMap<>();
@@ -36,7 +37,8 @@ record PrivateViewUpdater(
   }
 
   private void changeInputs(Set<String> relations, UnaryOperator<View.Input> change) {
-    if (!objects.findsAllConflicts()) {
+    CatalogObjects objects = changer.objects();
+ if (!objects.findsAllConflicts()) {
       return;
     }
     Set<String> published = Sets.filter(relations, name -> !ObjectNames.isTemporary(name));
@@ -49,13 +51,12 @@ record PrivateViewUpdater(
             .toList();
     for (String key : keys) {
       long number = StorageKeys.workspaceOf(key);
-      if (number == changer.temporary() || number == changer.transaction()) {
+      if (number == changer.scope().temporary() || number == changer.scope().transaction()) {
         continue;
       }
       // A name that the view's own transaction has taken over means that transaction's copy.
-      Set<String> own = workspaces.find(number).orElseThrow().drafts.keySet();
-      objects.putFollowingView(
-          key,
+      Set<String> own = changer.workspaces().find(number).orElseThrow().drafts().keySet();
+      TrackingByName.putFollowingView(objects, key,
           objects
               .view(key)
               .orElseThrow()

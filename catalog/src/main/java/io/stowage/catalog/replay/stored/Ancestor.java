@@ -1,4 +1,4 @@
-package io.stowage.catalog.schema;
+package io.stowage.catalog.replay.stored;
 
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.table.View;
@@ -20,24 +20,23 @@ import java.util.function.LongSupplier;
  * @param reshapedAt the catalog's sequence number at a transaction's first such change, or 0
  * @param columns the present names of its columns that have changed
  */
-record Ancestor(String name, long reshapedAt, Map<String, String> columns) {
+public record Ancestor(String name, long reshapedAt, Map<String, String> columns) {
   /** No column has this name. */
   private static final String DROPPED = "";
 
-  Ancestor {
-    columns = Collections.unmodifiableMap(new TreeMap<>(columns));
+  public Ancestor { columns = Collections.unmodifiableMap(new TreeMap<>(columns));
   }
 
-  static Ancestor unchanged(String name) {
+  public static Ancestor unchanged(String name) {
     return new Ancestor(name, 0, Map.of());
   }
 
-  Ancestor reshaped(LongSupplier sequence) {
+  public Ancestor reshaped(LongSupplier sequence) {
     return reshapedAt != 0 ? this : new Ancestor(name, sequence.getAsLong(), columns);
   }
 
   /** {@code newNames} has the columns that change now, and is empty for one that is dropped. */
-  Ancestor withColumnsRenamed(Map<String, Optional<String>> newNames) {
+  public Ancestor withColumnsRenamed(Map<String, Optional<String>> newNames) {
     Map<String, String> next = new TreeMap<>(columns);
     newNames.keySet().stream()
         .filter(old -> !columns.containsValue(old))
@@ -48,14 +47,14 @@ record Ancestor(String name, long reshapedAt, Map<String, String> columns) {
   }
 
   /** The input of a view that meant the ancestor, now that it is called {@code presentName}. */
-  View.Input follow(View.Input input, String presentName) {
+  public View.Input follow(View.Input input, String presentName) {
     return input.followed(
         presentName,
         column ->
             Optional.of(columns.getOrDefault(column, column)).filter(own -> !own.equals(DROPPED)));
   }
 
-  long heapBytes() {
+  public long heapBytes() {
     return MetadataSize.ENTRY
         + MetadataSize.of(name)
         + columns.entrySet().stream()

@@ -42,13 +42,16 @@ class ReplayedRenamesTest {
         List<String> words = Splitter.on(' ').splitToList(lines.get(i));
         CatalogTime now = CatalogTime.exactly(Long.parseLong(words.get(0)));
         apply(state, HexFormat.of().parseHex(words.get(1)), now);
-        assertThat(List.of(state.lastNumber() + "", state.usedBytes() + "")).as("command %d", i).isEqualTo(words.subList(2, 4));
+        assertThat(List.of(state.lastNumber() + "", state.usedBytes() + ""))
+            .as("command %d", i)
+            .isEqualTo(words.subList(2, 4));
         if (i % MIGRATED_EVERY == MIGRATED_EVERY - 1) {
           state = reloaded(state);
           CatalogState migrated = reloaded(state);
-          migrated.apply(new MembershipCatalogCommand.MigrateCluster(6), now);
+          migrated.apply(new MembershipCatalogCommand.MigrateCluster(6, List.of()), now);
           assertThat(objectsOf(reloaded(migrated))).isEqualTo(objectsOf(state));
-          assertThat(migrated.image().directory().image().ids()).hasSameSizeAs(migrated.image().directory().scopedNames());
+          assertThat(migrated.image().directory().image().ids())
+              .hasSameSizeAs(migrated.image().directory().scopedNames());
         }
       }
     }
@@ -64,8 +67,12 @@ class ReplayedRenamesTest {
 
   private static List<Object> objectsOf(CatalogState state) {
     return List.of(
-        state.read(new CatalogQuery.ListTables("", CatalogQuery.MAX_PAGE)).stream().map(each -> List.of(each.table(), each.owner(), each.bytes())).toList(),
-        state.read(new CatalogQuery.ListSchemaObjects("")).stream().map(each -> List.of(each.name(), each.owner(), each.view(), each.comments())).toList(),
+        state.read(new CatalogQuery.ListTables("", CatalogQuery.MAX_PAGE)).stream()
+            .map(each -> List.of(each.table(), each.owner(), each.bytes()))
+            .toList(),
+        state.read(new CatalogQuery.ListSchemaObjects("")).stream()
+            .map(each -> List.of(each.name(), each.owner(), each.view(), each.comments()))
+            .toList(),
         state.read(new CatalogQuery.ListGrantsAfter(Optional.empty())));
   }
 
@@ -77,8 +84,10 @@ class ReplayedRenamesTest {
 
   private static List<String> logsOf(int version) throws IOException {
     String name = "random-renames-%d.txt.gz".formatted(version);
-    try (InputStream in = new GZIPInputStream(Resources.getResource(ReplayedRenamesTest.class, name).openStream())) {
-      return Splitter.on("\n\n").splitToList(new String(in.readAllBytes(), StandardCharsets.US_ASCII));
+    try (InputStream in =
+        new GZIPInputStream(Resources.getResource(ReplayedRenamesTest.class, name).openStream())) {
+      return Splitter.on("\n\n")
+          .splitToList(new String(in.readAllBytes(), StandardCharsets.US_ASCII));
     }
   }
 }

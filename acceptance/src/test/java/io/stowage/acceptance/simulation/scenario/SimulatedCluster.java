@@ -1,5 +1,6 @@
 package io.stowage.acceptance.simulation.scenario;
 
+import io.stowage.protocol.security.CredentialKey;
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
 import io.stowage.acceptance.simulation.machine.SimulatedDisk;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
@@ -41,7 +42,8 @@ final class SimulatedCluster {
           "admin",
           () -> {
             throw new AssertionError("the simulated network uses no certificates");
-          });
+          },
+          new CredentialKey("0".repeat(64)));
   private static final long WORKER_MEMORY = 256 << 20;
   private static final int MAX_QUEUED = 100;
 

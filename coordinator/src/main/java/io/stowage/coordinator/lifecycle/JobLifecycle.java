@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
@@ -373,6 +374,12 @@ final class JobLifecycle {
       stopWatching();
     }
     count(job);
+    if (result.isPresent() && sent.isWhole() && job.state() != JobState.DONE) {
+      // None has been sent yet, and a repeat would get other rows.
+      throw job.failure()
+          .map(JobFailure::toException)
+          .orElseGet(() -> new StowageException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "job %d was taken over before its rows were kept; send it again under the same key".formatted(job.id())));
+    }
     // The rows are right even if the job was taken over while they were sent.
     job.failure()
         .filter(failure -> failure.state() == SqlState.QUERY_CANCELED)

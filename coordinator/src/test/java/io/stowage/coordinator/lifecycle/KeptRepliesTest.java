@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.request.JobCatalogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.coordinator.reply.StatementReply;
@@ -109,6 +110,16 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
     client.session().close();
     unread.rows().close();
     assertThat(other.run("TRUNCATE t; " + KEY + "SELECT count(*) FROM t")).isEqualTo("1000");
+  }
+
+  @Test
+  void noRowsAreSentThatCouldNotBeKeptBecauseTheirCoordinatorWasDeclaredDead() {
+    InMemoryTestCluster.TestCoordinator successor = cluster.addCoordinator(1);
+    cluster.first().before(JobCatalogCommand.Finish.class, () -> {
+      cluster.declareDead(cluster.first());
+      successor.tick();
+    });
+    assertThat(client.error(KEY + "SELECT count(*) FROM t")).matches("(40003|53000) .*");
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.stowage.acceptance.simulation.scenario;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.sql.bind.ParameterValue;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.acceptance.simulation.shim.ClockShims;
 import io.stowage.catalog.request.CatalogQuery;
@@ -26,6 +30,8 @@ import java.util.stream.Stream;
 
 /** Sends statements through any coordinator. Its calls block. */
 final class SimulatedSqlClient {
+  static final int BATCH_PARTS = 3;
+
   private static final Duration SHORTEST_PAUSE = Duration.ofMillis(50);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
   private static final Duration LONGEST_THOUGHT = Duration.ofSeconds(2);
@@ -72,8 +78,10 @@ final class SimulatedSqlClient {
   /**
    * Sends a write under one job key until its outcome is known, and returns whether it succeeded.
    * Sometimes it sends the write to a second coordinator without waiting for the first, or sends it
-   * again after it has the outcome.
-   */
+   * again after it has the outcome, and must then get the same row counts and rows.
+ *
+ * <p>A statement with a parameter is sent as a driver sends a batch under autocommit: once for each number up to {@link #BATCH_PARTS}.
+ */
   boolean write(String sql) throws InterruptedException {
     return write(sql, Set.of());
   }
@@ -86,7 +94,7 @@ final class SimulatedSqlClient {
     if (simulation.chance(0.2)) {
       SimulatedClientAnswer again = sendUntilDecided(key, sql, since, allowed);
       simulation.check(
-          again.getClass().equals(outcome.getClass()),
+          outcome instanceof SimulatedClientAnswer.Done ? again.equals(outcome) : again.getClass().equals(outcome.getClass()),
           "a key had two outcomes",
           List.of(key, outcome, again));
     }
@@ -97,6 +105,14 @@ final class SimulatedSqlClient {
   SimulatedClientAnswer ask(String sql) throws InterruptedException {
     long since = simulation.nanos();
     return await(send(Optional.empty(), sql), since, Set.of());
+  }
+
+  /** Sends a transaction whose key comes after its first statement, and so must be refused. */
+  void sendKeyLate(String start) throws InterruptedException {
+    long since = simulation.nanos();
+    String sql = "%s SET job_key = '%s-%d'; COMMIT".formatted(start, user, keys++);
+    SimulatedClientAnswer answer = await(send(Optional.empty(), sql), since, Set.of(SqlState.ACTIVE_SQL_TRANSACTION));
+    simulation.check(!(answer instanceof SimulatedClientAnswer.Done), "a late key was accepted", sql);
   }
 
   void pause() throws InterruptedException {
@@ -174,7 +190,7 @@ final class SimulatedSqlClient {
             "statement_timeout",
             "" + simulation.between(Duration.ofMillis(2), LONGEST_PAUSE).toMillis());
       }
-      return run(session, sql);
+      return run(session, sql, key.isPresent());
     } catch (StowageException e) {
       return SimulatedClientAnswer.of(e);
     } catch (InterruptedException e) {
@@ -182,17 +198,31 @@ final class SimulatedSqlClient {
     }
   }
 
-  private SimulatedClientAnswer run(ClientSession session, String sql) throws InterruptedException {
+  private SimulatedClientAnswer run(ClientSession session, String sql, boolean isKeyed) throws InterruptedException {
     try {
       List<SqlStatement> statements = session.parse(sql);
-      for (SqlStatement statement : statements.subList(0, statements.size() - 1)) {
-        session.execute(statement, List.of());
-        // A transaction lasts long enough for faults to fall between its statements.
-        ClockShims.sleep(simulation.between(Duration.ofMillis(1), LONGEST_THOUGHT));
+      boolean isBatch = sql.contains("$1");
+      if (isBatch) {
+        statements = Collections.nCopies(BATCH_PARTS, statements.getFirst());
       }
-      StatementReply reply = session.execute(statements.getLast(), List.of());
-      return new SimulatedClientAnswer.Done(
-          reply instanceof StatementReply.Rows(ResultRowStream rows) ? read(rows) : List.of());
+      List<List<Long>> answers = new ArrayList<>();
+      for (int i = 0; i < statements.size(); i++) {
+        if (i > 0) {
+          // A transaction lasts long enough for faults to fall between its statements.
+          ClockShims.sleep(simulation.between(Duration.ofMillis(1), LONGEST_THOUGHT));
+        }
+        SqlStatement statement = statements.get(i);
+        session.expect(statement);
+        ParameterValue part = new ParameterValue.Untyped(Optional.of(Integer.toString(i + 1)));
+        StatementReply reply = session.execute(statement, isBatch ? List.of(part) : List.of());
+        if (reply instanceof StatementReply.Rows(ResultRowStream rows)) {
+          answers.addAll(read(rows));
+        } else if (isKeyed && reply instanceof StatementReply.Done(CommandTag tag)) {
+          tag.rows().ifPresent(count -> answers.add(List.of(count)));
+        }
+        session.endMessage();
+      }
+      return new SimulatedClientAnswer.Done(answers);
     } catch (StowageException e) {
       // As in the gateway, no error reaches a client before its key has been settled.
       throw session.settle(e);

@@ -1,5 +1,8 @@
 package io.stowage.acceptance.simulation.scenario;
 
+import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.TreeMap;
 import com.google.common.collect.Sets;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import java.util.Collections;
@@ -13,7 +16,7 @@ import java.util.TreeSet;
  * <p>A transfer inserts one batch into {@code debits} and into {@code credits}, by way of a
  * temporary table, so a reader must find the same batches in both. It reads them through a view
  * that joins a table which is renamed back and forth. The table {@code edition} is swapped for its
- * successor as dbt does it, so its number shows lost and repeated transactions.
+ * successor as dbt does it, so its number shows lost and repeated transactions. The table {@code parts} gets batches that are cut into one transaction for each row.
  */
 final class TransactionWorkload {
   private static final String BALANCE =
@@ -33,6 +36,7 @@ final class TransactionWorkload {
   private final Set<Long> confirmed = new TreeSet<>();
   private final Set<Long> neverPublished = new TreeSet<>();
   private final Set<Long> seen = new TreeSet<>();
+  private final Map<Long, Boolean> cutBatches = new TreeMap<>();
   private long batches;
   private long editions;
   private int renames;
@@ -48,6 +52,7 @@ final class TransactionWorkload {
         BEGIN; CREATE TABLE debits (batch BIGINT, k BIGINT, v BIGINT) PARTITIONED BY HASH (k);
         CREATE TABLE credits (batch BIGINT, k BIGINT, v BIGINT) UNPARTITIONED PARTITIONS 2;
         CREATE TABLE rates_0 PARTITIONED BY HASH (k) AS SELECT * FROM weights;
+        CREATE TABLE parts (batch BIGINT, part BIGINT);
         CREATE TABLE edition AS SELECT CAST(0 AS BIGINT) AS n; %s; COMMIT"""
             .formatted(BALANCE);
     while (!client.write(tables)) {
@@ -56,7 +61,7 @@ final class TransactionWorkload {
   }
 
   void step(SimulatedSqlClient client) throws InterruptedException {
-    switch (simulation.random().nextInt(10)) {
+    switch (simulation.random().nextInt(13)) {
       case 0, 1, 2 -> transfer(client);
       case 3 -> rollBackTransfer(client);
       case 4, 5 -> {
@@ -66,6 +71,15 @@ final class TransactionWorkload {
       }
       case 6 -> renameRates(client);
       case 7 -> client.write("ALTER TABLE debits COMPACT");
+      case 10 -> {
+        long batch = ++batches;
+        cutBatches.put(batch, client.write("INSERT INTO parts VALUES (%d, $1)".formatted(batch)));
+      }
+      case 11 -> client.write("SELECT count(*) FROM debits");
+      case 12 -> {
+        neverPublished.add(++batches);
+        client.sendKeyLate(transferOf(batches));
+      }
       default -> read(client);
     }
   }
@@ -79,11 +93,28 @@ final class TransactionWorkload {
         edition.equals(new SimulatedClientAnswer.Done(List.of(List.of(editions)))),
         "a swap was lost or doubled",
         editions + " were confirmed, and the table has " + edition);
+    verifyParts(client);
+  }
+
+  /** A batch that failed has stored the parts before the failure. */
+  private void verifyParts(SimulatedSqlClient client) throws InterruptedException {
+    SimulatedClientAnswer answer = client.ask("SELECT batch, part FROM parts ORDER BY batch, part");
+    simulation.check(answer instanceof SimulatedClientAnswer.Done, "a query failed after the faults had ended", answer);
+    List<List<Long>> rows = ((SimulatedClientAnswer.Done) answer).rows();
+    cutBatches.forEach(
+        (batch, isConfirmed) -> {
+          List<Long> parts = rows.stream().filter(row -> row.getFirst().equals(batch)).map(List::getLast).toList();
+          simulation.check(
+              parts.equals(LongStream.rangeClosed(1, parts.size()).boxed().toList())
+                  && isConfirmed == (parts.size() == SimulatedSqlClient.BATCH_PARTS),
+              "a part of a batch was lost or doubled",
+              batch + " has " + parts);
+        });
   }
 
   private void transfer(SimulatedSqlClient client) throws InterruptedException {
     long batch = ++batches;
-    (client.write(transferOf(batch) + "COMMIT") ? confirmed : neverPublished).add(batch);
+    (client.write(transferOf(batch) + "SELECT count(*) FROM credits; COMMIT") ? confirmed : neverPublished).add(batch);
     simulation.check(
         Collections.disjoint(seen, neverPublished), "a failed transaction was seen", batch);
   }

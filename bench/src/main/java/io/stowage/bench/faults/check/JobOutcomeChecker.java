@@ -77,6 +77,15 @@ final class JobOutcomeChecker {
         "%s was told %s",
         job.key(),
         replies.stream().distinct().toList());
+    // A release that the run upgrades from kept no row counts of transactions.
+    boolean isOfEarlierRelease =
+        faults.stream().anyMatch(fault -> fault.kind().contains("upgrade") && job.span().from() < fault.span().to());
+    result.require(
+        CheckedGuarantee.ONE_OUTCOME,
+        isOfEarlierRelease || replies.stream().filter(RecordedReply::ok).distinct().count() <= 1,
+        "a repeat of %s had other row counts: %s",
+        job.key(),
+        replies.stream().distinct().toList());
     replies.forEach(reply -> requireClear(reply, job.key()));
   }
 

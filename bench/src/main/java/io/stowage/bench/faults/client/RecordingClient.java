@@ -155,14 +155,14 @@ public final class RecordingClient implements AutoCloseable {
         "the job " + key,
         timeout -> {
           long from = TimeSpan.now();
-          RecordedReply reply =
-              run(
-                  timeout,
-                  (_, statement) -> {
-                    statement.execute(
-                        "SET planner = '%s'; SET job_key = '%s'".formatted(planner, key));
-                    return statement.execute(sql);
+          List<Long> rowCounts = new ArrayList<>();
+ RecordedReply told = run( timeout, (_, statement) -> { statement.execute( "SET planner = '%s'; SET job_key = '%s'".formatted(planner, key));
+                    for (boolean hasRows = statement.execute(sql); hasRows || statement.getLargeUpdateCount() >= 0; hasRows = statement.getMoreResults()) {
+                      rowCounts.add(statement.getLargeUpdateCount());
+                    }
+                    return rowCounts;
                   });
+          RecordedReply reply = told.ok() ? RecordedReply.of(rowCounts) : told;
           attempts.add(
               new FaultHistoryEvent.Write(
                   TimeSpan.since(from), connection.coordinator(), key, sql, table, effect, reply));

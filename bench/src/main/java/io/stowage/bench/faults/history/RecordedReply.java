@@ -1,5 +1,6 @@
 package io.stowage.bench.faults.history;
 
+import java.util.List;
 import java.sql.SQLException;
 import java.util.Objects;
 
@@ -15,6 +16,11 @@ public record RecordedReply(String sqlState, String message) {
     /** Nothing was published, and the job may be sent again under its key. */
     REFUSED,
     UNKNOWN
+  }
+
+  /** A success, with the row count of each statement. */
+  public static RecordedReply of(List<Long> rowCounts) {
+    return new RecordedReply(OK.sqlState, "row counts " + rowCounts);
   }
 
   public static RecordedReply of(SQLException error) {

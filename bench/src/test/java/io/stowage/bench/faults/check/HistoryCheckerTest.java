@@ -1,5 +1,6 @@
 package io.stowage.bench.faults.check;
 
+import io.stowage.bench.faults.history.RecordedReply;
 import static io.stowage.bench.faults.check.CheckedGuarantee.BYTE_BOUND;
 import static io.stowage.bench.faults.check.CheckedGuarantee.HONEST_ERRORS;
 import static io.stowage.bench.faults.check.CheckedGuarantee.NOTHING_LOST;
@@ -133,6 +134,13 @@ final class HistoryCheckerTest {
     assertThat(told("08006", "53000").row("a", "done", 0, 0).broken()).containsExactly(ONE_OUTCOME);
     assertThat(told("00000").broken()).containsExactly(ONE_OUTCOME);
     assertThat(told("57P01").broken()).containsExactly(ONE_OUTCOME);
+  }
+
+  @Test
+  void aRepeatMustHaveTheFirstRowCounts() throws Exception {
+    TestHistoryBuilder history = told("00000").row("a", "done", 0, 0);
+    history.add(new FaultHistoryEvent.Write(THROUGHOUT, "c0", "a", "", "t", new WriteEffect.Drop(), RecordedReply.of(List.of(0L))));
+    assertThat(history.broken()).containsExactly(ONE_OUTCOME);
   }
 
   @Test

@@ -7,6 +7,7 @@ from borrowed import S3
 from client import PASSWORD, Client
 from layouts import Deletes, Foreign, Pages, Reuse
 from meaning import Names, Values
+from resent import Resent
 from service import Hostile, Placement, Stops, export_swap
 from together import Founded, Heirs, Lent, Moments
 from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
@@ -15,7 +16,7 @@ from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Or
 class Workloads:
     def __init__(self, shared, lake, only, held_back):
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
-        self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet')]
+        self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet'), Resent()]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
                            Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
@@ -53,8 +54,8 @@ class Workloads:
 
     def start(self):
         for workload in self.active:
-            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3}.get(workload.name, 1)):
-                self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann')), workload.write_one, workload.pause / self.crowd)
+            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'resent': 6 if self.crowd > 1 else 3, 'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3}.get(workload.name, 1)):
+                self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann'), getattr(workload, 'rude', .3)), workload.write_one, workload.pause / self.crowd)
             for n in range((2 if workload.name in ('orders', 'ledger') else 1) * self.crowd):
                 self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, .8 / self.crowd)
             if isinstance(workload, Revoked):

@@ -1,11 +1,11 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.coordinator.admission.AdmissionQueue;
@@ -378,7 +378,12 @@ final class JobLifecycle {
       // None has been sent yet, and a repeat would get other rows.
       throw job.failure()
           .map(JobFailure::toException)
-          .orElseGet(() -> new StowageException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "job %d was taken over before its rows were kept; send it again under the same key".formatted(job.id())));
+          .orElseGet(
+              () ->
+                  new StowageException(
+                      SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                      "job %d was taken over before its rows were kept; send it again under the same key"
+                          .formatted(job.id())));
     }
     // The rows are right even if the job was taken over while they were sent.
     job.failure()

@@ -1,8 +1,8 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.request.JobCatalogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ParameterOrigin;
 import io.stowage.sql.bind.ParameterValue;
@@ -115,10 +115,14 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
   @Test
   void noRowsAreSentThatCouldNotBeKeptBecauseTheirCoordinatorWasDeclaredDead() {
     InMemoryTestCluster.TestCoordinator successor = cluster.addCoordinator(1);
-    cluster.first().before(JobCatalogCommand.Finish.class, () -> {
-      cluster.declareDead(cluster.first());
-      successor.tick();
-    });
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Finish.class,
+            () -> {
+              cluster.declareDead(cluster.first());
+              successor.tick();
+            });
     assertThat(client.error(KEY + "SELECT count(*) FROM t")).matches("(40003|53000) .*");
   }
 

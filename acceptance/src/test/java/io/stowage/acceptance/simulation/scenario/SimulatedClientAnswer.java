@@ -6,8 +6,10 @@ import java.util.List;
 
 /** What a client was told. */
 sealed interface SimulatedClientAnswer {
-  /** The statement succeeded. A query's answer has its rows. Under a key it has those of every statement, and a row for each row count.
- */
+  /**
+   * The statement succeeded. A query's answer has its rows. Under a key it has those of every
+   * statement, and a row for each row count.
+   */
   record Done(List<List<Long>> rows) implements SimulatedClientAnswer {}
 
   /** Nothing was published, and nothing ever will be. */

@@ -1,6 +1,5 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import io.stowage.protocol.security.CredentialKey;
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
 import io.stowage.acceptance.simulation.machine.SimulatedDisk;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
@@ -16,6 +15,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.security.CredentialKey;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import java.time.Duration;

@@ -1,13 +1,10 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.stowage.coordinator.reply.CommandTag;
-import io.stowage.sql.bind.ParameterValue;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.acceptance.simulation.shim.ClockShims;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.reply.StatementReply;
@@ -17,8 +14,11 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -79,9 +79,10 @@ final class SimulatedSqlClient {
    * Sends a write under one job key until its outcome is known, and returns whether it succeeded.
    * Sometimes it sends the write to a second coordinator without waiting for the first, or sends it
    * again after it has the outcome, and must then get the same row counts and rows.
- *
- * <p>A statement with a parameter is sent as a driver sends a batch under autocommit: once for each number up to {@link #BATCH_PARTS}.
- */
+   *
+   * <p>A statement with a parameter is sent as a driver sends a batch under autocommit: once for
+   * each number up to {@link #BATCH_PARTS}.
+   */
   boolean write(String sql) throws InterruptedException {
     return write(sql, Set.of());
   }
@@ -94,7 +95,9 @@ final class SimulatedSqlClient {
     if (simulation.chance(0.2)) {
       SimulatedClientAnswer again = sendUntilDecided(key, sql, since, allowed);
       simulation.check(
-          outcome instanceof SimulatedClientAnswer.Done ? again.equals(outcome) : again.getClass().equals(outcome.getClass()),
+          outcome instanceof SimulatedClientAnswer.Done
+              ? again.equals(outcome)
+              : again.getClass().equals(outcome.getClass()),
           "a key had two outcomes",
           List.of(key, outcome, again));
     }
@@ -111,8 +114,10 @@ final class SimulatedSqlClient {
   void sendKeyLate(String start) throws InterruptedException {
     long since = simulation.nanos();
     String sql = "%s SET job_key = '%s-%d'; COMMIT".formatted(start, user, keys++);
-    SimulatedClientAnswer answer = await(send(Optional.empty(), sql), since, Set.of(SqlState.ACTIVE_SQL_TRANSACTION));
-    simulation.check(!(answer instanceof SimulatedClientAnswer.Done), "a late key was accepted", sql);
+    SimulatedClientAnswer answer =
+        await(send(Optional.empty(), sql), since, Set.of(SqlState.ACTIVE_SQL_TRANSACTION));
+    simulation.check(
+        !(answer instanceof SimulatedClientAnswer.Done), "a late key was accepted", sql);
   }
 
   void pause() throws InterruptedException {
@@ -198,7 +203,8 @@ final class SimulatedSqlClient {
     }
   }
 
-  private SimulatedClientAnswer run(ClientSession session, String sql, boolean isKeyed) throws InterruptedException {
+  private SimulatedClientAnswer run(ClientSession session, String sql, boolean isKeyed)
+      throws InterruptedException {
     try {
       List<SqlStatement> statements = session.parse(sql);
       boolean isBatch = sql.contains("$1");

@@ -1,14 +1,14 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.TreeMap;
 import com.google.common.collect.Sets;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
  * Further clients that send transactions and renames, and a model of what they may see.
@@ -16,7 +16,8 @@ import java.util.TreeSet;
  * <p>A transfer inserts one batch into {@code debits} and into {@code credits}, by way of a
  * temporary table, so a reader must find the same batches in both. It reads them through a view
  * that joins a table which is renamed back and forth. The table {@code edition} is swapped for its
- * successor as dbt does it, so its number shows lost and repeated transactions. The table {@code parts} gets batches that are cut into one transaction for each row.
+ * successor as dbt does it, so its number shows lost and repeated transactions. The table {@code
+ * parts} gets batches that are cut into one transaction for each row.
  */
 final class TransactionWorkload {
   private static final String BALANCE =
@@ -99,11 +100,15 @@ final class TransactionWorkload {
   /** A batch that failed has stored the parts before the failure. */
   private void verifyParts(SimulatedSqlClient client) throws InterruptedException {
     SimulatedClientAnswer answer = client.ask("SELECT batch, part FROM parts ORDER BY batch, part");
-    simulation.check(answer instanceof SimulatedClientAnswer.Done, "a query failed after the faults had ended", answer);
+    simulation.check(
+        answer instanceof SimulatedClientAnswer.Done,
+        "a query failed after the faults had ended",
+        answer);
     List<List<Long>> rows = ((SimulatedClientAnswer.Done) answer).rows();
     cutBatches.forEach(
         (batch, isConfirmed) -> {
-          List<Long> parts = rows.stream().filter(row -> row.getFirst().equals(batch)).map(List::getLast).toList();
+          List<Long> parts =
+              rows.stream().filter(row -> row.getFirst().equals(batch)).map(List::getLast).toList();
           simulation.check(
               parts.equals(LongStream.rangeClosed(1, parts.size()).boxed().toList())
                   && isConfirmed == (parts.size() == SimulatedSqlClient.BATCH_PARTS),
@@ -114,7 +119,10 @@ final class TransactionWorkload {
 
   private void transfer(SimulatedSqlClient client) throws InterruptedException {
     long batch = ++batches;
-    (client.write(transferOf(batch) + "SELECT count(*) FROM credits; COMMIT") ? confirmed : neverPublished).add(batch);
+    (client.write(transferOf(batch) + "SELECT count(*) FROM credits; COMMIT")
+            ? confirmed
+            : neverPublished)
+        .add(batch);
     simulation.check(
         Collections.disjoint(seen, neverPublished), "a failed transaction was seen", batch);
   }

@@ -79,7 +79,9 @@ final class JobOutcomeChecker {
         replies.stream().distinct().toList());
     // A release that the run upgrades from kept no row counts of transactions.
     boolean isOfEarlierRelease =
-        faults.stream().anyMatch(fault -> fault.kind().contains("upgrade") && job.span().from() < fault.span().to());
+        faults.stream()
+            .anyMatch(
+                fault -> fault.kind().contains("upgrade") && job.span().from() < fault.span().to());
     result.require(
         CheckedGuarantee.ONE_OUTCOME,
         isOfEarlierRelease || replies.stream().filter(RecordedReply::ok).distinct().count() <= 1,

@@ -156,8 +156,15 @@ public final class RecordingClient implements AutoCloseable {
         timeout -> {
           long from = TimeSpan.now();
           List<Long> rowCounts = new ArrayList<>();
- RecordedReply told = run( timeout, (_, statement) -> { statement.execute( "SET planner = '%s'; SET job_key = '%s'".formatted(planner, key));
-                    for (boolean hasRows = statement.execute(sql); hasRows || statement.getLargeUpdateCount() >= 0; hasRows = statement.getMoreResults()) {
+          RecordedReply told =
+              run(
+                  timeout,
+                  (_, statement) -> {
+                    statement.execute(
+                        "SET planner = '%s'; SET job_key = '%s'".formatted(planner, key));
+                    for (boolean hasRows = statement.execute(sql);
+                        hasRows || statement.getLargeUpdateCount() >= 0;
+                        hasRows = statement.getMoreResults()) {
                       rowCounts.add(statement.getLargeUpdateCount());
                     }
                     return rowCounts;

@@ -1,7 +1,7 @@
 package io.stowage.bench.faults.history;
 
-import java.util.List;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 
 /** What a client got back. A broken connection and a timeout have the SQLSTATE 08006. */

@@ -1,6 +1,5 @@
 package io.stowage.bench.faults.check;
 
-import io.stowage.bench.faults.history.RecordedReply;
 import static io.stowage.bench.faults.check.CheckedGuarantee.BYTE_BOUND;
 import static io.stowage.bench.faults.check.CheckedGuarantee.HONEST_ERRORS;
 import static io.stowage.bench.faults.check.CheckedGuarantee.NOTHING_LOST;
@@ -17,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.FaultHistoryEvent.AllowedFailures;
+import io.stowage.bench.faults.history.RecordedReply;
 import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.history.WriteEffect;
@@ -139,7 +139,9 @@ final class HistoryCheckerTest {
   @Test
   void aRepeatMustHaveTheFirstRowCounts() throws Exception {
     TestHistoryBuilder history = told("00000").row("a", "done", 0, 0);
-    history.add(new FaultHistoryEvent.Write(THROUGHOUT, "c0", "a", "", "t", new WriteEffect.Drop(), RecordedReply.of(List.of(0L))));
+    history.add(
+        new FaultHistoryEvent.Write(
+            THROUGHOUT, "c0", "a", "", "t", new WriteEffect.Drop(), RecordedReply.of(List.of(0L))));
     assertThat(history.broken()).containsExactly(ONE_OUTCOME);
   }
 

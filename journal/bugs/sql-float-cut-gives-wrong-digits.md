@@ -12,3 +12,5 @@
 So do the last digits of a product. Where the further place makes more than 38 digits, the comparison is refused, as a second tester found.
 
 **Test.** `beside_wide` in `prepared.sql` of `ScriptsAgreeWithPostgresTest`, and the script, which is expected to fail.
+
+**Closed later** by [giving each value its own scale](../numeric-arithmetic.md). The script's cases are now in `numeric-digits.sql`, `ScriptsAgreeWithPostgresTest` and `asyncpg_client.py`.

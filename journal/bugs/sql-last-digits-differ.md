@@ -35,3 +35,5 @@ In plans, SQRT of a DECIMAL has a second argument, and it, LN and LOG can return
 The later attempt kept the powers above the fourth, which the second row's sums of squares do not need. Variances have [an attempt of their own](sql-rounded-variance-has-wrong-digits.md), which fixed those that are rounded or cast.
 
 What is left needs a number type with more than 38 digits.
+
+**Closed later** by [giving each value its own scale](../numeric-arithmetic.md). The script's cases are now in `numeric-digits.sql`, `ScriptsAgreeWithPostgresTest` and `asyncpg_client.py`.

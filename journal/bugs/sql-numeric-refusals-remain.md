@@ -36,3 +36,5 @@ Twelve that the other two answered fail with 22003 here. Two multiply a stored c
 None of them has a fix that neither rounds nor merely moves the limit. The hunt also showed [the last digits of a quotient](sql-last-digits-differ.md) at their worst: a sum of what is divided by `price / bytes`, which keeps few digits, was off by 0.06%.
 
 **Test.** `stakes` and `fortunes` in `numeric.sql` of `ScriptsAgreeWithPostgresTest`; `SessionStatementsTest.aProductThatGivesUpItsSparePlacesDoesNotRoundAFactor`. The script is expected to fail.
+
+**Closed later** by [giving each value its own scale](../numeric-arithmetic.md). The script's cases are now in `numeric-digits.sql`, `ScriptsAgreeWithPostgresTest` and `asyncpg_client.py`.

@@ -11,3 +11,5 @@
 **Fix.** None was tried, for lack of time. The columns of a file cannot be known without its URL. One type for all exponents would either lose digits or refuse fractions. Both statements fail clearly, and neither gives a wrong value.
 
 **Test.** The script.
+
+**Closed later** by [giving each value its own scale](../numeric-arithmetic.md). The script's cases are now in `numeric-digits.sql`, `ScriptsAgreeWithPostgresTest` and `asyncpg_client.py`. That `read_csv($1)` cannot be described is a stated limit.

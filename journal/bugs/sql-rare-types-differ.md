@@ -22,3 +22,5 @@ The 15 digits of 1e-6 and those of 1e20 need 41 in one scale, and a DECIMAL has 
 **Test.** `char.sql` and `rare-forms.sql`, beside PostgreSQL, and `groupingSetsRefuseTwoKeysWithOneValue` and `parameterThatIsComparedWithCharIsDescribedAsOne` in `ScriptsAgreeWithPostgresTest`.
 
 **Cost.** The catalog keeps a TEXT parameter's type as `TEXT,0,+0`, which an older coordinator still reads as TEXT. Grouping sets also refuse two spellings that PostgreSQL takes for one key, such as `trim(x)` and `btrim(x)`, if one query has both.
+
+**Closed later** by [giving each value its own scale](../numeric-arithmetic.md). The script's cases are now in `numeric-digits.sql`, `ScriptsAgreeWithPostgresTest` and `asyncpg_client.py`.

@@ -13,3 +13,5 @@
 **Attempt.** [One number of places for each expression](sql-documented-differences.md) is right unless a column's values were written with different ones, or with more than it shows.
 
 **Test.** The script, which is expected to fail.
+
+**Closed later** by [giving each value its own scale](../numeric-arithmetic.md). The script's cases are now in `numeric-digits.sql`, `ScriptsAgreeWithPostgresTest` and `asyncpg_client.py`.

@@ -50,6 +50,8 @@ final class RecordedClustersTest {
         if (version == 4) {
           // Its files record values that the pattern no longer gives.
           check.expectError("ALTER TABLE late.by_pattern DROP SUBPARTITION ('n')", "55000");
+        } else {
+          requirePlainNumericAtItsScale(check, "late.hash_numeric");
         }
       }
     }
@@ -69,6 +71,24 @@ final class RecordedClustersTest {
         }
       }
     }
+  }
+
+  /**
+   * A plain NUMERIC of version 5 has 16 places, to which only what is rounded anyway is rounded.
+   */
+  private static void requirePlainNumericAtItsScale(RecordedAnswerCheck check, String table) {
+    String insert = "INSERT INTO " + table + " SELECT 777, ";
+    check.execute(insert + "1.50");
+    check.execute(
+        insert + "third * 2 FROM (SELECT avg(n) AS third FROM (VALUES (1), (0), (0)) v(n)) t");
+    check.expectError(insert + "0.12345678901234567", "22003");
+    check.expectError(insert + "1 / 3e20", "22003");
+    check.execute("ALTER TABLE " + table + " SET PARTITIONED BY RANGE (k)");
+    check.expectNumber(
+        "SELECT count(*) FROM "
+            + table
+            + " WHERE id = 777 AND k::text IN ('1.5', '0.6666666666666667')",
+        2);
   }
 
   static void requireAsRecorded(MultiProcessTestCluster cluster, Answers recorded)

@@ -435,30 +435,27 @@ final class SqlClientsTest {
   @Test
   void importDoesNotRoundANumericWithoutAScale() throws Exception {
     CLUSTER.execute("CREATE TABLE shares AS SELECT sum(1::bigint) AS x, 1::numeric(5,2) AS y");
-    assertThat(
-            CLUSTER
-                .stowage("import", "shares", write("fine.csv", "x\n0.12345678901\n"), "--append")
-                .failed())
-        .contains("more than the 10 places");
     CLUSTER
-        .stowage("import", "shares", write("fits.csv", "x,y\n0.125,0.125\n"), "--append")
+        .stowage(
+            "import",
+            "shares",
+            write("fine.csv", "x,y\n0.12345678901234567890,0.125\n"),
+            "--append")
         .succeeded();
-    assertThat(CLUSTER.rows("SELECT x || ' ' || y FROM shares ORDER BY x"))
-        .containsExactly("0.125 0.13", "1 1.00");
 
     Path files = Files.createDirectories(folder.resolve("fine"));
     CLUSTER.execute("CREATE LOCATION fine '" + files + "'");
     CLUSTER.execute(
-        "COPY (SELECT 0.123456789012345678 AS x) TO '%s/1.parquet' (FORMAT parquet)"
+        "COPY (SELECT 0.223456789012345678 AS x, 2 AS y) TO '%s/1.parquet' (FORMAT parquet)"
             .formatted(files));
-    assertThat(CLUSTER.stowage("import", "shares", files, "--append").failed())
-        .contains("more than the 10 places");
-    assertThatThrownBy(
-            () ->
-                CLUSTER.rows(
-                    "SELECT x FROM read_parquet('%s/1.parquet', types => 'x NUMERIC')"
-                        .formatted(files)))
-        .hasMessageContaining("more than the 16 places");
+    CLUSTER.stowage("import", "shares", files, "--append").succeeded();
+    assertThat(CLUSTER.rows("SELECT x || ' ' || y FROM shares ORDER BY x"))
+        .containsExactly("0.12345678901234567890 0.13", "0.223456789012345678 2.00", "1 1.00");
+    assertThat(
+            CLUSTER.rows(
+                "SELECT x FROM read_parquet('%s/1.parquet', types => 'x NUMERIC')"
+                    .formatted(files)))
+        .containsExactly("0.223456789012345678");
   }
 
   @Test

@@ -3,6 +3,11 @@ package io.stowage.acceptance.sqlfuzz;
 /** The result of comparing Stowage's answer to a query with the reference database's. */
 enum ComparisonVerdict {
   RIGHT,
+  /**
+   * The query lets either system choose among equal NUMERICs, such as 1.5 and 1.50 in one group,
+   * and the answers differ in nothing but trailing zeros.
+   */
+  RIGHT_BY_ANOTHER_CHOICE,
   /** PostgreSQL gave another answer to a query with grouping sets, but DuckDB gave ours. */
   RIGHT_BY_DUCKDB,
   /**

@@ -48,14 +48,18 @@ final class ReferenceDatabases implements AutoCloseable {
     if (actual.agreesWith(expected, query.ordered())) {
       return ComparisonVerdict.RIGHT;
     }
+    if (RandomSqlQuery.choosesAmongEquals(query.sql())
+        && actual.hasValuesOf(expected, query.ordered())) {
+      return ComparisonVerdict.RIGHT_BY_ANOTHER_CHOICE;
+    }
     if (!query.features().contains(SqlFeature.GROUPING_SETS)) {
       return ComparisonVerdict.WRONG_ANSWER;
     }
-    if (actual.agreesWith(duckDb.ask(query.sql()), query.ordered())) {
+    if (actual.hasValuesOf(duckDb.ask(query.sql()), query.ordered())) {
       return ComparisonVerdict.RIGHT_BY_DUCKDB;
     }
     QueryAnswer second = postgres.askAfter(PostgresServer.USE_OPAQUE_EQUALITY, query.fencedSql());
-    return actual.agreesWith(second, query.ordered())
+    return actual.hasValuesOf(second, query.ordered())
         ? ComparisonVerdict.RIGHT_BY_PLAIN_POSTGRES
         : ComparisonVerdict.WRONG_ANSWER;
   }

@@ -58,6 +58,9 @@ final class RowChangeComparison {
       if (choices.percent(5)) {
         inStowage("ALTER TABLE %s COMPACT".formatted(target.name()));
       }
+      if (target.hasPlainNumeric() && change.choosesAmongEquals()) {
+        inBoth("UPDATE %s SET c = trim_scale(c)".formatted(target.name()));
+      }
       String all = "SELECT * FROM " + target.name();
       QueryAnswer expected = postgres.ask(all);
       QueryAnswer actual = stowage.run(all).answer();

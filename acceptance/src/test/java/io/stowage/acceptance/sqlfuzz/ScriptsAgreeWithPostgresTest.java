@@ -11,6 +11,7 @@ import io.stowage.gateway.server.PostgresProtocolServer;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -79,6 +80,7 @@ class ScriptsAgreeWithPostgresTest {
     "odd-texts.sql, false",
     "prepared.sql, false",
     "numeric.sql, false",
+    "numeric-digits.sql, true",
     "char.sql, false",
     "intervals.sql, false",
     "stored-intervals.sql, false",
@@ -177,6 +179,21 @@ class ScriptsAgreeWithPostgresTest {
     return out + outcome(connection, "SELECT *, c = 'a' FROM fitted");
   }
 
+  /** The driver keeps the description of a statement that it has run five times. */
+  @Test
+  void typeOfAPowerDoesNotDependOnItsParameter() throws Exception {
+    try (Connection ours = connect("");
+        PreparedStatement power = ours.prepareStatement("SELECT power(1.50::numeric(5, 2), ?)")) {
+      ours.setAutoCommit(false);
+      String last = "";
+      for (int exponent : new int[] {2, 2, 2, 2, 2, 2, 30}) {
+        power.setBigDecimal(1, BigDecimal.valueOf(exponent));
+        last = rowsOf(power.executeQuery());
+      }
+      assertThat(last).endsWith("numeric [191751.0592328840866685]");
+    }
+  }
+
   /** PostgreSQL finds no type for this parameter. */
   @Test
   void isNullLeavesAParameterToItsLaterUses() throws Exception {
@@ -193,7 +210,7 @@ class ScriptsAgreeWithPostgresTest {
       textBlock =
           """
           GROUPING SETS ((code), (code::text))         | [1, 1]
-          GROUPING SETS ((n), (n::numeric))            | error 0A000
+          GROUPING SETS ((n), (n::numeric))            | [1, 1]
           ROLLUP (k, coalesce(k))                      | error 0A000
           CUBE (length(code), char_length(code))       | error 0A000
           k, ROLLUP (n), +k                            | [1, 1]

@@ -138,8 +138,8 @@ class SessionStatementsTest {
   @Test
   void aNumericParameterIsNotRounded() {
     run("PREPARE positive(numeric) AS SELECT $1 > 0");
-    assertThat(outcome("EXECUTE positive('1e-30')")).isEqualTo("t");
-    assertThat(outcome("EXECUTE positive('1e-50')")).isEqualTo("22003");
+    assertThat(outcome("EXECUTE positive('1e-2000')")).isEqualTo("t");
+    assertThat(outcome("EXECUTE positive('1e-2001')")).isEqualTo("22003");
   }
 
   @Test
@@ -156,64 +156,15 @@ class SessionStatementsTest {
   }
 
   @Test
-  void noWriteRoundsToAScaleThatNobodyWrote() {
-    run("CREATE TABLE declared (n numeric); CREATE TABLE computed AS SELECT 0.0 AS n");
-    String fine = "0.12345678901234567";
+  void copyDoesNotRoundToAScaleThatNobodyWrote() {
+    run("CREATE TABLE declared (n numeric); CREATE TABLE computed AS SELECT 0.0 AS n LIMIT 0");
     for (String table : List.of("declared", "computed")) {
-      assertThat(copy("COPY %s FROM STDIN".formatted(table), "0.125\n")).isEmpty();
-      assertThat(copy("COPY %s FROM STDIN".formatted(table), fine + "\n")).isEqualTo("22003");
-      assertThat(outcome("INSERT INTO %s VALUES (%s)".formatted(table, fine))).isEqualTo("22003");
-      assertThat(outcome("INSERT INTO %s VALUES ('%s')".formatted(table, fine))).isEqualTo("22003");
-      assertThat(outcome("UPDATE %s SET n = n * %s".formatted(table, fine))).isEqualTo("22003");
-      assertThat(outcome("SELECT max(n) FROM " + table)).isEqualTo("0.125");
+      assertThat(copy("COPY %s FROM STDIN".formatted(table), "0.12345678901234567\n1.50\nNaN\n"))
+          .isEmpty();
+      assertThat(copy("COPY %s FROM STDIN".formatted(table), "1e2000\n")).isEqualTo("22003");
+      assertThat(outcome("SELECT n FROM %s ORDER BY n".formatted(table)))
+          .isEqualTo("0.12345678901234567, 1.50, NaN");
     }
-    assertThat(outcome("SELECT n / 30000000000000000000 FROM declared")).isEqualTo("22003");
-  }
-
-  @Test
-  void aProductThatShowsThePlacesOfAQuotientIsNotRoundedLikeOne() {
-    run("CREATE TABLE t AS SELECT 0.12345678 * 0.12345679 AS product, 1 / 7.0 AS quotient");
-    assertThat(outcome("UPDATE t SET product = product * 1.19")).isEqualTo("22003");
-    run("UPDATE t SET quotient = quotient * 1.19");
-  }
-
-  @Test
-  void aProductThatGivesUpItsSparePlacesDoesNotRoundAFactor() {
-    run("CREATE TABLE t AS SELECT 1000000000000000.01 AS total; INSERT INTO t VALUES (0.125)");
-    assertThat(outcome("SELECT max(total * total) FROM t")).isEqualTo("22003");
-  }
-
-  @Test
-  void aNumberThatIsNotZeroKeepsItsLeadingDigitsOrFails() {
-    run("CREATE TABLE t (whole numeric(38,0), k bigint, a numeric, b numeric)");
-    run("INSERT INTO t VALUES (1, 1000000000000, 0.000000000012, 0.000000123456)");
-    run("CREATE TABLE total AS SELECT sum(k) AS n FROM t");
-    for (String value : List.of("whole / k", "a * a", "b * b", "1e40 + k", "k * -1e-50")) {
-      assertThat(outcome("SELECT %s FROM t".formatted(value))).as(value).isEqualTo("22003");
-    }
-    assertThat(outcome("INSERT INTO total SELECT 1.0 / k FROM t")).isEqualTo("22003");
-    assertThat(outcome("SELECT sum((a::float8 / 7)::numeric) FROM t")).isEqualTo("22003");
-    assertThat(outcome("SELECT round(whole / k, 2), round(a * a, 2) FROM t"))
-        .isEqualTo("0.00|0.00");
-  }
-
-  @Test
-  void aSumOfNothingButTinyTermsFailsAndSoDoesATinyValueThatIsStored() {
-    run("CREATE TABLE t (k bigint, a numeric, b numeric)");
-    run("INSERT INTO t VALUES (1000000000000, 0.000000000012, 0.000000123456), (1, 0, 0)");
-    for (String value : List.of("sum(a * a)", "sum(b * b)", "avg(b * b)", "sum(a / k) OVER ()")) {
-      assertThat(outcome("SELECT %s FROM t".formatted(value))).as(value).isEqualTo("22003");
-    }
-    assertThat(outcome("INSERT INTO t (a) SELECT variance(a) FROM t")).isEqualTo("22003");
-  }
-
-  @Test
-  void aWideLiteralDoesNotRoundWhatItIsMixedWith() {
-    run("CREATE TABLE t AS SELECT 9007199254740993 AS k");
-    assertThat(outcome("SELECT coalesce(k, 1e40) FROM t")).isEqualTo("22023");
-    assertThat(outcome("SELECT k FROM t UNION ALL SELECT 1e40")).isEqualTo("22023");
-    assertThat(outcome("SELECT coalesce(k - 1, 1e40) > 0, least(k, 1e40::float8) > 0 FROM t"))
-        .isEqualTo("t|t");
   }
 
   @Test

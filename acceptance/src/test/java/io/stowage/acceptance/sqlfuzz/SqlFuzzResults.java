@@ -53,6 +53,7 @@ final class SqlFuzzResults {
       longestPlanning = comparison.planning();
     }
     return verdict != ComparisonVerdict.RIGHT
+        && verdict != ComparisonVerdict.RIGHT_BY_ANOTHER_CHOICE
         && symptoms.add(comparison.symptom(), 1) < mostExamples
         && verdict != ComparisonVerdict.DISCARDED;
   }

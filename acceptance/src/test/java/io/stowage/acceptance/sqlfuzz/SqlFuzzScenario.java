@@ -6,6 +6,7 @@ import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
+import io.stowage.acceptance.sqlfuzz.generate.NumericStatementGenerator;
 import io.stowage.acceptance.sqlfuzz.generate.QueryFeatureProfile;
 import io.stowage.acceptance.sqlfuzz.generate.RandomSqlQuery;
 import io.stowage.acceptance.sqlfuzz.generate.TinyRandomTable;
@@ -23,11 +24,13 @@ import java.util.stream.Stream;
 
 /**
  * Runs one seed: starts a cluster, creates four tables in it and in the reference databases, and
- * compares the answers to 100 random queries. Then it compares the effects of 25 random changes.
+ * compares the answers to 100 random queries. Then it compares the effects of 25 random changes,
+ * and the text of 30 computations with NUMERICs.
  */
 final class SqlFuzzScenario implements AutoCloseable {
   static final int QUERIES = 100;
   static final int CHANGES = 25;
+  static final int NUMERIC_QUERIES = 30;
   static final Duration PLANNING_LIMIT = Duration.ofSeconds(3);
 
   static final Set<String> REFUSALS =
@@ -60,6 +63,8 @@ final class SqlFuzzScenario implements AutoCloseable {
       runQuery(number, results);
     }
     new RowChangeComparison(stowage, references.postgres(), results).run(CHANGES, choices, tables);
+    new NumericComparison(stowage, references.postgres(), results)
+        .run(NUMERIC_QUERIES, new NumericStatementGenerator(choices.fork()));
   }
 
   private void define(String statement) {

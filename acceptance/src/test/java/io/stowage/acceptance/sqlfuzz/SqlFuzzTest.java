@@ -30,6 +30,12 @@ class SqlFuzzTest {
             verb ->
                 results.changes(verb, "of some rows") > 20 && results.changes(verb, "refused") < 5);
     assertThat(results.changes("MERGE", "failed in both")).as("%s", results).isPositive();
+    assertThat(results.changes("NUMERIC query", "compared"))
+        .as("%s", results)
+        .isGreaterThan(QUERIES / 4);
+    assertThat(results.changes("NUMERIC table", "compared"))
+        .as("%s", results)
+        .isGreaterThan(QUERIES / 20);
     assertThat(TransformationRules.ALL)
         .as("%s", results)
         .allMatch(rule -> results.transformedBy(rule.name()) > 0);

@@ -17,6 +17,11 @@ async def main():
         assert await pool.fetchval(count + "depot = ANY($1) AND day = ANY($2)", ["d1"], [datetime.date(2024, 1, 2)]) == 50
         assert await pool.fetchval(count + "fee = ANY($1)", [decimal.Decimal("0.25")]) == 1
 
+        # A float is sent with all the digits of its exact value.
+        assert await pool.fetchval("SELECT round($1::numeric, 24)", 0.1) == decimal.Decimal("0.100000000000000005551115")
+        assert await pool.fetchval("SELECT 0.100000000000000005555::numeric(30,24) > $1", 0.1)
+        assert await pool.fetchval("SELECT '0.5'::numeric(38,37) < $1", 1.19)
+
         scan = (datetime.datetime(2024, 2, 29, 0, 2, 3, tzinfo=datetime.timezone.utc), uuid.UUID(int=1), b"\x00\xff")
         query = "SELECT at, label, image FROM scans WHERE at = ANY($1) AND label = ANY($2) AND image = ANY($3) AND weight = ANY($4)"
         assert tuple(await pool.fetchrow(query, *([value] for value in scan), [0.1])) == scan

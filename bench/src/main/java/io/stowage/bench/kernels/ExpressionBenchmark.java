@@ -33,6 +33,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.math.BigDecimal;
@@ -58,13 +59,13 @@ public class ExpressionBenchmark {
   private static final Expr CHARGE =
       FunctionCall.of(
           MULTIPLY,
-          DataType.decimal(38, 6),
+          NumericType.PLAIN,
           FunctionCall.of(
               MULTIPLY,
-              DataType.decimal(31, 4),
+              NumericType.PLAIN,
               PRICE,
-              FunctionCall.of(SUBTRACT, DataType.decimal(16, 2), decimal("1"), DISCOUNT)),
-          FunctionCall.of(ADD, DataType.decimal(16, 2), decimal("1"), TAX));
+              FunctionCall.of(SUBTRACT, NumericType.PLAIN, decimal("1"), DISCOUNT)),
+          FunctionCall.of(ADD, NumericType.PLAIN, decimal("1"), TAX));
 
   private final LineItemSampleBatches items = new LineItemSampleBatches();
   private final LineItemSampleBatches flatModes =
@@ -82,7 +83,7 @@ public class ExpressionBenchmark {
               LIKE, COMMENT, Literal.text("%special%requests%"), Literal.text("")));
   private final CompiledProjection charge = project(CHARGE);
   private final CompiledProjection unitPrice =
-      project(FunctionCall.of(DIVIDE, DataType.decimal(38, 14), PRICE, QUANTITY));
+      project(FunctionCall.of(DIVIDE, NumericType.PLAIN, PRICE, QUANTITY));
   private final CompiledProjection year =
       project(FunctionCall.of(EXTRACT, DataType.BIGINT, Literal.text("year"), SHIPPED));
   private final CompiledProjection substring =
@@ -192,6 +193,6 @@ public class ExpressionBenchmark {
 
   private static Literal decimal(String text) {
     BigDecimal value = new BigDecimal(text);
-    return new Literal(new Value.Exact(value), DataType.decimal(10, value.scale()));
+    return new Literal(new Value.Exact(value), NumericType.PLAIN);
   }
 }

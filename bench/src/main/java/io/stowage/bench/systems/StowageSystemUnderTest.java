@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,19 +169,16 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
         });
   }
 
-  /**
-   * A NUMERIC without a scale has room for more places than its query gave, but shows only those
-   * for a zero.
-   */
+  /** The most places that a value of a plain NUMERIC column has. */
   private static int placesShown(Connection connection, String table, String column)
       throws SQLException {
     try (Statement statement = connection.createStatement();
-        ResultSet zero =
+        ResultSet most =
             statement.executeQuery(
-                "SELECT coalesce(CASE WHEN false THEN \"%s\" END, 0)::text FROM (SELECT 1) one LEFT JOIN %s ON false"
+                "SELECT max(length(split_part(\"%s\"::text, '.', 2))) FROM %s"
                     .formatted(column, table))) {
-      zero.next();
-      return new BigDecimal(zero.getString(1)).scale();
+      most.next();
+      return most.getInt(1);
     }
   }
 
@@ -190,7 +186,9 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
       Connection connection, String table, ResultSetMetaData described, int column)
       throws SQLException {
     int scale =
-        described.getScale(column) < QUOTIENT_SCALE
+        described.getColumnType(column) != Types.NUMERIC
+                || (described.getPrecision(column) > 0
+                    && described.getScale(column) < QUOTIENT_SCALE)
             ? described.getScale(column)
             : placesShown(connection, table, described.getColumnName(column));
     return switch (described.getColumnType(column)) {

@@ -4,6 +4,7 @@ import static io.stowage.columns.expression.ComparisonEvaluator.EQUAL;
 import static io.stowage.columns.expression.ComparisonEvaluator.GREATER;
 import static io.stowage.columns.expression.ComparisonEvaluator.LESS;
 
+import io.stowage.columns.function.DecimalKernels;
 import io.stowage.columns.function.ScalarKernelRegistry;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
@@ -12,6 +13,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -161,6 +163,7 @@ final class ExpressionCompiler {
       case ONLY_ROW ->
           NonStrictFunctionEvaluators.onlyRow(compile(call.argument(0)), compile(call.argument(1)));
       case KEY_HASH -> NonStrictFunctionEvaluators.keyHash(arguments(call));
+      case ROUND, CAST -> roundedQuotient(call).orElseGet(() -> strict(call));
       case ADD, SUBTRACT -> strict(withLiteralsAtScale(call));
       default -> strict(call);
     };
@@ -169,6 +172,14 @@ final class ExpressionCompiler {
   private ExpressionEvaluator strict(FunctionCall call) {
     return new StrictFunctionEvaluator(
         ScalarKernelRegistry.of(call), arguments(call), call.type(), isCheap(call));
+  }
+
+  private Optional<ExpressionEvaluator> roundedQuotient(FunctionCall call) {
+    return DecimalKernels.ofRoundedQuotient(call)
+        .map(
+            kernel ->
+                new StrictFunctionEvaluator(
+                    kernel, arguments((FunctionCall) call.argument(0)), call.type(), true));
   }
 
   private List<ExpressionEvaluator> arguments(FunctionCall call) {
@@ -280,10 +291,8 @@ final class ExpressionCompiler {
     UnaryOperator<Expr> rescale =
         term ->
             term instanceof Literal(Value.Exact(BigDecimal value), DataType _)
-                    && value.setScale(scale).precision() <= DataType.MAX_PRECISION
-                ? new Literal(
-                    new Value.Exact(value.setScale(scale)),
-                    DataType.decimal(DataType.MAX_PRECISION, scale))
+                    && value.scale() < scale
+                ? new Literal(new Value.Exact(value.setScale(scale)), NumericType.PLAIN)
                 : term;
     return new FunctionCall(
         sum.function(), sum.arguments().stream().map(rescale).toList(), sum.type());

@@ -1,7 +1,7 @@
 package io.stowage.columns.function;
 
-import io.stowage.columns.number.DecimalArithmetic;
 import io.stowage.columns.number.DoubleArithmetic;
+import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.SinglePrecisionMath;
 import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.vector.LongVector;
@@ -16,9 +16,6 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.util.Optional;
 
 /** The kernels for CAST, between every two types that PostgreSQL converts. */
@@ -43,66 +40,31 @@ final class CastKernels {
         });
   }
 
-  static ScalarKernel exact(DataType from, DataType to) {
-    // As in any cast to DECIMAL, a DOUBLE counts with 15 digits and a REAL with 6.
-    MathContext digits =
-        new MathContext(from.equals(DataType.REAL) ? 6 : 15, RoundingMode.HALF_EVEN);
-    return in -> {
-      VectorBuilder out = VectorBuilder.of(to, in.rows());
-      for (int row = 0; row < in.rows(); row++) {
-        RowSizeAndCancellationGuard.checkCancelled();
-        Value value = in.vector(0).value(row, from);
-        String text =
-            value instanceof Value.Real(double real) && Double.isFinite(real)
-                ? new BigDecimal(real, digits).toString()
-                : ValueTextFormat.format(from, value);
-        out.append(ValueTextFormat.parseExactly(to, text));
-      }
-      return out.build();
-    };
-  }
-
   private static Optional<ScalarKernel> convert(DataType from, DataType to) {
-    boolean toExact = to.isInteger() || to.kind() == DataType.Kind.DECIMAL;
+
     return switch (from.kind()) {
       case TEXT, JSON, JSONB -> Optional.of(inUtc(in -> parse(in.texts(0), to)));
       case BOOLEAN -> when(to.isInteger(), in -> in.vector(0));
-      case SMALLINT, INTEGER, BIGINT, DECIMAL ->
-          when(toExact, in -> new DecimalArithmetic(in.vector(0), from.scale()).to(to))
+      case SMALLINT, INTEGER, BIGINT ->
+          when(to.isInteger(), in -> IntegerArithmetic.cast(in.vector(0), to))
               .or(
                   () ->
                       when(
-                          to.equals(DataType.DOUBLE),
-                          in -> new DecimalArithmetic(in.vector(0), from.scale()).toDoubles()))
+                          to.isFloatingPoint(),
+                          in -> IntegerArithmetic.toFloats(in.longs(0), in.rows(), to)))
               .or(
                   () ->
-                      when(
-                          to.equals(DataType.REAL),
-                          in -> SinglePrecisionMath.ofExact(in.vector(0), from)))
-              .or(
-                  () ->
-                      when(
-                          from.isInteger() && to.equals(DataType.BOOLEAN),
-                          NumericKernels.whole(x -> x == 0 ? 0 : 1)));
-      case DOUBLE ->
-          when(toExact, in -> DoubleArithmetic.toExact(in.doubles(0), in.rows(), to))
+                      when(to.equals(DataType.BOOLEAN), NumericKernels.whole(x -> x == 0 ? 0 : 1)));
+      case DOUBLE, REAL ->
+          when(to.isInteger(), in -> DoubleArithmetic.toIntegers(in.doubles(0), in.rows(), to))
               .or(
                   () ->
                       when(
                           to.equals(DataType.REAL),
-                          NumericKernels.real(SinglePrecisionMath::round)));
-      case REAL ->
-          when(to.isInteger(), in -> DoubleArithmetic.toExact(in.doubles(0), in.rows(), to))
-              .or(
-                  () ->
-                      when(
-                          toExact,
-                          in ->
-                              DoubleArithmetic.toExact(
-                                  SinglePrecisionMath.withSixDigits(in.doubles(0), in.rows()),
-                                  in.rows(),
-                                  to)))
+                          NumericKernels.real(SinglePrecisionMath::round)))
               .or(() -> when(to.equals(DataType.DOUBLE), in -> in.vector(0)));
+      // The casts between numbers are those of DecimalKernels.
+      case DECIMAL -> Optional.empty();
       case DATE -> when(to.isDateOrTime(), NumericKernels.whole(DateTimeArithmetic::toTimestamp));
       case TIMESTAMP, TIMESTAMPTZ ->
           when(to.equals(DataType.DATE), NumericKernels.whole(DateTimeArithmetic::toDate))

@@ -1,13 +1,11 @@
 package io.stowage.columns.function;
 
-import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
-import java.util.Arrays;
 
 /** The argument vectors that are passed to a kernel. They have one or more rows, and no NULLs. */
 public final class KernelArguments {
@@ -28,13 +26,6 @@ public final class KernelArguments {
   /** A builder for the result of a function that can make text much longer than its arguments. */
   TextVectorBuilder newText() {
     return new TextVectorBuilder(rows(), 8L * rows(), textRoom);
-  }
-
-  /** The same arguments, with the unscaled values of those that are DECIMALs. */
-  KernelArguments unscaled() {
-    Vector[] unscaled = new Vector[vectors.length];
-    Arrays.setAll(unscaled, a -> NumericOrder.withoutCommonScale(vectors[a]));
-    return new KernelArguments(unscaled, textRoom);
   }
 
   int count() {

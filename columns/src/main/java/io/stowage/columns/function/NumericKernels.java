@@ -1,7 +1,5 @@
 package io.stowage.columns.function;
 
-import io.stowage.columns.number.DecimalArithmetic;
-import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.DoubleArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.vector.DoubleVector;
@@ -9,23 +7,19 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.type.DataType;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.function.BiFunction;
-import java.util.function.BinaryOperator;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
-import java.util.function.ToDoubleBiFunction;
 
-/** Builds kernels from operations on numbers. */
+/** Builds kernels from operations on integers and DOUBLEs. */
 final class NumericKernels {
   private NumericKernels() {}
 
-  /** An operation on two columns of integers or DECIMALs. */
-  interface ExactOperation {
-    Vector apply(DecimalArithmetic a, DecimalArithmetic b, DataType type);
+  /** An operation on two columns of integers. */
+  interface IntegerOperation {
+    Vector apply(long[] a, long[] b, int size, DataType type);
   }
 
   /** An operation on two columns of DOUBLEs. */
@@ -33,27 +27,22 @@ final class NumericKernels {
     Vector apply(double[] a, double[] b, int size);
   }
 
-  static ScalarKernel arithmetic(FunctionCall call, ExactOperation exact, RealOperation real) {
+  static ScalarKernel arithmetic(FunctionCall call, IntegerOperation exact, RealOperation real) {
     return isReal(call)
         ? in -> real.apply(in.doubles(0), in.doubles(1), in.rows())
-        : in -> exact.apply(exacts(call, in, 0), exacts(call, in, 1), call.type());
+        : in -> exact.apply(in.longs(0), in.longs(1), in.rows(), call.type());
   }
 
   static ScalarKernel unary(
-      FunctionCall call,
-      BiFunction<DecimalArithmetic, DataType, Vector> exact,
-      DoubleUnaryOperator real) {
-    return isReal(call) ? real(real) : in -> exact.apply(exacts(call, in, 0), call.type());
+      FunctionCall call, BiFunction<Vector, DataType, Vector> exact, DoubleUnaryOperator real) {
+    return isReal(call) ? real(real) : in -> exact.apply(in.vector(0), call.type());
   }
 
-  /** Rounds to a whole number, or to the places of a second argument. */
+  /** Rounds DOUBLEs to a whole number, or to the places of a second argument. */
   static ScalarKernel rounding(
       FunctionCall call, RoundingRule rounding, DoubleUnaryOperator toWhole) {
     if (call.arguments().size() == 1) {
-      return unary(call, (values, type) -> values.round(0, rounding, type), toWhole);
-    }
-    if (!isReal(call)) {
-      return in -> exacts(call, in, 0).round(in.longs(1), rounding, call.type());
+      return real(toWhole);
     }
     return in ->
         DoubleVector.generate(
@@ -101,39 +90,7 @@ final class NumericKernels {
     };
   }
 
-  /** A function of the first and the last argument, which are DECIMALs. */
-  static ScalarKernel ofDecimals(
-      FunctionCall call, ToDoubleBiFunction<BigDecimal, BigDecimal> function) {
-    return in -> {
-      DecimalArithmetic first = exacts(call, in, 0);
-      DecimalArithmetic last = exacts(call, in, call.arguments().size() - 1);
-      return DoubleVector.generate(in.rows(), i -> function.applyAsDouble(first.at(i), last.at(i)));
-    };
-  }
-
-  /** As {@link #ofDecimals}, with a DECIMAL for a result. */
-  static ScalarKernel exactlyOfDecimals(FunctionCall call, BinaryOperator<BigDecimal> function) {
-    return in -> {
-      DecimalArithmetic first = exacts(call, in, 0);
-      DecimalArithmetic last = exacts(call, in, call.arguments().size() - 1);
-      return DecimalArithmetic.generate(
-          in.rows(), call.type(), i -> function.apply(first.at(i), last.at(i)));
-    };
-  }
-
-  /** The variance that one row of VARIANCE_TEXT's arguments stands for. */
-  static BigDecimal variance(KernelArguments in, int row) {
-    return DecimalVariance.of(
-        new BigDecimal(new BigInteger(in.string(0, row)), 2 * (int) in.longs(3)[row]),
-        BigDecimal.valueOf(in.longs(1)[row]).multiply(BigDecimal.valueOf(in.longs(2)[row])),
-        (int) in.longs(4)[row]);
-  }
-
   private static boolean isReal(FunctionCall call) {
     return call.type().isFloatingPoint();
-  }
-
-  private static DecimalArithmetic exacts(FunctionCall call, KernelArguments in, int argument) {
-    return new DecimalArithmetic(in.vector(argument), call.argument(argument).type().scale());
   }
 }

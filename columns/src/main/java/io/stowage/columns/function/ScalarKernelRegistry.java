@@ -10,10 +10,8 @@ import static io.stowage.columns.function.TextKernels.returningText;
 import static io.stowage.columns.function.TextKernels.writingText;
 
 import io.stowage.columns.number.CheckedDoubleMath;
-import io.stowage.columns.number.DecimalArithmetic;
-import io.stowage.columns.number.DecimalPowers;
-import io.stowage.columns.number.DecimalVariance;
 import io.stowage.columns.number.DoubleArithmetic;
+import io.stowage.columns.number.IntegerArithmetic;
 import io.stowage.columns.number.RoundingRule;
 import io.stowage.columns.text.SubstringFunctions;
 import io.stowage.columns.text.TextTransformFunctions;
@@ -22,11 +20,9 @@ import io.stowage.columns.time.DateTimeArithmetic;
 import io.stowage.columns.time.DateTimeFields;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
-import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.FunctionCall;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.json.JsonText;
 import io.stowage.model.type.DataType;
 import java.util.function.Function;
@@ -38,73 +34,35 @@ public final class ScalarKernelRegistry {
 
   /** Creates the kernel for a call that is strict and is not a comparison. */
   public static ScalarKernel of(FunctionCall call) {
-    ScalarKernel kernel = overUnscaledValues(call);
-    if (call.function() == ScalarFunction.SORT_KEY) {
-      return kernel;
-    }
-    return in -> {
-      Vector result = kernel.apply(in.unscaled());
-      return call.type().kind() == DataType.Kind.DECIMAL && !(result instanceof NumericVector)
-          ? NumericVector.of(result, call.type().scale())
-          : result;
-    };
+    return DecimalKernels.find(call).orElseGet(() -> ofOtherTypes(call));
   }
 
-  /** These kernels take and give the unscaled values of DECIMALs, at the scales of their types. */
-  private static ScalarKernel overUnscaledValues(FunctionCall call) {
+  private static ScalarKernel ofOtherTypes(FunctionCall call) {
     return switch (call.function()) {
       case NOT -> whole(truth -> truth ^ 1);
       case CAST -> CastKernels.between(call.argument(0).type().heldAs(), call.type().heldAs());
 
-      case EXACT_CAST -> CastKernels.exact(call.argument(0).type(), call.type());
-      case ADD -> arithmetic(call, DecimalArithmetic::add, DoubleArithmetic::add);
+      case ADD -> arithmetic(call, IntegerArithmetic::add, DoubleArithmetic::add);
       case SUBTRACT, DIFFERENCE ->
-          arithmetic(call, DecimalArithmetic::subtract, DoubleArithmetic::subtract);
-      case MULTIPLY -> arithmetic(call, DecimalArithmetic::multiply, DoubleArithmetic::multiply);
-      case DIVIDE -> arithmetic(call, DecimalArithmetic::divide, DoubleArithmetic::divide);
-      case ROUNDED_MULTIPLY ->
-          arithmetic(call, DecimalArithmetic::roundedProduct, DoubleArithmetic::multiply);
-      case ROUNDED_DIVIDE ->
-          arithmetic(call, DecimalArithmetic::roundedQuotient, DoubleArithmetic::divide);
-      case MODULO -> arithmetic(call, DecimalArithmetic::modulo, DoubleArithmetic::modulo);
-      case NEGATE -> unary(call, DecimalArithmetic::negate, x -> -x);
-      case ABS -> unary(call, DecimalArithmetic::abs, Math::abs);
-      case SIGN -> unary(call, DecimalArithmetic::sign, x -> (x > 0 ? 1 : 0) - (x < 0 ? 1 : 0));
+          arithmetic(call, IntegerArithmetic::subtract, DoubleArithmetic::subtract);
+      case MULTIPLY -> arithmetic(call, IntegerArithmetic::multiply, DoubleArithmetic::multiply);
+      case DIVIDE -> arithmetic(call, IntegerArithmetic::divide, DoubleArithmetic::divide);
+      case MODULO -> arithmetic(call, IntegerArithmetic::modulo, DoubleArithmetic::modulo);
+      case NEGATE -> unary(call, IntegerArithmetic::negate, x -> -x);
+      case ABS -> unary(call, IntegerArithmetic::abs, Math::abs);
+      case SIGN -> real(x -> (x > 0 ? 1 : 0) - (x < 0 ? 1 : 0));
       case CEIL -> NumericKernels.rounding(call, RoundingRule.CEILING, Math::ceil);
       case FLOOR -> NumericKernels.rounding(call, RoundingRule.FLOOR, Math::floor);
       case ROUND -> NumericKernels.rounding(call, RoundingRule.HALF_AWAY, Math::rint);
       case TRUNC ->
           NumericKernels.rounding(
               call, RoundingRule.TOWARD_ZERO, x -> x < 0 ? Math.ceil(x) : Math.floor(x));
-      case POWER ->
-          takesDecimals(call)
-              ? call.type().isFloatingPoint()
-                  ? NumericKernels.ofDecimals(call, DecimalPowers::power)
-                  : NumericKernels.exactlyOfDecimals(call, DecimalPowers::wholePower)
-              : NumericKernels.reals(CheckedDoubleMath::power);
-      case VARIANCE_TEXT ->
-          returningText((in, i) -> Utf8Slice.of(NumericKernels.variance(in, i).toPlainString()));
-      case STDDEV_TEXT ->
-          returningText(
-              (in, i) ->
-                  Utf8Slice.of(
-                      DecimalVariance.root(NumericKernels.variance(in, i)).toPlainString()));
-      case SQRT ->
-          takesDecimals(call)
-              ? in ->
-                  new DecimalArithmetic(in.vector(0), call.argument(0).type().scale())
-                      .sqrt(in.rows() == 0 ? 0 : (int) in.longs(1)[0], call.type())
-              : real(CheckedDoubleMath::sqrt);
-      case LOG ->
-          call.type().isFloatingPoint()
-              ? NumericKernels.ofDecimals(call, DecimalPowers::log)
-              : NumericKernels.exactlyOfDecimals(call, DecimalPowers::exactLog);
+      case POWER -> NumericKernels.reals(CheckedDoubleMath::power);
+      case SQRT -> real(CheckedDoubleMath::sqrt);
+      case WIDTH_BUCKET -> DecimalKernels.widthBucket(call.argument(0).type());
       case CBRT -> real(StrictMath::cbrt);
       case EXP -> real(CheckedDoubleMath::exp);
-      case LN ->
-          takesDecimals(call)
-              ? NumericKernels.exactlyOfDecimals(call, (x, _) -> DecimalPowers.exactLn(x))
-              : real(CheckedDoubleMath::ln);
+      case LN -> real(CheckedDoubleMath::ln);
       case LOG10 -> real(CheckedDoubleMath::log10);
       case SIN -> real(x -> StrictMath.sin(CheckedDoubleMath.angle(x)));
       case COS -> real(x -> StrictMath.cos(CheckedDoubleMath.angle(x)));
@@ -170,10 +128,11 @@ public final class ScalarKernelRegistry {
       case ADD_MICROS -> NumericKernels.wholes(DateTimeArithmetic::addMicros);
       case EXTRACT ->
           byField(
+              call.type(),
               call.argument(1).type().equals(DataType.DATE)
                   ? DateTimeFields::ofDate
                   : DateTimeFields::ofTimestamp);
-      case DATE_TRUNC -> byField(DateTimeFields::truncation);
+      case DATE_TRUNC -> byField(call.type(), DateTimeFields::truncation);
       case MAKE_DATE ->
           returningLong(
               (in, i) ->
@@ -242,21 +201,27 @@ public final class ScalarKernelRegistry {
           GREATEST,
           LEAST,
           ONLY_ROW,
-          KEY_HASH ->
+          KEY_HASH,
+          EXACT_CAST,
+          ROUNDED_MULTIPLY,
+          ROUNDED_DIVIDE,
+          DIV,
+          SCALE,
+          TRIM_SCALE,
+          LOG,
+          VARIANCE,
+          STDDEV ->
           throw new IllegalArgumentException(call.function() + " has no kernel");
     };
   }
 
   /** A kernel whose arguments are a literal field name and then a DATE or TIMESTAMP. */
-  private static ScalarKernel byField(Function<String, LongUnaryOperator> lookUp) {
+  private static ScalarKernel byField(DataType type, Function<String, LongUnaryOperator> lookUp) {
     return in -> {
       LongUnaryOperator field = lookUp.apply(in.texts(0).string(0));
       long[] moments = in.longs(1);
-      return LongVector.generate(in.rows(), i -> field.applyAsLong(moments[i]));
+      LongVector fields = LongVector.generate(in.rows(), i -> field.applyAsLong(moments[i]));
+      return type.kind() == DataType.Kind.DECIMAL ? NumericVector.of(fields, type.scale()) : fields;
     };
-  }
-
-  private static boolean takesDecimals(FunctionCall call) {
-    return call.argument(0).type().kind() == DataType.Kind.DECIMAL;
   }
 }

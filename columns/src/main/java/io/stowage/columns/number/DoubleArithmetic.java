@@ -7,11 +7,8 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 
 /** Arithmetic on DOUBLEs. As in PostgreSQL, overflow and underflow to zero are errors. */
 public final class DoubleArithmetic {
@@ -78,18 +75,9 @@ public final class DoubleArithmetic {
     return finite(Math.copySign(magnitude, value), value);
   }
 
-  /**
-   * Casts to an integer type, with ties to even, or to a DECIMAL type, with ties away from zero.
-   */
-  public static Vector toExact(double[] values, int size, DataType type) {
-    double unit = Math.pow(10, type.scale());
-    if (type.precision() > UnscaledDecimalArithmetic.LONG_DIGITS
-        && !Arrays.stream(values, 0, size).allMatch(value -> Math.abs(value * unit) < 1e18)) {
-      return DecimalArithmetic.generate(size, type, i -> toDecimal(values[i], type));
-    }
-    IntToLongFunction cast =
-        type.isInteger() ? i -> toLong(values[i], type) : i -> toUnscaled(values[i], unit, type);
-    return NumericRangeChecks.require(LongVector.generate(size, cast), type);
+  /** Casts to an integer type, with ties to even. */
+  public static Vector toIntegers(double[] values, int size, DataType type) {
+    return IntegerArithmetic.cast(LongVector.generate(size, i -> toLong(values[i], type)), type);
   }
 
   /**
@@ -111,28 +99,6 @@ public final class DoubleArithmetic {
       throw NumericRangeChecks.outOfRange(type);
     }
     return (long) Math.rint(value);
-  }
-
-  private static long toUnscaled(double value, double unit, DataType type) {
-    double scaled = value * unit;
-    double nearest = Math.rint(scaled);
-    // Below 1e13, cutting to 15 digits first moves a value by 0.005 at most: not across a tie.
-    if (Math.abs(scaled) < 1e13 && Math.abs(scaled - nearest) < 0.48) {
-      return (long) nearest;
-    }
-    BigInteger unscaled =
-        toDecimal(value, type).setScale(type.scale(), RoundingMode.HALF_UP).unscaledValue();
-    if (unscaled.bitLength() >= Long.SIZE) {
-      throw NumericRangeChecks.outOfRange(type);
-    }
-    return unscaled.longValue();
-  }
-
-  private static BigDecimal toDecimal(double value, DataType type) {
-    if (!Double.isFinite(value)) {
-      throw NumericRangeChecks.outOfRange(type);
-    }
-    return new BigDecimal(value, SIGNIFICANT);
   }
 
   private static double divisor(double dividend, double divisor) {

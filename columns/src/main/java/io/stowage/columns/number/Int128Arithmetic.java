@@ -72,8 +72,9 @@ final class Int128Arithmetic {
   }
 
   /** No divisor may be zero. */
-  static Vector divide(Int128Vector a, long[] b, RoundingRule rounding) {
+  static Optional<Vector> divide(Int128Vector a, long[] b, RoundingRule rounding) {
     Int128Arithmetic quotients = new Int128Arithmetic(a.size());
+    long overflow = 0;
     for (int i = 0; i < a.size(); i++) {
       long divisor = Math.abs(b[i]);
       long aHigh = magnitudeHigh(a, i);
@@ -85,13 +86,14 @@ final class Int128Arithmetic {
         low++;
         high += low == 0 ? 1 : 0;
       }
+      overflow |= high;
       quotients.set(i, high, low, sign);
     }
-    return quotients.vector();
+    return quotients.unless(overflow < 0);
   }
 
   /** Unsigned long division in base 2^32, of a number whose high word is below the divisor. */
-  private static long divide(long high, long low, long divisor) {
+  static long divide(long high, long low, long divisor) {
     if (high == 0) {
       return Long.divideUnsigned(low, divisor);
     }

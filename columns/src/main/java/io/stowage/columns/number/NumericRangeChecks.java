@@ -7,6 +7,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericLimits;
 import java.util.Locale;
 
 /** Checks that results fit their numeric type, and creates the errors for those that do not. */
@@ -31,11 +32,11 @@ final class NumericRangeChecks {
   }
 
   static StowageException outOfRange(DataType type) {
-    return new StowageException(
-        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-        type.isInteger()
-            ? type.toString().toLowerCase(Locale.ROOT) + " out of range"
-            : "numeric field overflow: a value does not fit " + type);
+    return type.isInteger()
+        ? new StowageException(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+            type.toString().toLowerCase(Locale.ROOT) + " out of range")
+        : NumericLimits.doesNotFit(type);
   }
 
   static StowageException divisionByZero() {

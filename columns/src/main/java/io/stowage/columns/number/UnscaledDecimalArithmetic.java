@@ -55,8 +55,7 @@ final class UnscaledDecimalArithmetic {
         a instanceof LongVector x
             ? Int64Arithmetic.divide(x.values(), divisors.values(), a.size(), rounding)
             : Optional.empty();
-    return narrow.or(
-        () -> Optional.of(Int128Arithmetic.divide(widen(a), divisors.values(), rounding)));
+    return narrow.or(() -> Int128Arithmetic.divide(widen(a), divisors.values(), rounding));
   }
 
   /** No divisor may be zero. */

@@ -2,7 +2,6 @@ package io.stowage.columns.vector;
 
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
@@ -93,9 +92,7 @@ public final class LongVector extends Vector {
 
   @Override
   Value presentValue(int row, DataType type) {
-    return type.kind() == DataType.Kind.DECIMAL
-        ? new Value.Exact(BigDecimal.valueOf(values[row], type.scale()))
-        : new Value.Whole(values[row]);
+    return new Value.Whole(values[row]);
   }
 
   @Override

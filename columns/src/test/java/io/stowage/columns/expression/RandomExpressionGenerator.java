@@ -38,6 +38,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -119,19 +120,34 @@ final class RandomExpressionGenerator {
     return switch (samples.below(8)) {
       case 0 -> {
         DataType source = type.isInteger() ? anyDecimalColumn() : DataType.DOUBLE;
+        Expr number = akin(samples.pick(List.of(source, type, DataType.BIGINT)), depth);
+        // The reference knows no NaN among DECIMALs. NumericFunctionsTest compares that with
+        // PostgreSQL.
+        Literal infinity = new Literal(new Value.Real(Double.POSITIVE_INFINITY), DataType.DOUBLE);
         yield FunctionCall.of(
-            CAST, type, akin(samples.pick(List.of(source, type, DataType.BIGINT)), depth));
+            CAST,
+            type,
+            number.type().isFloatingPoint()
+                ? FunctionCall.of(LEAST, number.type(), number, infinity)
+                : number);
       }
       case 1 ->
           FunctionCall.of(
-              samples.pick(List.of(NEGATE, ABS, SIGN, CEIL, FLOOR)), type, akin(type, depth));
+              samples.pick(
+                  type.isInteger()
+                      ? List.of(NEGATE, ABS)
+                      : List.of(NEGATE, ABS, SIGN, CEIL, FLOOR)),
+              type,
+              akin(type, depth));
       case 2 -> {
         Expr varying =
             FunctionCall.of(MODULO, DataType.BIGINT, of(DataType.BIGINT, 0), Literal.bigint(5));
         Expr places =
             samples.pick(
                 List.of(varying, Literal.bigint(samples.below(100) - 50L), Literal.bigint(1)));
-        yield FunctionCall.of(samples.pick(List.of(ROUND, TRUNC)), type, akin(type, depth), places);
+        yield type.isInteger()
+            ? of(type, depth)
+            : FunctionCall.of(samples.pick(List.of(ROUND, TRUNC)), type, akin(type, depth), places);
       }
       default ->
           FunctionCall.of(

@@ -78,29 +78,7 @@ record ReferenceExpressionEvaluator(List<Value> row) {
   }
 
   private static BigDecimal quotient(BigDecimal a, BigDecimal b, DataType type) {
-    return unlessVanished(
-        a.divide(b, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP),
-        a.signum() != 0,
-        type);
-  }
-
-  /** One that is rounded to 20 places or more must keep ten digits. */
-  private static BigDecimal product(BigDecimal exact, DataType type) {
-    BigDecimal rounded = exact.setScale(type.scale(), RoundingMode.HALF_UP);
-    if (type.scale() >= 20 && rounded.precision() < 10 && rounded.compareTo(exact) != 0) {
-      throw new StowageException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "underflow");
-    }
-    return unlessVanished(exact, exact.signum() != 0, type);
-  }
-
-  /** A result with ten places or more must not become 0 by being rounded. */
-  private static BigDecimal unlessVanished(BigDecimal result, boolean isNotZero, DataType type) {
-    if (isNotZero
-        && type.scale() >= 10
-        && result.setScale(type.scale(), RoundingMode.HALF_UP).signum() == 0) {
-      throw new StowageException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "underflow");
-    }
-    return result;
+    return a.divide(b, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
   }
 
   private static BigDecimal arithmetic(FunctionCall call, BigDecimal a, BigDecimal b) {
@@ -108,7 +86,7 @@ record ReferenceExpressionEvaluator(List<Value> row) {
       case CAST -> a;
       case ADD -> a.add(b);
       case SUBTRACT -> a.subtract(b);
-      case MULTIPLY -> product(a.multiply(b), call.type());
+      case MULTIPLY -> a.multiply(b);
       case DIVIDE -> quotient(a, nonZero(b), call.type());
       case MODULO -> a.remainder(nonZero(b));
       case NEGATE -> a.negate();

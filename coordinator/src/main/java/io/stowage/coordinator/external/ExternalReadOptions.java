@@ -44,8 +44,7 @@ record ExternalReadOptions(
     if (!types.keySet().containsAll(namesIn(call, "types", types))) {
       throw CsvReadOptions.invalid("types", "a type after each name");
     }
-    Set<String> unrounded = new HashSet<>(Maps.filterValues(types, ParsedTypeName::bare).keySet());
-    unrounded.addAll(namesIn(call, "unrounded", new HashMap<>()));
+    Set<String> unrounded = new HashSet<>(namesIn(call, "unrounded", new HashMap<>()));
     if (!unrounded.stream()
         .allMatch(
             name ->

@@ -24,7 +24,6 @@ import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.TokenCursor;
-import io.stowage.sql.statement.ColumnDefinition;
 import io.stowage.storage.external.CsvColumnTally;
 import io.stowage.storage.external.HivePartitionColumns;
 import java.util.ArrayList;
@@ -200,12 +199,7 @@ final class ListedFilesTable implements ExternalTable {
             .orElse(DataType.TEXT);
     boolean guessed = isInferred && inFolders.isEmpty() && needsChecks(stored, inFiles);
     inferred(stored).ifPresent(column -> noteReading(name, stored, column, type));
-    Field field =
-        declared
-            .filter(ParsedTypeName::bare)
-            .map(it -> new ColumnDefinition(name, it, false, Optional.empty()).field())
-            .orElseGet(() -> new Field(name, type));
-    fields.add(field);
+    fields.add(new Field(name, type));
     columns.add(
         new ExternalColumn(
             stored,

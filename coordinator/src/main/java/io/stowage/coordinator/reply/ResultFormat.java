@@ -10,9 +10,7 @@ import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.SqlStatement;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -27,32 +25,17 @@ public record ResultFormat(ResultRowFormat form, Optional<EncodedResultRows> hea
   public static ResultFormat of(SqlStatement statement, List<Field> fields) {
     if (!(statement instanceof SqlStatement.CopyOut(_, _, CopyOptions options))) {
       return new ResultFormat(
-          new ResultRowFormat.Values(SqlTimeZone.current().name(), fewestPlaces(fields)),
-          Optional.empty());
+          new ResultRowFormat.Values(SqlTimeZone.current().name()), Optional.empty());
     }
     List<String> names = fields.stream().map(Field::name).toList();
     return new ResultFormat(
-        formOf(options, alwaysQuoted(options, names), fewestPlaces(fields)),
+        formOf(options, alwaysQuoted(options, names)),
         options.header() && formOf(options, List.of()) instanceof ResultRowFormat.Lines lines
             ? Optional.of(header(lines, names))
             : Optional.empty());
   }
 
   public static ResultRowFormat.Copy formOf(CopyOptions options, List<Integer> alwaysQuoted) {
-    return formOf(options, alwaysQuoted, Map.of());
-  }
-
-  private static Map<Integer, Integer> fewestPlaces(List<Field> fields) {
-    Map<Integer, Integer> places = new HashMap<>();
-    for (int i = 0; i < fields.size(); i++) {
-      int position = i;
-      fields.get(i).rules().fewestPlaces().ifPresent(fewest -> places.put(position, fewest));
-    }
-    return Map.copyOf(places);
-  }
-
-  private static ResultRowFormat.Copy formOf(
-      CopyOptions options, List<Integer> alwaysQuoted, Map<Integer, Integer> fewestPlaces) {
     return options.format() == CopyOptions.Format.BLOCKS
         ? new ResultRowFormat.Blocks()
         : new ResultRowFormat.Lines(
@@ -62,8 +45,7 @@ public record ResultFormat(ResultRowFormat form, Optional<EncodedResultRows> hea
             options.escape(),
             options.nullText(),
             alwaysQuoted,
-            SqlTimeZone.current().name(),
-            fewestPlaces);
+            SqlTimeZone.current().name());
   }
 
   private static List<Integer> alwaysQuoted(CopyOptions options, List<String> names) {

@@ -19,9 +19,10 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.fact.ColumnLiteralComparison;
+import io.stowage.sql.rewrite.scalar.ComparisonSimplifier;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
-import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -49,6 +50,9 @@ import java.util.stream.IntStream;
  */
 public final class SubpartitionPruning {
   private static final int MOST_LISTED_VALUES = 1024;
+
+  private static final Set<ScalarFunction> IGNORE_SCALES =
+      EnumSet.range(ScalarFunction.IS_NULL, ScalarFunction.IN);
 
   /** The subpartitioning's expression, over the scan's columns. */
   private final Expr expression;
@@ -134,34 +138,50 @@ public final class SubpartitionPruning {
     if (expr.equals(expression)) {
       return value;
     }
+    if (expr instanceof FunctionCall test && IGNORE_SCALES.contains(test.function())) {
+      return new FunctionCall(
+          test.function(),
+          test.arguments().stream()
+              .map(part -> isTrimmedTo(part) ? value : withValue(part))
+              .toList(),
+          test.type());
+    }
     return expr instanceof FunctionCall call
         ? new FunctionCall(
             call.function(), call.arguments().stream().map(this::withValue).toList(), call.type())
         : expr;
   }
 
+  /** Whether the expression is this NUMERIC without its trailing zeros. */
+  private boolean isTrimmedTo(Expr number) {
+    return expression instanceof FunctionCall call
+        && call.function() == ScalarFunction.TRIM_SCALE
+        && call.argument(0).equals(number);
+  }
+
   /**
-   * For {@code column = x} and {@code column IN (x, y)}. Equal DOUBLEs need not give equal results.
+   * For {@code column = x} and {@code column IN (x, y)}. Equal DOUBLEs, or NUMERICs of different
+   * scales, need not give equal results.
    */
   private Optional<Expr> ofListedValues(Expr filter) {
     if (!(filter instanceof FunctionCall call)
         || (call.function() != ScalarFunction.EQUAL && call.function() != ScalarFunction.IN)
         || !(call.argument(0) instanceof Column column)
         || !isOnlyInput(column)
-        || column.type().isFloatingPoint()
+        || column.type().equalValuesMayDiffer()
         || call.arguments().size() > MOST_LISTED_VALUES) {
       return Optional.empty();
     }
     List<Expr> tests = new ArrayList<>(List.of(Literal.FALSE));
     for (Expr listed : call.arguments().subList(1, call.arguments().size())) {
       if (!(listed instanceof Literal literal)
-          || !literal.type().isInterchangeableWith(column.type())) {
+          || !literal.type().keyType().equals(column.type().keyType())) {
         return Optional.empty();
       }
       // No row equals a constant that its column cannot hold.
-      if (!(literal.value() instanceof Value.Exact(BigDecimal number))
-          || number.precision() <= column.type().precision()) {
-        tests.add(compared(ScalarFunction.NOT_DISTINCT, literal.value()));
+      Optional<Literal> held = ComparisonSimplifier.exactly(literal, column.type());
+      if (held.isPresent() || !(literal.value() instanceof Value.Exact)) {
+        tests.add(compared(ScalarFunction.NOT_DISTINCT, held.orElse(literal).value()));
       }
     }
     return Optional.of(new FunctionCall(ScalarFunction.OR, tests, DataType.BOOLEAN));

@@ -120,7 +120,6 @@ class PgCatalogTest extends InMemoryClusterTestBase {
           SELECT CASE WHEN i = 1 THEN generate_series(1, 3) END FROM a => 0A000
           SELECT coalesce(i, unnest(ARRAY[1, 2])) FROM a => 0A000
           SELECT string_agg(t::bytea, ',') FROM a => 0A000
-          SELECT n FROM a UNION SELECT '1.234' => 22003
           """)
   void aQueryOfTheCatalogsIsRefusedRatherThanAnsweredWrongly(String query, String state) {
     assertThat(client.error(THREE_ROWS + query)).startsWith(state);

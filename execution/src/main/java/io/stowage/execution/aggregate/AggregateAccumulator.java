@@ -36,7 +36,7 @@ public abstract sealed class AggregateAccumulator
       case BIT_OR -> BitwiseAccumulator.or(type);
       case VAR_POP -> new VarianceAccumulator(0);
       case VAR_SAMP -> new VarianceAccumulator(1);
-      case VARIANCE_NUMERATOR -> new VarianceNumeratorAccumulator();
+
       case COVAR_POP, COVAR_SAMP, CORR -> new CovarianceAccumulator(call.function());
       case STRING_AGG -> new StringAggAccumulator();
     };

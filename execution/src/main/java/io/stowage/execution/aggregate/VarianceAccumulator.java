@@ -1,19 +1,15 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.DoubleVector;
-import io.stowage.columns.vector.Int128Vector;
-import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 
 /**
  * VAR_POP or VAR_SAMP from the exact count {@code n}, sum {@code s} and sum of squares {@code q}:
  * {@code n * q - s * s}, rounded once, over {@code n * n} or {@code n * (n - 1)}. The textbook
  * warns against this formula for its cancellation, which cannot hurt exact sums. The values are
- * DOUBLEs, or DECIMALs of scale 0.
+ * DOUBLEs.
  */
-sealed class VarianceAccumulator extends ExactDoubleAccumulator
-    permits VarianceNumeratorAccumulator {
+final class VarianceAccumulator extends ExactDoubleAccumulator {
   // A square is two doubles: the rounded product, and what rounding lost.
   private static final int COUNT = 0;
   private static final int SUM = 1;
@@ -47,30 +43,13 @@ sealed class VarianceAccumulator extends ExactDoubleAccumulator
     }
   }
 
-  private void addRow(Vector column, int row, int at) {
-    Vector values = NumericOrder.withoutCommonScale(column);
-    if (values.isNull(row)) {
-      return;
+  private void addRow(Vector values, int row, int at) {
+    if (!values.isNull(row)) {
+      double value = ((DoubleVector) values).values()[row];
+      sums.add(at + COUNT, 1);
+      sums.add(at + SUM, value);
+      addProduct(at + SQUARES, value, value);
     }
-    sums.add(at + COUNT, 1);
-    if (values instanceof DoubleVector doubles) {
-      addValue(doubles.values()[row], at);
-    } else if (values instanceof LongVector longs
-        && Math.abs((double) longs.values()[row]) < 0x1p53) {
-      addValue((double) longs.values()[row], at);
-    } else {
-      ExactBinaryFraction whole =
-          values instanceof Int128Vector wide
-              ? new ExactBinaryFraction(wide.unscaled(row), 0)
-              : ExactBinaryFraction.of(((LongVector) values).values()[row]);
-      sums.add(at + SUM, whole, 0);
-      sums.add(at + SQUARES, whole.times(whole), 0);
-    }
-  }
-
-  private void addValue(double value, int at) {
-    sums.add(at + SUM, value);
-    addProduct(at + SQUARES, value, value);
   }
 
   @Override
@@ -93,12 +72,7 @@ sealed class VarianceAccumulator extends ExactDoubleAccumulator
     if (!Double.isNaN(numerator)) {
       return numerator / divisor;
     }
-    return checkRange(numerator(group).roundedOver(divisor));
-  }
-
-  final ExactBinaryFraction numerator(int group) {
-    int at = SUMS * group;
-    return comoment(sums.high(at + COUNT), at + SQUARES, at + SUM, at + SUM);
+    return checkRange(comoment(count, at + SQUARES, at + SUM, at + SUM).roundedOver(divisor));
   }
 
   /** The rounded numerator by arithmetic on pairs of doubles, or NaN if that leaves any doubt. */

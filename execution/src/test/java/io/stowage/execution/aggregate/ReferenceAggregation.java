@@ -76,7 +76,7 @@ final class ReferenceAggregation {
       case BIT_OR -> bitwise(values, (a, b) -> a | b);
       case VAR_POP -> variance(values, values.size());
       case VAR_SAMP -> variance(values, values.size() - 1);
-      case VARIANCE_NUMERATOR, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
+      case COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
           throw new IllegalArgumentException("these are compared with PostgreSQL instead");
     };
   }

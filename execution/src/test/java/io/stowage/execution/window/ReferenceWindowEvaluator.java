@@ -125,7 +125,7 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
           values.stream().reduce((a, b) -> new Value.Whole(whole(a) & whole(b))).orElse(Value.NULL);
       case BIT_OR ->
           values.stream().reduce((a, b) -> new Value.Whole(whole(a) | whole(b))).orElse(Value.NULL);
-      case VAR_POP, VAR_SAMP, VARIANCE_NUMERATOR, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
+      case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
           throw new IllegalArgumentException("no reference for " + call);
     };
   }

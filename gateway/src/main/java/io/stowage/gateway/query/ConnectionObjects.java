@@ -63,7 +63,7 @@ final class ConnectionObjects {
     return new StatementPortal(
         client,
         this,
-        new PreparedSqlStatement(statement, List.of(), client.session().timeZone(), false),
+        new PreparedSqlStatement(statement, List.of(), client.session().timeZone()),
         parameters,
         ValueFormatCodes.TEXT);
   }
@@ -173,8 +173,7 @@ final class ConnectionObjects {
             prepare.types().stream()
                 .map(type -> Optional.of(type.withModifier(PgType.NO_MODIFIER)))
                 .toList(),
-            client.session().timeZone(),
-            true);
+            client.session().timeZone());
 
     var _ = prepared.parameterTypes(prepared.describe(client.session(), true));
     statements.put(

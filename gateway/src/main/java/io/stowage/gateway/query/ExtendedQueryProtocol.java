@@ -55,8 +55,7 @@ final class ExtendedQueryProtocol {
     }
     client.session().requireAccepted(parsed.getFirst());
     PreparedSqlStatement prepared =
-        new PreparedSqlStatement(
-            parsed.getFirst(), declared, client.session().timeZone(), !name.isEmpty());
+        new PreparedSqlStatement(parsed.getFirst(), declared, client.session().timeZone());
     statements.put(
         name,
         prepared,

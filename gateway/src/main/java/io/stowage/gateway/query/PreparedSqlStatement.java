@@ -28,22 +28,18 @@ import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. It is bound anew at every execution, to the tables as they are then. */
 final class PreparedSqlStatement {
-  private static final int MAX_NUMERIC_CHARS = 1100;
 
   private final SqlStatement statement;
   private final List<Optional<PgType>> declared;
   private final SqlTimeZone preparedIn;
-  private final boolean isNamed;
 
   /**
    * The types that the parameters were first found to have. The client encodes its values for them.
@@ -57,11 +53,7 @@ final class PreparedSqlStatement {
   private int[] announcedScales = {};
 
   PreparedSqlStatement(
-      SqlStatement statement,
-      List<Optional<PgType>> declared,
-      SqlTimeZone preparedIn,
-      boolean isNamed) {
-    this.isNamed = isNamed;
+      SqlStatement statement, List<Optional<PgType>> declared, SqlTimeZone preparedIn) {
     this.preparedIn = preparedIn;
     this.statement = statement;
     SqlStatement explained =
@@ -171,27 +163,15 @@ final class PreparedSqlStatement {
     announced = result.map(PreparedSqlStatement::announcementOf);
     announcedScales = result.orElse(List.of()).stream().mapToInt(this::scaleOf).toArray();
     if (result.isPresent()) {
-      out.fields(result.get().stream().map(this::asAnnounced).toList(), formats);
+      out.fields(result.get(), formats);
     } else {
       out.signal(BackendMessageWriter.EmptyMessage.NO_DATA);
     }
   }
 
-  /** Whether each run may have other scales, which then cannot be promised. */
-  private boolean takesValues() {
-    return !declared.isEmpty() || statement instanceof SqlStatement.OnConnection;
-  }
-
-  /** A client may keep the first description of a named statement. */
-  private ResultColumn asAnnounced(ResultColumn column) {
-    return isNamed && takesValues() && column.type().base() == PgBaseType.NUMERIC
-        ? new ResultColumn(column.name(), column.type().withModifier(PgType.NO_MODIFIER))
-        : column;
-  }
-
   private int scaleOf(ResultColumn column) {
     PgType type = column.type();
-    return !takesValues() && type.base() == PgBaseType.NUMERIC && type.hasModifier()
+    return type.base() == PgBaseType.NUMERIC && type.hasModifier()
         ? type.dataType().scale()
         : Integer.MAX_VALUE;
   }
@@ -286,11 +266,6 @@ final class PreparedSqlStatement {
     if (text.isEmpty()) {
       return new ParameterValue.Typed(Literal.nullOf(declared.get().dataType()));
     }
-    if (declared.get().equals(PgBaseType.NUMERIC.type())) {
-      DataType fitting = decimalFor(text.get());
-      return new ParameterValue.Typed(
-          new Literal(ValueTextFormat.parseExactly(fitting, text.get()), fitting));
-    }
     if (declared.get().base() == PgBaseType.TEXT || declared.get().base() == PgBaseType.NAME) {
       return new ParameterValue.Text(text.get());
     }
@@ -299,25 +274,6 @@ final class PreparedSqlStatement {
     }
     DataType type = declared.get().dataType();
     return new ParameterValue.Typed(new Literal(ValueTextFormat.parse(type, text.get()), type));
-  }
-
-  /** The narrowest type that holds the number, or else one that refuses it. */
-  private static DataType decimalFor(String text) {
-    BigDecimal number = text.length() > MAX_NUMERIC_CHARS ? null : decimalOrNull(text);
-    if (number == null) {
-      return DataType.decimal(DataType.MAX_PRECISION, 0);
-    }
-    int whole = Math.clamp((long) number.precision() - number.scale(), 0, DataType.MAX_PRECISION);
-    int scale = Math.clamp(number.scale(), 0, DataType.MAX_PRECISION - whole);
-    return DataType.decimal(Math.max(1, whole + scale), scale);
-  }
-
-  private static @Nullable BigDecimal decimalOrNull(String text) {
-    try {
-      return new BigDecimal(text.strip());
-    } catch (NumberFormatException _) {
-      return null;
-    }
   }
 
   private static HashCode announcementOf(List<ResultColumn> columns) {

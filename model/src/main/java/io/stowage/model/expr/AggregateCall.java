@@ -21,8 +21,7 @@ public record AggregateCall(
     return switch (function) {
       case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> output.type();
       case SUM -> output.type().equals(DataType.DOUBLE) ? DataType.BYTES : output.type();
-      case VAR_POP, VAR_SAMP, VARIANCE_NUMERATOR, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
-          DataType.BYTES;
+      case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> DataType.BYTES;
     };
   }
 }

@@ -21,8 +21,6 @@ public enum AggregateFunction {
   VAR_POP,
   /** Of DOUBLEs. */
   VAR_SAMP,
-  /** Of whole numbers: all digits of {@code count(x) * sum(x * x) - sum(x) * sum(x)}, as a TEXT. */
-  VARIANCE_NUMERATOR,
   /** Of {@linkplain ScalarFunction#DOUBLE_PAIR pairs}, as are the next two. */
   COVAR_POP,
   COVAR_SAMP,
@@ -37,16 +35,7 @@ public enum AggregateFunction {
   public boolean ignoresDuplicates() {
     return switch (this) {
       case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
-      case COUNT,
-          SUM,
-          VAR_POP,
-          VAR_SAMP,
-          VARIANCE_NUMERATOR,
-          COVAR_POP,
-          COVAR_SAMP,
-          CORR,
-          STRING_AGG ->
-          false;
+      case COUNT, SUM, VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
     };
   }
 }

@@ -16,7 +16,7 @@ public enum ScalarFunction {
   IS_NULL,
   IS_NOT_NULL,
 
-  /** The seven comparisons take two values of one key type, or two DECIMALs of any scales. */
+  /** The seven comparisons take two values of one key type. */
   EQUAL,
   NOT_EQUAL,
   LESS,
@@ -47,18 +47,20 @@ public enum ScalarFunction {
   EXACT_CAST,
 
   /**
-   * The five arithmetic functions take two integers, two DOUBLEs, or two DECIMALs of any scales. A
-   * DECIMAL result is rounded, half away from zero, to the call's scale. If that has ten places or
-   * more, a result that only the rounding makes 0 is an error.
+   * The five arithmetic functions take two integers, two DOUBLEs or two NUMERICs. Of NUMERICs, they
+   * and the following functions give a plain NUMERIC. Only in the subpartitionings of older tables
+   * does such a call have a declared scale, to which its result is rounded.
    */
   ADD,
   SUBTRACT,
   MULTIPLY,
   DIVIDE,
   MODULO,
-  /** As {@link #MULTIPLY} and {@link #DIVIDE} of DECIMALs, but no result is too small. */
+  /** What those older subpartitionings may have for {@link #MULTIPLY} and {@link #DIVIDE}. */
   ROUNDED_MULTIPLY,
   ROUNDED_DIVIDE,
+  /** Two NUMERICs: their quotient without its fraction. */
+  DIV,
   /** These five take an integer, a DOUBLE or a DECIMAL, and return the same kind. */
   NEGATE,
   ABS,
@@ -69,15 +71,19 @@ public enum ScalarFunction {
   ROUND,
   /** As {@link #ROUND}. */
   TRUNC,
+  /** A NUMERIC: its places, as an INTEGER, or NULL for NaN and the infinities. */
+  SCALE,
   /**
-   * A base and a number, both DECIMALs: a DECIMAL, or a DOUBLE that is exact for a whole power of
-   * the base.
+   * A NUMERIC and a literal integer: the number without the zeros that end it after so many places.
    */
+  TRIM_SCALE,
+  /** A number and two bounds, all DOUBLEs or all NUMERICs, and an INTEGER count of buckets. */
+  WIDTH_BUCKET,
+  /** A base and a number, both NUMERICs. */
   LOG,
   /**
-   * From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. POWER also takes DECIMALs, and then rounds
-   * only its result, which for a whole exponent may be a DECIMAL. SQRT also takes a DECIMAL and the
-   * places that it shows, a constant, and then returns a DECIMAL, as LN does for one.
+   * From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. POWER, SQRT, EXP and LN also take
+   * NUMERICs.
    */
   POWER,
   SQRT,
@@ -92,14 +98,10 @@ public enum ScalarFunction {
   ACOS,
   ATAN,
   ATAN2,
-  /**
-   * A {@link AggregateFunction#VARIANCE_NUMERATOR}, the count, the degrees of freedom, the place of
-   * the unit that the values were counted in, and the places that they show: PostgreSQL's text of
-   * their variance.
-   */
-  VARIANCE_TEXT,
-  /** As {@link #VARIANCE_TEXT}, for its root. */
-  STDDEV_TEXT,
+  /** The sum of NUMERICs, the sum of their squares, their count and its degrees of freedom. */
+  VARIANCE,
+  /** As {@link #VARIANCE}, for its root. */
+  STDDEV,
   /** From here to {@link #SHIFT_RIGHT}: two integers. */
   BIT_AND,
   BIT_OR,
@@ -266,7 +268,9 @@ public enum ScalarFunction {
 
   /** Whether a strict function may give NULL although no argument is NULL. */
   public boolean mayFindNothing() {
-    return this == REGEXP_SUBSTR || EnumSet.range(JSON_FIELD, JSON_TEXT).contains(this);
+    return this == SCALE
+        || this == REGEXP_SUBSTR
+        || EnumSet.range(JSON_FIELD, JSON_TEXT).contains(this);
   }
 
   private static final Set<ScalarFunction> TOLERATE_NULL =

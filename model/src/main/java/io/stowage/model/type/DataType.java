@@ -9,9 +9,6 @@ public sealed interface DataType
     permits DataType.Simple, NumericType, CharacterType, RoundedTimeType {
   int MAX_PRECISION = 38;
 
-  /** A product or quotient is rounded to fewer places than this only if the query asks for it. */
-  int FEWEST_ROUNDED_PLACES = 10;
-
   DataType BOOLEAN = new Simple(Kind.BOOLEAN);
   DataType SMALLINT = new Simple(Kind.SMALLINT);
   DataType INTEGER = new Simple(Kind.INTEGER);

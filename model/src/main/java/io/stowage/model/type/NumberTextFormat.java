@@ -32,6 +32,9 @@ final class NumberTextFormat {
   /** For a REAL, the exponent starts at 1e6. */
   private static final int GREATEST_PLAIN_EXPONENT_OF_REAL = 5;
 
+  /** All the digits that a NUMERIC may have, and some to spare. */
+  private static final int LONGEST_NUMERIC = 3 * NumericLimits.MOST_DIGITS;
+
   private NumberTextFormat() {}
 
   static long parseInteger(DataType type, String text) {
@@ -95,43 +98,24 @@ final class NumberTextFormat {
     return value;
   }
 
-  static BigDecimal parseDecimal(DataType type, String text) {
-    BigDecimal value = parseUnrounded(text);
-    // The magnitude is judged before rounding, which would expand an exponent such as 1e999999999.
-    long wholeDigits = (long) value.precision() - value.scale();
-    if (value.signum() == 0 || wholeDigits < -type.scale()) {
-      return BigDecimal.valueOf(0, type.scale());
-    }
-    if (wholeDigits <= type.precision()) {
-      BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
-      if (rounded.precision() <= type.precision()) {
-        return rounded;
-      }
-    }
-    throw outOfRange("numeric field overflow: \"%s\" does not fit %s".formatted(text, type));
-  }
-
-  static void requireUnrounded(DataType type, BigDecimal rounded, String text) {
-    if (rounded.compareTo(parseUnrounded(text)) != 0) {
-      throw outOfRange(
-          "%s has more than the %d places that this NUMERIC can keep; round it, or write a scale as in NUMERIC(20,4)"
-              .formatted(text.strip(), type.scale()));
-    }
-  }
-
-  private static BigDecimal parseUnrounded(String text) {
+  /** Reads a NUMERIC with just the digits that are written, before its type has limited them. */
+  static Value parseNumeric(String text) {
     String number = text.trim();
-    try {
-      if (isPlain(number, ".") || DECIMAL.matcher(number).matches()) {
-        return new BigDecimal(number.replace("_", ""));
-      }
-    } catch (NumberFormatException _) {
+    if (number.length() > LONGEST_NUMERIC) {
+      throw NumericLimits.overflow();
+    }
+    boolean isPlain = isPlain(number, ".");
+    if (!isPlain && NOT_FINITE.matcher(number).matches()) {
+      return new Value.Real(parseFloatingPoint(DataType.DOUBLE, number));
+    }
+    if (!isPlain && !DECIMAL.matcher(number).matches()) {
       throw invalid("numeric", text);
     }
-    if (NOT_FINITE.matcher(number).matches()) {
-      throw outOfRange("a DECIMAL cannot hold \"%s\"; use DOUBLE".formatted(text));
+    try {
+      return new Value.Exact(new BigDecimal(number.replace("_", "")));
+    } catch (NumberFormatException _) {
+      throw isPlain ? invalid("numeric", text) : NumericLimits.overflow();
     }
-    throw invalid("numeric", text);
   }
 
   static String formatFloatingPoint(DataType type, double value) {

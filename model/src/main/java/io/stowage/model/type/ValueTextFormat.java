@@ -20,6 +20,7 @@ public final class ValueTextFormat {
   /** Reads {@code text} as PostgreSQL's input function for {@code type} does, with its errors. */
   public static Value parse(DataType type, String text) {
     if (text.length() > LONGEST_SPELLING
+        && type.kind() != DataType.Kind.DECIMAL
         && (!type.isByteString() || type.kind() == DataType.Kind.INTERVAL)) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -50,7 +51,7 @@ public final class ValueTextFormat {
       case BOOLEAN -> Value.of(parseBoolean(text));
       case SMALLINT, INTEGER, BIGINT -> new Value.Whole(NumberTextFormat.parseInteger(type, text));
       case DOUBLE, REAL -> new Value.Real(NumberTextFormat.parseFloatingPoint(type, text));
-      case DECIMAL -> new Value.Exact(NumberTextFormat.parseDecimal(type, text));
+      case DECIMAL -> NumericLimits.coerce(NumberTextFormat.parseNumeric(text), type);
       case DATE -> new Value.Whole(DateTimeTextFormat.parseDate(text));
       case TIMESTAMP -> new Value.Whole(DateTimeTextFormat.parseTimestamp(text));
       case TIMESTAMPTZ ->
@@ -66,11 +67,9 @@ public final class ValueTextFormat {
 
   /** As {@link #parse}, but a DECIMAL that would have to be rounded is an error. */
   public static Value parseExactly(DataType type, String text) {
-    Value value = parse(type, text);
-    if (value instanceof Value.Exact(BigDecimal rounded)) {
-      NumberTextFormat.requireUnrounded(type, rounded, text);
-    }
-    return value;
+    return type.kind() == DataType.Kind.DECIMAL
+        ? NumericLimits.coerceExactly(NumberTextFormat.parseNumeric(text), type)
+        : parse(type, text);
   }
 
   /** Writes a DECIMAL without those trailing zeros that come after so many places. */

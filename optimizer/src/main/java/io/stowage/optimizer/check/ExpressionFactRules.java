@@ -8,6 +8,7 @@ import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,7 +89,7 @@ final class ExpressionFactRules {
 
   private static Expr withoutKeyCasts(Expr expr) {
     return expr instanceof FunctionCall call
-            && call.function() == CAST
+            && (call.function() == CAST || call.function() == ScalarFunction.TRIM_SCALE)
             && call.argument(0).type().castsToEqualKey(call.type())
         ? withoutKeyCasts(call.argument(0))
         : expr;

@@ -1,6 +1,7 @@
 package io.stowage.optimizer.check;
 
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -99,7 +100,7 @@ record ValueRange(boolean hasNull, boolean hasValues, Optional<End> low, Optiona
         && whole != Long.MAX_VALUE) {
       return new End(new Value.Whole(whole + inward), true);
     }
-    if (value instanceof Value.Exact(BigDecimal exact)) {
+    if (value instanceof Value.Exact(BigDecimal exact) && !type.equals(NumericType.PLAIN)) {
       BigDecimal onStep =
           exact.setScale(type.scale(), inward > 0 ? RoundingMode.CEILING : RoundingMode.FLOOR);
       boolean excluded = !inclusive && onStep.compareTo(exact) == 0;

@@ -120,9 +120,10 @@ public final class LogicalFactDerivation {
 
   private static Expr withoutHarmlessCast(Expr value) {
     return value instanceof FunctionCall call
-            && call.function() == ScalarFunction.CAST
+            && (call.function() == ScalarFunction.CAST
+                || call.function() == ScalarFunction.TRIM_SCALE)
             && call.argument(0).type().castsToEqualKey(call.type())
-        ? call.argument(0)
+        ? withoutHarmlessCast(call.argument(0))
         : value;
   }
 

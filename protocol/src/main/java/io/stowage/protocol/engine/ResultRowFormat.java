@@ -2,7 +2,6 @@ package io.stowage.protocol.engine;
 
 import io.stowage.model.type.SqlTimeZone;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The format in which a result's rows are encoded. The workers that hold the result encode it, so
@@ -14,18 +13,8 @@ public sealed interface ResultRowFormat {
   /** The name of the zone in which a TIMESTAMPTZ is written, or read if it names none. */
   String timeZone();
 
-  /**
-   * For the positions of DECIMALs without a declared scale, how many places they show even if those
-   * are zeros.
-   */
-  Map<Integer, Integer> fewestPlaces();
-
   /** A value for each field of each row, in PostgreSQL's text: the bodies of DataRow messages. */
-  record Values(String timeZone, Map<Integer, Integer> fewestPlaces) implements ResultRowFormat {
-    public Values(String timeZone) {
-      this(timeZone, Map.of());
-    }
-  }
+  record Values(String timeZone) implements ResultRowFormat {}
 
   /**
    * The formats that COPY FROM also reads. In its input, the values are not preceded by lengths.
@@ -45,8 +34,7 @@ public sealed interface ResultRowFormat {
       char escape,
       String nullText,
       List<Integer> alwaysQuoted,
-      String timeZone,
-      Map<Integer, Integer> fewestPlaces)
+      String timeZone)
       implements Copy {
     public Lines {
       alwaysQuoted = List.copyOf(alwaysQuoted);
@@ -60,7 +48,7 @@ public sealed interface ResultRowFormat {
         char escape,
         String nullText,
         List<Integer> alwaysQuoted) {
-      this(csv, delimiter, quote, escape, nullText, alwaysQuoted, SqlTimeZone.UTC.name(), Map.of());
+      this(csv, delimiter, quote, escape, nullText, alwaysQuoted, SqlTimeZone.UTC.name());
     }
   }
 
@@ -69,11 +57,6 @@ public sealed interface ResultRowFormat {
     @Override
     public String timeZone() {
       return SqlTimeZone.UTC.name();
-    }
-
-    @Override
-    public Map<Integer, Integer> fewestPlaces() {
-      return Map.of();
     }
   }
 }

@@ -37,8 +37,7 @@ public final class ResultRowMessageCodec {
     var message =
         WorkerProto.ReadPageRequest.newBuilder().setAttempt(attempt).setTask(task).setPage(page);
     return switch (form) {
-      case ResultRowFormat.Values values ->
-          message.setTimeZone(values.timeZone()).putAllFewestPlaces(values.fewestPlaces()).build();
+      case ResultRowFormat.Values values -> message.setTimeZone(values.timeZone()).build();
       case ResultRowFormat.Copy copy -> message.setForm(encode(copy)).build();
     };
   }
@@ -46,7 +45,7 @@ public final class ResultRowMessageCodec {
   public static ResultRowFormat decode(WorkerProto.ReadPageRequest message) {
     return message.hasForm()
         ? decode(message.getForm())
-        : new ResultRowFormat.Values(message.getTimeZone(), message.getFewestPlacesMap());
+        : new ResultRowFormat.Values(message.getTimeZone());
   }
 
   private static WorkerProto.CopyForm encode(ResultRowFormat.Copy form) {
@@ -62,7 +61,6 @@ public final class ResultRowMessageCodec {
                       .setEscape(lines.escape())
                       .setNullText(lines.nullText())
                       .setTimeZone(lines.timeZone())
-                      .putAllFewestPlaces(lines.fewestPlaces())
                       .addAllAlwaysQuoted(lines.alwaysQuoted()))
               .build();
     };
@@ -78,8 +76,7 @@ public final class ResultRowMessageCodec {
             (char) lines.getEscape(),
             lines.getNullText(),
             lines.getAlwaysQuotedList(),
-            lines.getTimeZone(),
-            lines.getFewestPlacesMap())
+            lines.getTimeZone())
         : new ResultRowFormat.Blocks();
   }
 

@@ -23,7 +23,6 @@ import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ComparisonKeys;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
-import io.stowage.sql.typing.RoundedDecimals;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -253,18 +252,8 @@ final class AggregationAnalyzer {
     return switch (expr) {
       case Literal literal -> literal;
       case Column column -> key(column).orElseGet(() -> otherColumn(column));
-      case FunctionCall call ->
-          key(call).or(() -> roundedKey(call)).orElseGet(() -> withRegroupedArguments(call));
+      case FunctionCall call -> key(call).orElseGet(() -> withRegroupedArguments(call));
     };
-  }
-
-  /** The {@code a / b} of {@code round(a / b, 2)} has two places, and still stands for that key. */
-  private Optional<Expr> roundedKey(FunctionCall call) {
-    return keys.keySet().stream()
-        .filter(key -> RoundedDecimals.standsFor(call, key))
-        .findFirst()
-        .flatMap(this::key)
-        .map(key -> TypeCoercion.to(key, call.type()));
   }
 
   /** {@code a || b || c} is one call, of which {@code a || b} may be a key. */

@@ -84,14 +84,6 @@ public final class AnalyzedQuery {
     return query.fields();
   }
 
-  /** Estimates how large the numbers in its fields get. */
-  public MagnitudeEstimator magnitudes() {
-    return new MagnitudeEstimator(
-        context.shared.query(plan.build()),
-        context.tablesRead,
-        context.environment.tables()::isClosed);
-  }
-
   /** The top-level ORDER BY. */
   public List<SortKey> order() {
     return query.isOrderInherited() ? List.of() : query.order();

@@ -12,7 +12,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.TypeDetail;
+import io.stowage.sql.typing.FixedScaleColumns;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,10 +44,9 @@ record BoundQuery(
             positions.stream()
                 .map(
                     i ->
-                        BoundExpression.of(columns.get(i))
-                            .with(
-                                TypeDetail.of(
-                                    table.fields().get(i), table.statistics().ofField(i))))
+                        BoundExpression.of(
+                            FixedScaleColumns.read(columns.get(i), table.fields().get(i)),
+                            table.fields().get(i)))
                 .toList()),
         table.fields().stream().map(Field::name).toList());
   }

@@ -108,7 +108,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
 
   private BoundExpression constant(SqlToken token) {
     return switch (token.kind()) {
-      case NUMBER -> LiteralTyping.term(token.value());
+      case NUMBER -> BoundExpression.of(LiteralTyping.number(token.value()));
       case STRING -> context.environment.readings().string(token, context.zoneOfView());
       case PARAMETER -> context.environment.parameter(token);
       case WORD ->

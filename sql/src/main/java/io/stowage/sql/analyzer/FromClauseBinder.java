@@ -14,7 +14,7 @@ import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
-import io.stowage.sql.subquery.SignedZeros;
+import io.stowage.sql.subquery.OuterValueForms;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
 import io.stowage.sql.syntax.FromClauseItem.Alias;
@@ -169,13 +169,15 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
   private BoundFrom join(FromClauseItem.JoinedTable join, FromClauseNamespace before) {
     BoundFrom first = bind(join.left(), before);
     BoundFrom second = bind(join.right(), before.followedBy(first.names()));
-    SignedZeros zeros = new SignedZeros(context.subqueries, first.plan().columns());
-    BoundFrom right = new BoundFrom(zeros.restore(second.plan()), second.names());
+    OuterValueForms forms = new OuterValueForms(context.subqueries, first.plan().columns());
+    BoundFrom right = new BoundFrom(forms.restore(second.plan()), second.names());
     BoundFrom left =
-        zeros.signs().isEmpty()
+        forms.assignments().isEmpty()
             ? first
             : new BoundFrom(
-                new LogicalPlanBuilder(context.ids, first.plan()).extend(zeros.signs()).build(),
+                new LogicalPlanBuilder(context.ids, first.plan())
+                    .extend(forms.assignments())
+                    .build(),
                 first.names());
     if (join.kind().pads(JoinSide.LEFT)
         && !Collections.disjoint(

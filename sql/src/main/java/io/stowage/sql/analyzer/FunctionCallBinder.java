@@ -14,6 +14,7 @@ import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.DeclaredTypeCasts;
 import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +51,7 @@ record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.Functio
       throw error(SqlState.UNDEFINED_FUNCTION, name + " takes no WITHIN GROUP");
     }
     BoundExpression result = call.over().map(this::windowed).orElseGet(this::aggregate);
-    return DeclaredTypeCasts.unmodified(result).with(result.detail().computed());
+    return DeclaredTypeCasts.unmodified(result).map(TypeCoercion::undeclared);
   }
 
   private BoundExpression scalar(String name) {

@@ -110,10 +110,9 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanB
   }
 
   private KeyForm formOf(BoundKey key, ExpressionSyntax written) {
-    TypeDetail detail = key.value().detail();
+
     return new KeyForm(
-        // This one comes from the statistics, and is no part of the type.
-        detail instanceof TypeDetail.HugeFloat ? TypeDetail.Simple.NONE : detail,
+        key.value().detail(),
         key.output().map(list::written).orElse(Optional.of(written)).stream()
             .flatMap(GroupByBinder::functionsIn)
             .collect(Collectors.toSet()));

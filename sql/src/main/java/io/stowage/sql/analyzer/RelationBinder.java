@@ -9,7 +9,6 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.View;
 import io.stowage.sql.lexer.CanonicalTableName;
@@ -81,14 +80,7 @@ record RelationBinder(StatementBindingContext context) {
     return tables
         .findView(relation)
         .map(this::expand)
-        .orElseGet(() -> scan(tables.getNamedInSql(relation)));
-  }
-
-  private BoundQuery scan(Table table) {
-    context.tablesRead.put(table.name(), table);
-    // A product's type tells how large its factors get, also in the rows that a view hides.
-    boolean isClosed = context.environment.tables().isClosed(table.name());
-    return BoundQuery.scan(isClosed ? table.withoutValuesInStatistics() : table, context.ids);
+        .orElseGet(() -> BoundQuery.scan(tables.getNamedInSql(relation), context.ids));
   }
 
   BoundQuery expand(View view) {

@@ -2,7 +2,6 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.expr.Literal;
 import io.stowage.model.schema.NameResolution;
-import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
@@ -13,9 +12,7 @@ import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -25,8 +22,6 @@ final class StatementBindingContext {
 
   /** The views whose queries are being bound just now, the innermost first. */
   final Deque<View> expanding = new ArrayDeque<>();
-
-  final Map<String, Table> tablesRead = new HashMap<>();
 
   /**
    * The names of the NULLs that stand for columns which views' tables have lost. Each is the error

@@ -21,7 +21,6 @@ import io.stowage.sql.syntax.WindowSpecification.FrameClause;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.ComparisonKeys;
-import io.stowage.sql.typing.Variances;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -139,9 +138,9 @@ final class WindowFunctionAnalyzer {
         .computeIfAbsent(
             new PendingCall(function, arguments, frame),
             _ ->
-                Variances.mapWays(
-                    trial.call(function, arguments, frame),
-                    part -> ids.fresh(function, part.type())));
+                trial
+                    .call(function, arguments, frame)
+                    .map(part -> ids.fresh(function, part.type())));
   }
 
   /**
@@ -162,14 +161,16 @@ final class WindowFunctionAnalyzer {
                         .map(a -> a.isConstant() ? a : reading.apply(a))
                         .toList();
                 Iterator<Expr> parts =
-                    Variances.ways(
-                            window.call(
-                                call.function(),
-                                AggregateFunctionResolver.inOrder(
-                                    call.function(), arguments, inputOrder),
-                                call.frame()))
+                    window
+                        .call(
+                            call.function(),
+                            AggregateFunctionResolver.inOrder(
+                                call.function(), arguments, inputOrder),
+                            call.frame())
+                        .parts()
                         .iterator();
-                Variances.ways(placeholders)
+                placeholders
+                    .parts()
                     .forEach(part -> results.add(new Assignment((Column) part, parts.next())));
               });
           window.finish();

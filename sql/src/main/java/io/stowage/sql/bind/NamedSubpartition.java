@@ -36,6 +36,7 @@ public record NamedSubpartition(Literal value) {
   }
 
   private Expr key(Value of) {
-    return ComparisonKeys.groupable(BoundExpression.of(new Literal(of, value.type())));
+    return ComparisonKeys.groupable(
+        BoundExpression.of(new Literal(Value.canonical(of), value.type())));
   }
 }

@@ -1,6 +1,5 @@
 package io.stowage.sql.bind;
 
-import com.google.common.base.Suppliers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -16,31 +15,24 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.Table;
-import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
-import io.stowage.sql.analyzer.MagnitudeEstimator;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.OpenScaleDecimals;
+import io.stowage.sql.typing.FixedScaleColumns;
 import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
-import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,26 +48,21 @@ record SinkOperatorBuilder(ClusterShape cluster) {
 
   /** The rows that a DELETE, UPDATE or MERGE changes, as the table will hold them. */
   LogicalQuery changedRows(AnalyzedQuery query) {
-    return result(query, columns(query));
+    return result(query, columns(query, BoundExpression::value));
   }
 
   private LogicalQuery result(AnalyzedQuery query, List<Column> columns) {
-    List<Field> fields = new ArrayList<>(fields(query.names(), columns));
-    for (int i = 0; i < fields.size(); i++) {
-      if (query.fields().get(i).detail() instanceof TypeDetail.OpenScale) {
-        fields.set(i, fields.get(i).withRules(ofOpenScale(query.fields().get(i))));
-      }
-    }
+    List<Field> fields = fields(query.names(), columns);
     return query.rootedIn(new ResultSink(fields, columns, query.resultOrder()));
   }
 
   LogicalQuery create(SqlStatement.CreateTableAs create, AnalyzedQuery query) {
     List<String> names = names(create.columns(), query.names());
-    Supplier<MagnitudeEstimator> magnitudes = Suppliers.memoize(query::magnitudes);
+
     List<Field> fields =
         create.declared().isEmpty()
             ? IntStream.range(0, names.size())
-                .mapToObj(i -> tableField(names.get(i), query.fields().get(i), magnitudes))
+                .mapToObj(i -> new Field(names.get(i), query.fields().get(i).value().type()))
                 .toList()
             : create.declared();
     // A wider type keeps the order, so the table can be sorted by its own column.
@@ -103,29 +90,6 @@ record SinkOperatorBuilder(ClusterShape cluster) {
         new LogicalWrite(create.table(), fields, columns, spread, sortedBy, List.of())
             .withSubpartitioning(binder.subpartitioning(create.layout()));
     return query.rootedIn(order.isEmpty() ? declared : ordered(declared, order));
-  }
-
-  /**
-   * As in PostgreSQL, a DECIMAL that the query computes becomes a NUMERIC without a scale, which
-   * later writes must not round.
-   */
-  private Field tableField(
-      String name, BoundExpression value, Supplier<MagnitudeEstimator> magnitudes) {
-    DataType type = value.value().type();
-    if (value.detail() == TypeDetail.Simple.APPROXIMATE_NUMERIC) {
-      return new Field(name, type, FieldConstraints.NONE.withRounded(true));
-    }
-    return type.kind() == DataType.Kind.DECIMAL
-            && value.detail() != TypeDetail.Simple.DECLARED_SCALE
-        ? new Field(
-            name,
-            OpenScaleDecimals.columnFor(value, magnitudes.get().of(value.value())),
-            ofOpenScale(value).withRounded(value.detail().isRounded()))
-        : new Field(name, type);
-  }
-
-  private static FieldConstraints ofOpenScale(BoundExpression number) {
-    return new FieldConstraints(false, Value.NULL, OptionalInt.of(TypeDetail.fewestPlaces(number)));
   }
 
   /** Writes the rows as a table that has the URL for its name. One task writes a single file. */
@@ -158,9 +122,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
             && query.order().stream().anyMatch(key -> key.column().equals(field.value())))) {
       return field.value();
     }
-    return field.detail() instanceof TypeDetail.OpenScale
-        ? TypeCoercion.to(field, DataType.TEXT)
-        : PaddedText.shown(field).value();
+    return PaddedText.shown(field).value();
   }
 
   /**
@@ -223,7 +185,8 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     if (clauses.partitioning().isEmpty() && layout.subpartitioning().isEmpty()) {
       layout = new Layout(layout.partitioning(), layout.order(), table.layout().subpartitioning());
     }
-    return write(table, layout, columns(scan), scan);
+    return write(
+        table, layout, columns(scan, field -> FixedScaleColumns.stored(field.value())), scan);
   }
 
   private static LogicalQuery write(
@@ -253,10 +216,6 @@ record SinkOperatorBuilder(ClusterShape cluster) {
 
   private static boolean startsWith(List<SortKey> order, List<SortKey> prefix) {
     return order.size() >= prefix.size() && order.subList(0, prefix.size()).equals(prefix);
-  }
-
-  private static List<Column> columns(AnalyzedQuery query) {
-    return columns(query, BoundExpression::value);
   }
 
   private static List<Column> columns(AnalyzedQuery query, Function<BoundExpression, Expr> value) {

@@ -162,7 +162,7 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
             held.isText()
                 ? TypeCoercion.to(parameter, held)
                 : TypeCoercion.typedLike(parameter, held))
-        .with(type.is(PgBaseType.NAME) ? TypeDetail.Simple.NAME : TypeDetail.Simple.NONE);
+        .with(type.is(PgBaseType.NAME) ? TypeDetail.NAME : TypeDetail.NONE);
   }
 
   /**
@@ -222,14 +222,6 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
   /** For each value in a line of a COPY, the position of its field in the table. */
   public List<Integer> positions(SqlStatement.CopyIn copy) {
     return positions(tables.get(copy.table()), copy.columns());
-  }
-
-  /** What the types of a query's columns say beyond those of its plan. */
-  List<TypeDetail> details(LazilyParsedQuery query) {
-    var environment = new BindingEnvironment(tables, List.of(), now, user);
-    return AnalyzedQuery.of(query.syntax(), environment, List.of()).fields().stream()
-        .map(BoundExpression::detail)
-        .toList();
   }
 
   /** The columns that a view's readers get. */

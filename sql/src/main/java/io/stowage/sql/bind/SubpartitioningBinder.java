@@ -21,13 +21,16 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import io.stowage.sql.rewrite.scalar.LosslessCasts;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
+import io.stowage.sql.typing.MathFunctionSignatures;
 import io.stowage.sql.typing.TimeZoneFunctionSignatures;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -82,6 +85,7 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
     expression = ExpressionSimplifier.withoutLabel(expression);
     // A month of DATEs is the same in every zone, and so must its subpartition's value be.
     expression = TimeZoneFunctionSignatures.truncatedDate(expression).orElse(expression);
+    expression = withOneFormForEachValue(expression);
 
     List<Column> read = expression.columns().distinct().toList();
     List<Integer> positions =
@@ -93,6 +97,15 @@ record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
         withPlaceholders(
             tokens, positions.stream().map(field -> fields.get(field).name()).toList()),
         FunctionHistory.hasChanged(expression));
+  }
+
+  /** A file of 1.5 and 1.50 records 1.5. */
+  private static Expr withOneFormForEachValue(Expr expression) {
+    if (!expression.type().equals(NumericType.PLAIN)) {
+      return expression;
+    }
+    Expr bare = LosslessCasts.unwrap(expression);
+    return bare.type().equals(NumericType.PLAIN) ? MathFunctionSignatures.trimScale(bare, 0) : bare;
   }
 
   /** SQL's type of a stored expression, which itself has the type that this one is held as. */

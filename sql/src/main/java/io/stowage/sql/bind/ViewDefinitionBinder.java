@@ -14,7 +14,6 @@ import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
-import io.stowage.sql.typing.TypeDetail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -65,8 +64,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
 
   /**
    * A view that is replaced must keep its listed types. But its readers bind its text anew, and may
-   * get others than an older release has listed. And nobody wrote the scale of a computed number,
-   * which changes with its constants and the statistics. So the listed type stands for these.
+   * get others than an older release has listed. So the listed type stands for those.
    */
   private List<DataType> listedTypes(SqlStatement.CreateView create, List<DataType> result) {
     Optional<View> old =
@@ -76,14 +74,10 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     }
     List<DataType> listed = typesOf(old.get().fields());
     List<DataType> read = typesAsRead(old.get());
-    List<TypeDetail> details = binder.details(create.query());
+
     List<DataType> types = new ArrayList<>(result);
     for (int i = 0; i < Math.min(listed.size(), result.size()); i++) {
-      boolean hasOpenScale =
-          result.get(i).kind() == DataType.Kind.DECIMAL
-              && details.get(i) != TypeDetail.Simple.DECLARED_SCALE;
-      if (result.get(i).equals(read.get(i))
-          || (hasOpenScale && read.get(i).kind() == DataType.Kind.DECIMAL)) {
+      if (result.get(i).equals(read.get(i))) {
         types.set(i, listed.get(i));
       }
     }

@@ -10,6 +10,7 @@ import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.pgtype.PgValues;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -148,18 +149,25 @@ record ArrayFunctionInterpreter(PgTypeCoercion types) {
   }
 
   private ValueSet series(List<InterpretedExpression> arguments) {
-    if (arguments.stream()
-        .anyMatch(
-            bound ->
-                !bound.isUntyped()
-                    && (bound.type().dataType().scale() > 0
-                        || bound.type().dataType().isFloatingPoint()))) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED, "a query of the catalogs has series of integers only");
-    }
     List<InterpretedExpression> bounds =
-        arguments.stream().map(argument -> types.cast(argument, INT4)).toList();
+        arguments.stream().map(argument -> types.cast(whole(argument), INT4)).toList();
     return new ValueSet(INT4, () -> seriesOf(InterpretedExpression.values(bounds)));
+  }
+
+  private static InterpretedExpression whole(InterpretedExpression bound) {
+    return bound.isUntyped()
+        ? bound
+        : bound.map(
+            bound.type(),
+            value -> {
+              if (value instanceof Value.Real
+                  || (value instanceof Value.Exact(BigDecimal exact) && exact.scale() > 0)) {
+                throw new StowageException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a query of the catalogs has series of integers only");
+              }
+              return value;
+            });
   }
 
   private static List<Value> seriesOf(List<Value> bounds) {

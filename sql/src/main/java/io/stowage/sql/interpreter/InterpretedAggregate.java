@@ -3,6 +3,7 @@ package io.stowage.sql.interpreter;
 import com.google.common.collect.Lists;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgBaseType;
@@ -111,7 +112,7 @@ record InterpretedAggregate(
     PgType type =
         PgType.of(
             summed.kind() == DataType.Kind.DECIMAL || summed.kind() == DataType.Kind.BIGINT
-                ? DataType.decimal(DataType.MAX_PRECISION, summed.scale())
+                ? NumericType.PLAIN
                 : summed.isInteger()
                     ? DataType.BIGINT
                     : summed.equals(DataType.INTERVAL) || summed.equals(DataType.TIME)

@@ -33,7 +33,7 @@ final class KernelCall {
 
   private static BoundExpression standIn(Expr value, PgType type) {
     return BoundExpression.of(value)
-        .with(type.is(PgBaseType.CHAR) ? TypeDetail.Simple.SINGLE_BYTE : TypeDetail.Simple.NONE);
+        .with(type.is(PgBaseType.CHAR) ? TypeDetail.SINGLE_BYTE : TypeDetail.NONE);
   }
 
   /** {@code binder} builds an expression from stand-ins for the arguments. */

@@ -50,8 +50,7 @@ record PgTypeCoercion(VirtualDatabase database) {
                 && (!from.is(PgBaseType.BPCHAR) || to.is(PgBaseType.BPCHAR))
             ? value
             : KernelCall.of(List.of(value), bound -> CatalogTypeCasts.cast(bound.getFirst(), to));
-    return new InterpretedExpression(
-        to.is(PgBaseType.NUMERIC) ? cast.type() : to, cast.evaluator(), cast.isConstant(), _ -> {});
+    return new InterpretedExpression(to, cast.evaluator(), cast.isConstant(), _ -> {});
   }
 
   InterpretedExpression condition(InterpretedExpression value) {
@@ -69,22 +68,8 @@ record PgTypeCoercion(VirtualDatabase database) {
 
   /** The values, each as the one type that holds them all. */
   List<InterpretedExpression> unify(List<InterpretedExpression> values) {
-    PgType typed = common(RowOrder.typesOf(values));
-    // A quoted number is not rounded to the scale of its neighbours.
-    List<InterpretedExpression> exact =
-        values.stream()
-            .map(
-                value ->
-                    typed.base() == PgBaseType.NUMERIC && value.isUntyped() && !isNull(value)
-                        ? cast(value, unlimited(typed))
-                        : value)
-            .toList();
-    PgType common = common(RowOrder.typesOf(exact));
-    return exact.stream().map(value -> cast(value, common)).toList();
-  }
-
-  private static boolean isNull(InterpretedExpression value) {
-    return value.isConstant() && value.value() instanceof Value.Null;
+    PgType common = common(RowOrder.typesOf(values));
+    return values.stream().map(value -> cast(value, common)).toList();
   }
 
   /** The type without its length or scale, so that a cast to it neither cuts nor rounds. */
@@ -133,11 +118,10 @@ record PgTypeCoercion(VirtualDatabase database) {
   static PgType common(List<PgType> types) {
     return types.stream()
         .filter(type -> !type.is(PgBaseType.UNKNOWN))
-        // A constant is not cut or padded to the length of its neighbour.
+        // A constant is not cut, padded or rounded to the size of its neighbour.
         .map(
             type ->
-                (type.characterLength().isPresent() || type.placesOfSeconds().isPresent())
-                        && types.stream().anyMatch(other -> other.is(PgBaseType.UNKNOWN))
+                type.hasModifier() && types.stream().anyMatch(other -> other.is(PgBaseType.UNKNOWN))
                     ? type.withModifier(PgType.NO_MODIFIER)
                     : type)
         .reduce(PgTypeCoercion::common)

@@ -18,8 +18,7 @@ import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryExpression;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -184,12 +183,14 @@ record QueryExpressionInterpreter(InterpreterContext context) {
         start.columns(),
         () -> {
           memory.reset();
-          Collection<List<Value>> found = union.all() ? new ArrayList<>() : new LinkedHashSet<>();
+          List<List<Value>> found = new ArrayList<>();
+          Set<List<Value>> seen = new HashSet<>();
           for (VirtualTable round = start; ; round = step) {
             List<List<Value>> rows = round.rows().get();
             latest.clear();
             for (List<Value> row : rows) {
-              if (found.add(row)) {
+              if (union.all() || seen.add(row.stream().map(Value::canonical).toList())) {
+                found.add(row);
                 latest.add(memory.hold(row));
               }
             }

@@ -41,13 +41,11 @@ final class RowOrder {
   }
 
   /**
-   * What counts of a value when it is compared: all but the trailing spaces of a CHAR and the sign
-   * of a zero, and the key of a jsonb or an INTERVAL.
+   * What counts of a value when it is compared: all but the trailing spaces of a CHAR, the sign of
+   * a zero and the scale of a NUMERIC, and the key of a jsonb or an INTERVAL.
    */
   static Value key(Value value, PgType type) {
-    if (value instanceof Value.Real(double number)) {
-      return new Value.Real(number + 0.0);
-    }
+
     if (type.is(PgBaseType.INTERVAL) && value instanceof Value.Binary) {
       return Interval.of(value).key().value();
     }
@@ -56,7 +54,7 @@ final class RowOrder {
     }
     return type.is(PgBaseType.BPCHAR) && value instanceof Value.Text(String text)
         ? new Value.Text(CharMatcher.is(' ').trimTrailingFrom(text))
-        : value;
+        : Value.canonical(value);
   }
 
   static List<Value> key(List<Value> row, List<PgType> types) {

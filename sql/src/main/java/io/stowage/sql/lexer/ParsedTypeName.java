@@ -3,18 +3,13 @@ package io.stowage.sql.lexer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.RoundedTimeType;
 import java.util.OptionalInt;
 import java.util.Set;
 
-/**
- * A type as it was written.
- *
- * @param bare whether it is a DECIMAL without precision, which a cast fits to its argument
- */
-public record ParsedTypeName(DataType type, boolean bare) {
-  /** What a DECIMAL without precision is where no value says otherwise. */
-  public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 16);
+/** A type as it was written. */
+public record ParsedTypeName(DataType type) {
 
   private static final Set<String> INTERVAL_FIELDS =
       SqlToken.words("year month day hour minute second");
@@ -23,7 +18,7 @@ public record ParsedTypeName(DataType type, boolean bare) {
       "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, TEXT, VARCHAR, CHAR, BYTEA, UUID, JSON, JSONB, DATE, TIME, TIMESTAMP, TIMESTAMPTZ and INTERVAL";
 
   public static ParsedTypeName of(DataType type) {
-    return new ParsedTypeName(type, false);
+    return new ParsedTypeName(type);
   }
 
   public static ParsedTypeName parse(TokenCursor tokens) {
@@ -81,12 +76,16 @@ public record ParsedTypeName(DataType type, boolean bare) {
 
   private static ParsedTypeName decimal(TokenCursor tokens) {
     if (!tokens.accept("(")) {
-      return new ParsedTypeName(BARE_DECIMAL, true);
+      return of(NumericType.PLAIN);
     }
-    int precision = tokens.integer("a DECIMAL's precision", 1, DataType.MAX_PRECISION);
-    int scale = tokens.accept(",") ? tokens.integer("this DECIMAL's scale", 0, precision) : 0;
+    int most = NumericType.MAX_DECLARED_DIGITS;
+    int precision = tokens.integer("a NUMERIC's precision", 1, most);
+    int scale =
+        tokens.accept(",")
+            ? (tokens.accept("-") ? -1 : 1) * tokens.integer("a NUMERIC's scale", 0, most)
+            : 0;
     tokens.expect(")");
-    return of(DataType.decimal(precision, scale));
+    return of(NumericType.of(precision, scale));
   }
 
   private static ParsedTypeName text(TokenCursor tokens, CharacterType usual) {

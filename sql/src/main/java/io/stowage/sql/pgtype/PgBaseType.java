@@ -2,6 +2,7 @@ package io.stowage.sql.pgtype;
 
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import java.util.Locale;
 
 /**
@@ -16,8 +17,8 @@ public enum PgBaseType {
   INT8(20, 1016, "bigint", 8, 'N', DataType.BIGINT),
   FLOAT4(700, 1021, "real", 4, 'N', DataType.REAL),
   FLOAT8(701, 1022, "double precision", 8, 'N', DataType.DOUBLE),
-  /** A parameter gets its precision and scale from its value. These stand in until then. */
-  NUMERIC(1700, 1231, "numeric", -1, 'N', DataType.decimal(18, 6)),
+
+  NUMERIC(1700, 1231, "numeric", -1, 'N', NumericType.PLAIN),
   TEXT(25, 1009, "text", -1, 'S', DataType.TEXT),
   BPCHAR(1042, 1014, "character", -1, 'S', CharacterType.BPCHAR),
   VARCHAR(1043, 1015, "character varying", -1, 'S', CharacterType.VARCHAR),

@@ -3,6 +3,7 @@ package io.stowage.sql.pgtype;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.RoundedTimeType;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
@@ -24,6 +25,9 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   /** What the modifier of an INTERVAL has beside its places, if it may have every field. */
   private static final int ALL_FIELDS = 0x7FFF << 16;
 
+  /** A scale has eleven bits, in two's complement. */
+  private static final int SCALE_MASK = 0x7ff;
+
   public static PgType of(DataType type) {
     if (type instanceof CharacterType(_, OptionalInt length) && length.isPresent()) {
       return PgBaseType.of(type).type().withModifier(length.getAsInt() + MODIFIER_OFFSET);
@@ -37,18 +41,18 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     return new PgType(
         PgBaseType.of(type),
         false,
-        type.kind() == DataType.Kind.DECIMAL
-            ? ((type.precision() << 16) | type.scale()) + MODIFIER_OFFSET
+        type.precision() > 0
+            ? ((type.precision() << 16) | (type.scale() & SCALE_MASK)) + MODIFIER_OFFSET
             : NO_MODIFIER);
   }
 
   /** The type of a table's column, as it was declared. */
   public static PgType of(Field field) {
-    return of(new ParsedTypeName(field.type(), field.rules().fewestPlaces().isPresent()));
+    return of(field.rules().fewestPlaces().isPresent() ? NumericType.PLAIN : field.type());
   }
 
   public static PgType of(ParsedTypeName name) {
-    return name.bare() ? PgBaseType.NUMERIC.type() : of(name.type());
+    return of(name.type());
   }
 
   /** Reads a type's name, which may be that of an array or of a type that only catalogs have. */
@@ -119,7 +123,7 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
       return DataType.TEXT;
     }
     return base == PgBaseType.NUMERIC && hasModifier()
-        ? DataType.decimal(precision(), scale())
+        ? NumericType.of(precision(), scale())
         : base.dataType();
   }
 
@@ -131,7 +135,7 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     } else if (placesOfSeconds().isPresent()) {
       type = new RoundedTimeType(type.kind(), placesOfSeconds().getAsInt());
     }
-    return new ParsedTypeName(type, base == PgBaseType.NUMERIC && !hasModifier());
+    return ParsedTypeName.of(type);
   }
 
   /** The p of a TIMESTAMP(p). */
@@ -171,6 +175,7 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   }
 
   private int scale() {
-    return (modifier - MODIFIER_OFFSET) & 0xffff;
+    int bits = (modifier - MODIFIER_OFFSET) & SCALE_MASK;
+    return bits > SCALE_MASK / 2 ? bits - SCALE_MASK - 1 : bits;
   }
 }

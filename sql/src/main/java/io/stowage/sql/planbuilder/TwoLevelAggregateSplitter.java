@@ -7,6 +7,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class TwoLevelAggregateSplitter {
       second.add(new AggregateCall(output, AggregateFunction.MIN, part, Optional.empty()));
     } else if (call.function() == AggregateFunction.COUNT
         || (call.function() == AggregateFunction.SUM && output.type().isInteger())) {
-      Column sum = ids.fresh("sum", DataType.decimal(DataType.MAX_PRECISION, 0));
+      Column sum = ids.fresh("sum", NumericType.PLAIN);
       second.add(new AggregateCall(sum, AggregateFunction.SUM, part, Optional.empty()));
       Expr total = TypeCoercion.to(sum, output.type());
       boolean isCount = call.function() == AggregateFunction.COUNT;

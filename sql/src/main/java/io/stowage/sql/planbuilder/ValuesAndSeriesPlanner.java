@@ -13,19 +13,23 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.Intervals;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Plans the relations that are written out in a query's text: VALUES and generate_series. */
 public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
@@ -105,29 +109,49 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
         && count > 0) {
       return calendar(name, first, last, step, stride.key().dayAndTimeMicros() > 0 ? "<=" : ">=");
     }
-    return steps(name, first, step, count);
+    return steps(name, count, index -> after(first, step, index));
   }
 
   private RelationPlan decimals(String name, List<BoundExpression> arguments) {
     List<BoundExpression> terms =
         TypeCoercion.unify(arguments).stream().map(BoundExpression::of).toList();
     BoundExpression step = terms.size() == 3 ? terms.getLast() : BoundExpression.whole(1);
-    BoundExpression unit =
-        BoundExpression.of(LiteralTyping.number("1e" + terms.getFirst().value().type().scale()));
-    Function<BoundExpression, OptionalLong> inUnits =
-        term -> LiteralTyping.whole(ScalarFunctionResolver.call("*", term, unit), BOUND);
     long count =
-        count(inUnits.apply(terms.getFirst()), inUnits.apply(terms.get(1)), inUnits.apply(step));
-    return steps(name, terms.getFirst(), step, count);
+        count(
+            Stream.of(terms.getFirst(), terms.get(1), step)
+                .map(term -> TypeCoercion.to(term, NumericType.PLAIN))
+                .map(number -> finite(LiteralTyping.require(number, BOUND).value()))
+                .toList());
+    // The first value has its own scale, and the others at least the step's.
+    return steps(
+        name,
+        count,
+        index ->
+            ScalarFunctionResolver.call(
+                "case",
+                ScalarFunctionResolver.call("=", index, BoundExpression.whole(0)),
+                terms.getFirst(),
+                after(terms.getFirst(), step, index)));
   }
 
-  private RelationPlan steps(String name, BoundExpression first, BoundExpression step, long count) {
+  private static Optional<BigDecimal> finite(Value number) {
+    if (number instanceof Value.Real) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE, BOUND + " cannot be NaN or infinity");
+    }
+    return number instanceof Value.Exact(BigDecimal exact) ? Optional.of(exact) : Optional.empty();
+  }
+
+  private static BoundExpression after(
+      BoundExpression first, BoundExpression step, BoundExpression steps) {
+    return ScalarFunctionResolver.call("+", first, ScalarFunctionResolver.call("*", steps, step));
+  }
+
+  private RelationPlan steps(String name, long count, UnaryOperator<BoundExpression> ofIndex) {
     Column index = ids.fresh("index", DataType.BIGINT);
     LogicalPlanBuilder plan =
         new LogicalPlanBuilder(ids, LogicalPlan.of(new GenerateSeries(index, 0, 1, count)));
-    BoundExpression value =
-        ScalarFunctionResolver.call(
-            "+", first, ScalarFunctionResolver.call("*", BoundExpression.of(index), step));
+    BoundExpression value = ofIndex.apply(BoundExpression.of(index));
     return plan.select(List.of(BoundExpression.of(plan.column(value.value(), name))));
   }
 
@@ -170,19 +194,24 @@ public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
   }
 
   private static long count(OptionalLong first, OptionalLong last, OptionalLong step) {
-    if (first.isEmpty() || last.isEmpty() || step.isEmpty()) {
+    return count(
+        Stream.of(first, last, step)
+            .map(bound -> bound.stream().mapToObj(BigDecimal::valueOf).findAny())
+            .toList());
+  }
+
+  /** For the first value, the last and the step, of which any may be NULL. */
+  private static long count(List<Optional<BigDecimal>> bounds) {
+    if (bounds.stream().anyMatch(Optional::isEmpty)) {
       return 0;
     }
-    if (step.getAsLong() == 0) {
+    BigDecimal step = bounds.getLast().orElseThrow();
+    if (step.signum() == 0) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE, "the step of generate_series must not be zero");
     }
-    BigInteger stride = BigInteger.valueOf(step.getAsLong());
-    BigInteger count =
-        BigInteger.valueOf(last.getAsLong())
-            .subtract(BigInteger.valueOf(first.getAsLong()))
-            .add(stride)
-            .divide(stride);
+    BigDecimal distance = bounds.get(1).orElseThrow().subtract(bounds.getFirst().orElseThrow());
+    BigInteger count = distance.add(step).divide(step, 0, RoundingMode.DOWN).toBigInteger();
     if (count.signum() > 0 && count.bitLength() >= Long.SIZE) {
       throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the series has too many rows");
     }

@@ -12,7 +12,6 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowCall.Ranking;
 import io.stowage.model.expr.WindowFrame;
-import io.stowage.model.layout.Routing;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
@@ -95,9 +94,7 @@ public final class WindowPlanner {
     Field field =
         new Field(
             OFFSET,
-            isTime
-                ? DataType.BIGINT
-                : key.isFloatingPoint() ? DataType.DOUBLE : Routing.keyTypeWithScale(key));
+            isTime ? DataType.BIGINT : key.isFloatingPoint() ? DataType.DOUBLE : key.keyType());
     BoundExpression offset = BoundExpression.of(TypeCoercion.assign(amount, field));
     if (ExampleConstants.standIn(offset.value())) {
       return LiteralTyping.require(
@@ -105,7 +102,7 @@ public final class WindowPlanner {
     }
     if (!ScalarFunctionResolver.holds(">=", offset, BoundExpression.of(Literal.bigint(0)))
         || !ScalarFunctionResolver.holds("=", offset, amount)
-        || (key.isFloatingPoint()
+        || (field.type().equalValuesMayDiffer()
             && ScalarFunctionResolver.holds(
                 "=", offset, BoundExpression.Untyped.of(Optional.of("NaN"))))) {
       throw new StowageException(

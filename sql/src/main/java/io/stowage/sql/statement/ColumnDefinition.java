@@ -15,9 +15,7 @@ public record ColumnDefinition(
    * time zone.
    */
   public Field field() {
-    FieldConstraints rules =
-        new FieldConstraints(
-            required, Value.NULL, type.bare() ? OptionalInt.of(0) : OptionalInt.empty());
+    FieldConstraints rules = new FieldConstraints(required, Value.NULL, OptionalInt.empty());
     Field field = new Field(name, type.type(), rules);
     return byDefault.map(value -> value.asDefaultOf(field)).orElse(field);
   }

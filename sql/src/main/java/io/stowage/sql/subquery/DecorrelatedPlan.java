@@ -190,7 +190,7 @@ final class DecorrelatedPlan {
 
   /**
    * Maps outer columns to the plan's columns that a condition makes identical to them. An equality
-   * of DOUBLEs does not, since -0.0 equals 0.0.
+   * does not where equal values may differ, as -0.0 and 0.0 do.
    */
   private Map<Column, Column> equivalents() {
     Map<Column, Column> equivalents = new HashMap<>();
@@ -198,7 +198,7 @@ final class DecorrelatedPlan {
       if (asKey(condition).orElse(null)
               instanceof CorrelatedComparison(ScalarFunction f, Column mine, Column theirs)
           && mine.type().equals(theirs.type())
-          && (f == ScalarFunction.NOT_DISTINCT || !mine.type().isFloatingPoint())) {
+          && (f == ScalarFunction.NOT_DISTINCT || !mine.type().equalValuesMayDiffer())) {
         equivalents.putIfAbsent(theirs, mine);
       }
     }

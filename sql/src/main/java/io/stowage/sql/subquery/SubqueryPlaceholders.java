@@ -192,11 +192,11 @@ public final class SubqueryPlaceholders {
   }
 
   private Column call(LogicalPlan written, Answer answer, Map<Column, Expr> tested, DataType type) {
-    SignedZeros zeros = new SignedZeros(this, freeColumns(written));
-    LogicalPlan plan = zeros.restore(written);
+    OuterValueForms forms = new OuterValueForms(this, freeColumns(written));
+    LogicalPlan plan = forms.restore(written);
     Map<Column, Expr> arguments = new LinkedHashMap<>(tested);
     freeColumns(plan).forEach(column -> arguments.put(column, column));
-    zeros.signs().forEach(sign -> arguments.put(sign.column(), sign.value()));
+    forms.assignments().forEach(form -> arguments.put(form.column(), form.value()));
     ParameterizedSubquery subquery =
         new ParameterizedSubquery(plan, List.copyOf(arguments.keySet()), answer, risk(plan));
     return placeholder(new SubqueryCall(subquery, List.copyOf(arguments.values())), type);

@@ -9,9 +9,11 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +64,7 @@ public final class AggregateFunctionResolver {
       DataType widened =
           switch (type.kind()) {
             case SMALLINT, INTEGER -> DataType.BIGINT;
-            case BIGINT, DECIMAL -> DataType.decimal(DataType.MAX_PRECISION, type.scale());
+            case BIGINT, DECIMAL -> NumericType.PLAIN;
             default -> type.heldAs();
           };
       return add(AggregateFunction.SUM, Optional.of(number), widened);
@@ -98,6 +100,11 @@ public final class AggregateFunctionResolver {
 
   public static BoundExpression apply(
       String name, List<BoundExpression> arguments, Accumulator into) {
+    return apply(name, arguments, into, false);
+  }
+
+  private static BoundExpression apply(
+      String name, List<BoundExpression> arguments, Accumulator into, boolean isDistinct) {
     if (name.equals(STRING_AGG)) {
       return BoundExpression.of(joined(new FunctionArguments(name, arguments), into));
     }
@@ -116,29 +123,24 @@ public final class AggregateFunctionResolver {
     if (name.equals("min") || name.equals("max")) {
       JsonFunctionSignatures.refuseAsText(name, a.get(0));
     }
-    if (Set.of("sum", "avg").contains(name) && a.areExact()) {
-      return ofExact(name, a, into);
-    }
+
     Expr result =
         switch (name) {
           case "count" -> into.count(Optional.of(a.get(0).value()));
           case "sum" -> into.sum(a.number(0));
-          case "avg" -> average(a.real(0), into);
+          case "avg" -> average(a.areExact() ? a.number(0) : a.real(0), into);
           case "min", "any_value" -> extreme(a.get(0), into::min);
           case "max" -> extreme(a.get(0), into::max);
           case "bool_and", "every" -> into.min(TypeCoercion.condition(a.get(0)));
           case "bool_or" -> into.max(TypeCoercion.condition(a.get(0)));
           case "bit_and" -> bitwise(AggregateFunction.BIT_AND, a.integer(0), into);
           case "bit_or" -> bitwise(AggregateFunction.BIT_OR, a.integer(0), into);
-          default -> Variances.of(a, into);
+          default -> variance(a, into, isDistinct);
         };
-    if (!Set.of("sum", "min", "max", "any_value").contains(name)) {
-      return a.areExact() && result.type().equals(DataType.DOUBLE)
-          ? BoundExpression.of(result).with(TypeDetail.Simple.APPROXIMATE_NUMERIC)
-          : a.approximateResult(result);
-    }
-    return a.decimalResult(
-        PaddedText.isVarchar(a.get(0)) ? DeclaredTypeCasts.asHeld(result) : result, Math::max);
+    return FixedScaleColumns.markedIfRounded(
+        BoundExpression.of(
+            PaddedText.isVarchar(a.get(0)) ? DeclaredTypeCasts.asHeld(result) : result),
+        a);
   }
 
   /** As {@link #apply}, for an accumulator that leaves out the duplicates of each argument. */
@@ -150,7 +152,7 @@ public final class AggregateFunctionResolver {
     }
     return name.equals("count") && a.size() == 1
         ? BoundExpression.of(into.count(Optional.of(ComparisonKeys.groupable(a.get(0)))))
-        : apply(name, arguments, into);
+        : apply(name, arguments, into, true);
   }
 
   private static boolean isTotalOfIntervals(FunctionArguments a) {
@@ -163,32 +165,45 @@ public final class AggregateFunctionResolver {
     return term.value().type().equals(CharacterType.BPCHAR)
         ? ComparisonKeys.extreme(
             List.of(term.value()), values -> aggregate.apply(values.getFirst()))
-        : RoundedDecimals.aggregate(term.value(), aggregate);
+        : aggregate.apply(term.value());
   }
 
-  /** The sum or the average of integers or DECIMALs. */
-  private static BoundExpression ofExact(String name, FunctionArguments a, Accumulator into) {
-    Expr sum = RoundedDecimals.aggregate(a.number(0), term -> SumsOfRoundedTerms.sum(term, into));
-    if (name.equals("sum")) {
-      BoundExpression total = a.decimalResult(sum, Math::max);
-      return total.is(Kind.DECIMAL) && total.detail() == TypeDetail.Simple.NONE
-          ? total.with(
-              TypeDetail.isNarrowOrTotal(a.get(0))
-                  ? TypeDetail.Simple.TOTAL
-                  : TypeDetail.Simple.WIDE_TOTAL)
-          : total;
+  /** That of integers or NUMERICs is computed from their sum and the sum of their squares. */
+  private static Expr variance(FunctionArguments a, Accumulator into, boolean isDistinct) {
+    boolean isSample = !a.function().endsWith("_pop");
+    boolean isRoot = a.function().startsWith("stddev");
+    if (!a.areExact()) {
+      Expr variance =
+          into.add(
+              isSample ? AggregateFunction.VAR_SAMP : AggregateFunction.VAR_POP,
+              Optional.of(a.real(0)),
+              DataType.DOUBLE);
+      return isRoot ? FunctionCall.of(ScalarFunction.SQRT, DataType.DOUBLE, variance) : variance;
     }
-    // Where the count is 0 the sum is NULL, so this never divides by zero.
-    Expr count =
-        into.count(Optional.of(SumsOfRoundedTerms.term(RoundedDecimals.unchecked(a.number(0)))));
-    return new BoundExpression.Typed(
-        FunctionCall.of(
-            // The deviations from a mean add up to nothing but the errors of their rounding.
-            a.get(0).detail().isRounded() ? ScalarFunction.ROUNDED_DIVIDE : ScalarFunction.DIVIDE,
-            DecimalTypeRules.quotient(a.get(0), BoundExpression.of(count)),
-            TypeCoercion.to(sum, DecimalTypeRules.typeOf(sum)),
-            TypeCoercion.to(count, DecimalTypeRules.typeOf(count))),
-        TypeDetail.Simple.QUOTIENT);
+    Expr number = a.numeric(0);
+    Expr square = ArithmeticOperatorResolver.numbers(ScalarFunction.MULTIPLY, number, number);
+    Expr count = into.count(Optional.of(number));
+    Expr lost = Literal.bigint(isSample ? 1 : 0);
+    return FunctionCall.of(
+        isRoot ? ScalarFunction.STDDEV : ScalarFunction.VARIANCE,
+        NumericType.PLAIN,
+        into.sum(number),
+        isDistinct ? sumForEachSign(square, number, into) : into.sum(square),
+        count,
+        ConditionalFunctionResolver.when(
+            FunctionCall.predicate(ScalarFunction.GREATER, count, lost),
+            ArithmeticOperatorResolver.numbers(ScalarFunction.SUBTRACT, count, lost)));
+  }
+
+  /** 2 and -2 are distinct, although their squares are not. */
+  private static Expr sumForEachSign(Expr square, Expr number, Accumulator distinct) {
+    Literal zero = LiteralTyping.numeric(BigDecimal.ZERO);
+    return Stream.of(ScalarFunction.LESS, ScalarFunction.GREATER_OR_EQUAL)
+        .map(side -> FunctionCall.predicate(side, number, zero))
+        .map(hasSign -> distinct.sum(ConditionalFunctionResolver.when(hasSign, square)))
+        .map(sum -> ConditionalFunctionResolver.coalesce(sum, zero))
+        .reduce((x, y) -> ArithmeticOperatorResolver.numbers(ScalarFunction.ADD, x, y))
+        .orElseThrow();
   }
 
   /** An argument for {@code string_agg}, after its value and delimiter, that orders the values. */
@@ -242,9 +257,13 @@ public final class AggregateFunctionResolver {
         Objects.requireNonNull(OF_PAIRS.get(a.function())), Optional.of(pair), DataType.DOUBLE);
   }
 
-  private static Expr average(Expr real, Accumulator into) {
+  /** Where the count is 0 the sum is NULL, so this never divides by zero. */
+  private static Expr average(Expr number, Accumulator into) {
+    Expr sum = into.sum(number);
     return ArithmeticOperatorResolver.numbers(
-        ScalarFunction.DIVIDE, into.sum(real), into.count(Optional.of(real)));
+        ScalarFunction.DIVIDE,
+        sum.type().isInteger() ? TypeCoercion.numeric(sum) : sum,
+        into.count(Optional.of(number)));
   }
 
   private static Expr bitwise(AggregateFunction function, Expr integer, Accumulator into) {

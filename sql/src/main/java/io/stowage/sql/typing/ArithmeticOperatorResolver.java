@@ -1,12 +1,11 @@
 package io.stowage.sql.typing;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.NumericType;
 import java.util.List;
 
 /** The arithmetic operators, on numbers. */
@@ -20,7 +19,7 @@ final class ArithmeticOperatorResolver {
         2,
         a ->
             a.size() == 1
-                ? a.decimalResult(a.number(0), Math::max)
+                ? BoundExpression.of(TypeCoercion.undeclared(a.number(0)))
                 : numbers(ScalarFunction.ADD, a));
     table.term("-", 1, 2, a -> a.size() == 1 ? negate(a) : numbers(ScalarFunction.SUBTRACT, a));
     table.term("*", 2, 2, a -> numbers(ScalarFunction.MULTIPLY, a));
@@ -49,16 +48,8 @@ final class ArithmeticOperatorResolver {
       return FunctionCall.of(
           function, common, TypeCoercion.to(left, common), TypeCoercion.to(right, common));
     }
-    DataType a = DecimalTypeRules.typeOf(left);
-    DataType b = DecimalTypeRules.typeOf(right);
-    DataType type =
-        switch (function) {
-          case MULTIPLY -> DecimalTypeRules.product(a, b);
-          case DIVIDE -> DecimalTypeRules.quotient(a, b);
-          case MODULO -> common;
-          default -> DecimalTypeRules.sum(a, b);
-        };
-    return FunctionCall.of(function, type, TypeCoercion.to(left, a), TypeCoercion.to(right, b));
+    return FunctionCall.of(
+        function, NumericType.PLAIN, TypeCoercion.numeric(left), TypeCoercion.numeric(right));
   }
 
   private static BoundExpression numbers(ScalarFunction function, FunctionArguments arguments) {
@@ -66,66 +57,20 @@ final class ArithmeticOperatorResolver {
     if (!pair.stream().map(Expr::type).allMatch(TypeCoercion::isNumber)) {
       throw arguments.mismatch();
     }
-    if (function != ScalarFunction.DIVIDE
-        && arguments.areNumeric()
-        && arguments.terms().stream().anyMatch(t -> t.detail() == TypeDetail.Simple.WIDE_LITERAL)) {
-      throw new StowageException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "this needs more than the %d digits of a DECIMAL; cast an operand to DOUBLE"
-              .formatted(DataType.MAX_PRECISION));
-    }
-    Expr result = numbers(function, pair.getFirst(), pair.getLast());
-    if (result.type().kind() != Kind.DECIMAL) {
-      return arguments.approximateResult(result);
-    }
-    return switch (function) {
-      case DIVIDE ->
-          quotient(
-              BoundExpression.of(pair.getFirst()).with(arguments.get(0).detail()),
-              BoundExpression.of(pair.getLast()).with(arguments.get(1).detail()),
-              ((FunctionCall) result).arguments());
-      case MULTIPLY -> product(arguments, result);
-      default -> arguments.decimalResult(result, Math::max);
-    };
-  }
-
-  private static BoundExpression quotient(
-      BoundExpression dividend, BoundExpression divisor, List<Expr> decimals) {
-    // Of a / b * b - a only the error of its rounding is left, and that may vanish.
-    boolean mayVanish = dividend.detail().isRounded() && isDifference(dividend.value());
-    return new BoundExpression.Typed(
-        new FunctionCall(
-            mayVanish ? ScalarFunction.ROUNDED_DIVIDE : ScalarFunction.DIVIDE,
-            decimals,
-            DecimalTypeRules.quotient(dividend, divisor)),
-        TypeDetail.Simple.QUOTIENT);
-  }
-
-  private static boolean isDifference(Expr number) {
-    return number instanceof FunctionCall call
-        && (call.function() == ScalarFunction.SUBTRACT
-            || (call.function() == ScalarFunction.ABS && isDifference(call.argument(0))));
-  }
-
-  /**
-   * A total remains one in percent, but its product with a larger number may need all 38 digits.
-   */
-  private static BoundExpression product(FunctionArguments factors, Expr result) {
-    BoundExpression product = factors.decimalResult(result, Integer::sum);
-    return product.detail() == TypeDetail.Simple.TOTAL
-            && factors.terms().stream().noneMatch(factor -> DecimalTypeRules.isWithin(factor, 3))
-        ? BoundExpression.of(result)
-        : OpenScaleDecimals.product(product, factors.terms());
+    return BoundExpression.of(numbers(function, pair.getFirst(), pair.getLast()));
   }
 
   private static BoundExpression negate(FunctionArguments a) {
-    return a.get(0).detail() == TypeDetail.Simple.WIDE_LITERAL
-        ? a.get(0).map(ArithmeticOperatorResolver::negate)
-        : a.decimalResult(negate(a.number(0)), Math::max);
+    return BoundExpression.of(negate(a.number(0)));
   }
 
   static Expr negate(Expr number) {
-    return FunctionCall.of(ScalarFunction.NEGATE, number.type(), number);
+    return unary(ScalarFunction.NEGATE, number);
+  }
+
+  /** A function whose result is the same kind of number as its argument. */
+  static Expr unary(ScalarFunction function, Expr number) {
+    return FunctionCall.of(function, TypeCoercion.undeclared(number.type()), number);
   }
 
   static Expr complement(Expr whole) {

@@ -51,10 +51,6 @@ public sealed interface BoundExpression {
       return new Untyped(text, Optional.empty(), writtenIn);
     }
 
-    Untyped rewritten(UnaryOperator<String> change) {
-      return new Untyped(text.map(change), onTyped, writtenIn);
-    }
-
     Literal as(DataType type) {
       onTyped.ifPresent(listener -> listener.accept(PgType.of(type.unmodified())));
       SqlTimeZone zone = writtenIn.orElseGet(SqlTimeZone::current);
@@ -67,7 +63,7 @@ public sealed interface BoundExpression {
   record ArrayElements(List<BoundExpression> elements) implements BoundExpression {}
 
   static BoundExpression of(Expr expr) {
-    return new Typed(expr, TypeDetail.Simple.NONE);
+    return new Typed(expr, TypeDetail.NONE);
   }
 
   /** An expression that has the values of a table's field. */
@@ -76,7 +72,7 @@ public sealed interface BoundExpression {
   }
 
   default TypeDetail detail() {
-    return TypeDetail.Simple.NONE;
+    return TypeDetail.NONE;
   }
 
   /** Tells a parameter of a type that its {@link DataType} does not show. */

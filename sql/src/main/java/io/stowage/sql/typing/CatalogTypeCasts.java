@@ -25,7 +25,7 @@ public final class CatalogTypeCasts {
   public static BoundExpression cast(BoundExpression term, PgType type) {
     if (type.is(PgBaseType.NAME)) {
       term.describeAs(PgBaseType.NAME);
-      return TypeCoercion.cast(term, type.castTarget()).with(TypeDetail.Simple.NAME);
+      return TypeCoercion.cast(term, type.castTarget()).with(TypeDetail.NAME);
     }
     BoundExpression cast =
         type.is(PgBaseType.CHAR)
@@ -46,7 +46,7 @@ public final class CatalogTypeCasts {
             "OID out of range",
             ArithmeticOperatorResolver.numbers(
                 ScalarFunction.BIT_AND, number.value(), Literal.bigint(OIDS - 1))),
-        TypeDetail.Simple.OID);
+        TypeDetail.OID);
   }
 
   /** The first character of a text, or the one that an INTEGER is the code of. */
@@ -74,19 +74,16 @@ public final class CatalogTypeCasts {
             isBeyondAscii,
             "a \"char\" must be a character of ASCII, and not written in octal",
             character.value()),
-        TypeDetail.Simple.SINGLE_BYTE);
+        TypeDetail.SINGLE_BYTE);
   }
 
   /** A term as PostgreSQL reads it when it is compared or mixed with one that has this detail. */
   static BoundExpression beside(BoundExpression term, TypeDetail other) {
     boolean isUntyped = term instanceof BoundExpression.Untyped;
-    if (other == TypeDetail.Simple.OID
-        && (isUntyped || term.is(Kind.INTEGER) || term.is(Kind.SMALLINT))) {
+    if (other == TypeDetail.OID && (isUntyped || term.is(Kind.INTEGER) || term.is(Kind.SMALLINT))) {
       return cast(term, PgBaseType.OID.type());
     }
-    return other == TypeDetail.Simple.SINGLE_BYTE && isUntyped
-        ? cast(term, PgBaseType.CHAR.type())
-        : term;
+    return other == TypeDetail.SINGLE_BYTE && isUntyped ? cast(term, PgBaseType.CHAR.type()) : term;
   }
 
   private static BoundExpression isOutside(BoundExpression number, long least, long most) {

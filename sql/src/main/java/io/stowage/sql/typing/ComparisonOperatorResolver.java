@@ -10,7 +10,6 @@ import io.stowage.model.type.Interval;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -95,8 +94,9 @@ public final class ComparisonOperatorResolver {
     if (common.isInteger() || expr.type().heldAs().equals(common.heldAs())) {
       return expr;
     }
-    return TypeCoercion.to(
-        expr, common.kind() == Kind.DECIMAL ? DecimalTypeRules.typeOf(expr) : common);
+    return common.kind() == Kind.DECIMAL
+        ? TypeCoercion.numeric(expr)
+        : TypeCoercion.to(expr, common);
   }
 
   /** A literal as a value of another type's key type, if it loses nothing; else as it is. */
@@ -123,16 +123,11 @@ public final class ComparisonOperatorResolver {
       return new Literal(new Value.Whole(micros / Interval.MICROS_PER_DAY), other);
     }
     BigDecimal number = LiteralTyping.exact(expr).map(BigDecimal::stripTrailingZeros).orElse(null);
-    if (number == null || number.scale() > other.scale()) {
+    if (number == null || !other.isInteger() || expr.type().isInteger()) {
       return expr;
     }
-    int digits = number.precision() - number.scale() + other.scale();
-    if (other.kind() == Kind.DECIMAL && digits <= DataType.MAX_PRECISION) {
-      DataType type = DataType.decimal(Math.max(digits, other.precision()), other.scale());
-      return new Literal(
-          new Value.Exact(number.setScale(other.scale(), RoundingMode.UNNECESSARY)), type);
-    }
-    boolean becomesInteger = other.isInteger() && !expr.type().isInteger() && digits < 19;
-    return becomesInteger ? Literal.bigint(number.longValue()) : expr;
+    return number.scale() <= 0 && number.precision() - number.scale() < 19
+        ? Literal.bigint(number.longValue())
+        : expr;
   }
 }

@@ -119,9 +119,7 @@ public final class ConditionalFunctionResolver {
       value = BoundExpression.of(TypeCoercion.to(value, DataType.DOUBLE));
     } else if (other.is(DataType.Kind.DECIMAL)
         && value instanceof BoundExpression.Typed(Expr number, _)) {
-      value =
-          BoundExpression.of(TypeCoercion.to(number, DecimalTypeRules.typeOf(number)))
-              .with(value.detail());
+      value = BoundExpression.of(TypeCoercion.numeric(number)).with(value.detail());
     } else if (other.is(DataType.Kind.TEXT) || value.is(DataType.Kind.TEXT)) {
       value = PaddedText.asOperand(value, other);
     } else if (value instanceof BoundExpression.Untyped

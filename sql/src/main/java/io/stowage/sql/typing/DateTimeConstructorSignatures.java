@@ -13,7 +13,6 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Interval;
 import io.stowage.model.type.Value;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -79,8 +78,7 @@ final class DateTimeConstructorSignatures {
         call(
             "*",
             BoundExpression.of(TypeCoercion.to(micros, DataType.BIGINT)),
-            BoundExpression.of(
-                new Literal(new Value.Exact(new BigDecimal("0.000001")), DataType.decimal(6, 6))));
+            BoundExpression.of(LiteralTyping.number("0.000001")));
     return call(
         "||",
         BoundExpression.of(a.integer(hour)),

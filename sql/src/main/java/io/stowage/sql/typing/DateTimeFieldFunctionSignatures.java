@@ -35,7 +35,7 @@ final class DateTimeFieldFunctionSignatures {
   private static final String PATTERN_OF_TIME =
       "(?i)(?:FM|HH24|HH12|HH|MI|SS|MS|US|AM|PM|[-:. ])++";
 
-  /** Wide enough for any field, and narrow enough to stay in a long when it is multiplied. */
+  /** Wide enough for any field. Stored subpartitionings have this type too. */
   private static final DataType WHOLE_FIELD = DataType.decimal(9, 0);
 
   private static final DataType SECONDS = DataType.decimal(19, 6);
@@ -43,9 +43,8 @@ final class DateTimeFieldFunctionSignatures {
   private DateTimeFieldFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
-
     table.expr("date", 1, 1, a -> TypeCoercion.explicit(a.get(0), DataType.DATE));
-    table.expr("extract", 2, 2, DateTimeFieldFunctionSignatures::extract);
+    table.expr("extract", 2, 2, a -> TypeCoercion.undeclared(extract(a)));
     table.expr("date_part", 2, 2, a -> TypeCoercion.to(extract(a), DataType.DOUBLE));
     table.expr("date_trunc", 2, 3, DateTimeFieldFunctionSignatures::truncate);
 

@@ -6,6 +6,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.RoundedTimeType;
 import java.util.OptionalInt;
 
@@ -34,7 +35,7 @@ public final class DeclaredTypeCasts {
     Expr source = PaddedText.isPadded(from) ? PaddedText.trimmed(value) : value;
     if (from.equals(DataType.JSONB) && to.isInteger()) {
       // Its number may have places, and is rounded as a NUMERIC is.
-      source = convert(value, DataType.decimal(DataType.MAX_PRECISION, 0));
+      source = convert(value, NumericType.PLAIN);
     }
     Expr held = TypeCoercion.to(asHeld(source), to.heldAs());
     if (to.isJson() && !(from.isJson() && to.equals(DataType.JSON))) {

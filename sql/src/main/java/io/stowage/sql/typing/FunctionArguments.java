@@ -3,13 +3,16 @@ package io.stowage.sql.typing;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.util.List;
-import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -57,16 +60,38 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
   }
 
   /**
-   * An integer argument. A DECIMAL of scale 0 is accepted too, since EXTRACT and SUM return those.
+   * An integer argument. A NUMERIC is accepted too, since EXTRACT and SUM return those. It fails
+   * for a value with a fraction.
    */
   Expr integer(int index) {
-    if (get(index).detail().mayBeWhole() && get(index).is(Kind.DECIMAL)) {
-      return TypeCoercion.to(
-          OpenScaleDecimals.exactly(get(index), DataType.decimal(DataType.MAX_PRECISION, 0)),
-          DataType.BIGINT);
+    if (!mayBeWholeNumeric(index)) {
+      return fitting(index, DataType.INTEGER, DataType::isInteger);
     }
-    Expr whole = fitting(index, DataType.INTEGER, FunctionArguments::isWhole);
-    return whole.type().isInteger() ? whole : TypeCoercion.to(whole, DataType.BIGINT);
+    Expr number = withDeclaredDigits(get(index).value());
+    return TypeCoercion.to(
+        number.type().equals(NumericType.PLAIN)
+            ? TypeCoercion.exactly(number, NumericType.of(DataType.MAX_PRECISION, 0))
+            : number,
+        DataType.BIGINT);
+  }
+
+  /** Whether an argument is a NUMERIC that is not known to have places. */
+  boolean mayBeWholeNumeric(int index) {
+    if (!get(index).is(Kind.DECIMAL)) {
+      return false;
+    }
+    Expr number = withDeclaredDigits(get(index).value());
+    return LiteralTyping.exact(number).map(BigDecimal::scale).orElse(number.type().scale()) <= 0;
+  }
+
+  /** The number as it was before a cast made it a plain NUMERIC. */
+  private static Expr withDeclaredDigits(Expr number) {
+    return number instanceof FunctionCall cast
+            && cast.function() == ScalarFunction.CAST
+            && cast.type().equals(NumericType.PLAIN)
+            && cast.argument(0).type().kind() == Kind.DECIMAL
+        ? cast.argument(0)
+        : number;
   }
 
   Expr number(int index) {
@@ -146,38 +171,15 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
   }
 
   /**
-   * A number that is computed from the arguments. If one of them has an open scale, so has the
-   * result.
-   */
-  BoundExpression decimalResult(Expr number, IntBinaryOperator places) {
-    return number.type().kind() == Kind.DECIMAL
-        ? BoundExpression.of(number).with(TypeDetail.ofDecimal(terms, places))
-        : approximateResult(number);
-  }
-
-  /**
-   * A number that is computed from the arguments, and that would be a NUMERIC in PostgreSQL if
-   * {@link #areNumeric}.
-   */
-  BoundExpression approximateResult(Expr number) {
-    return BoundExpression.of(number)
-        .with(
-            number.type().equals(DataType.DOUBLE) && areNumeric()
-                ? TypeDetail.Simple.APPROXIMATE_NUMERIC
-                : TypeDetail.Simple.NONE);
-  }
-
-  /**
    * Whether PostgreSQL would take the arguments as NUMERICs: one is, and none is a floating-point
    * number.
    */
   boolean areNumeric() {
-    Predicate<BoundExpression> isNumeric =
-        term -> term.is(Kind.DECIMAL) || term.detail().standsForNumeric();
-    return terms.stream().anyMatch(isNumeric)
-        && terms.stream()
-            .filter(isNumeric.negate())
-            .noneMatch(term -> term.is(Kind.DOUBLE) || term.is(Kind.REAL));
+    return terms.stream().anyMatch(term -> term.is(Kind.DECIMAL)) && !hasFloatingPoint();
+  }
+
+  boolean hasFloatingPoint() {
+    return terms.stream().anyMatch(term -> term.is(Kind.DOUBLE) || term.is(Kind.REAL));
   }
 
   /** Whether all arguments are integers or DECIMALs. */
@@ -189,9 +191,8 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
                     && (expr.type().isInteger() || term.is(Kind.DECIMAL)));
   }
 
-  /** An argument that is an integer or a DECIMAL, as a DECIMAL. */
-  Expr decimal(int index) {
-    return TypeCoercion.to(number(index), DecimalTypeRules.typeOf(number(index)));
+  Expr numeric(int index) {
+    return TypeCoercion.numeric(fitting(index, NumericType.PLAIN, TypeCoercion::isNumber));
   }
 
   StowageException mismatch() {
@@ -212,9 +213,5 @@ record FunctionArguments(String function, List<BoundExpression> terms) {
           DeclaredTypeCasts.asHeld(expr);
       case BoundExpression.Typed _, BoundExpression.ArrayElements _ -> throw mismatch();
     };
-  }
-
-  private static boolean isWhole(DataType type) {
-    return type.isInteger() || (type.kind() == Kind.DECIMAL && type.scale() == 0);
   }
 }

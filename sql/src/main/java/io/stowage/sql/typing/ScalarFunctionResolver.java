@@ -66,7 +66,8 @@ public final class ScalarFunctionResolver {
   public static BoundExpression apply(String name, List<BoundExpression> arguments) {
     FunctionArguments call = new FunctionArguments(name, arguments);
     BoundExpression result = TABLE.find(name).orElseThrow(call::mismatch).apply(call);
-    return result.map(ScalarFunctionResolver::foldIfConstant);
+    return FixedScaleColumns.markedIfRounded(result, call)
+        .map(ScalarFunctionResolver::foldIfConstant);
   }
 
   /** A shorthand for {@link #apply}, for functions that are defined in terms of others. */

@@ -10,17 +10,13 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
-import io.stowage.model.type.Value;
-import io.stowage.model.type.ValueTextFormat;
+import io.stowage.model.type.NumericType;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * PostgreSQL's rules for type conversions: explicit casts, assignment casts, and the implicit casts
@@ -40,13 +36,14 @@ public final class TypeCoercion {
       throw new StowageException(
           SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(expr.type(), type));
     }
-    if (term.detail() == TypeDetail.Simple.SINGLE_BYTE && isNumber(type)) {
+    if (term.detail() == TypeDetail.SINGLE_BYTE && isNumber(type)) {
       return cast(ScalarFunctionResolver.call("ascii", term), name);
     }
-    if (name.bare()) {
-      return OpenScaleDecimals.cast(term);
+    if (type.equals(NumericType.PLAIN)) {
+      return FixedScaleColumns.markedIfRounded(
+          BoundExpression.of(to(term, type)), new FunctionArguments("::", List.of(term)));
     }
-    return new BoundExpression.Typed(DeclaredTypeCasts.cast(term, type), TypeDetail.of(name));
+    return BoundExpression.of(DeclaredTypeCasts.cast(term, type));
   }
 
   /** As when a value is stored in a field. */
@@ -58,7 +55,7 @@ public final class TypeCoercion {
               .formatted(field.name(), field.type(), expr.type()));
     }
     return field.rules().fewestPlaces().isPresent()
-        ? OpenScaleDecimals.assign(term, field.type())
+        ? FixedScaleColumns.write(term, field.type())
         : to(term, field.type());
   }
 
@@ -70,15 +67,9 @@ public final class TypeCoercion {
   }
 
   /** The terms, each as the one type that holds them all, as for CASE or UNION. */
-  public static List<Expr> unify(List<BoundExpression> written) {
-    List<BoundExpression> terms = written.stream().map(besideReals(written)).toList();
+  public static List<Expr> unify(List<BoundExpression> terms) {
     DataType type = common(terms);
     TypeDetail detail = TypeDetail.common(terms, type);
-
-    if (terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL)
-        && new FunctionArguments("", terms).areNumeric()) {
-      return terms.stream().map(TypeCoercion::besideWideLiteral).toList();
-    }
     return terms.stream().map(term -> to(CatalogTypeCasts.beside(term, detail), type)).toList();
   }
 
@@ -89,91 +80,25 @@ public final class TypeCoercion {
     return BoundExpression.of(picked).with(TypeDetail.common(terms, picked.type()));
   }
 
-  /** A literal such as {@code 3.4e38} is a NUMERIC in PostgreSQL, and so gives way to a REAL. */
-  private static UnaryOperator<BoundExpression> besideReals(List<BoundExpression> terms) {
-    Predicate<BoundExpression> isWide = term -> term.detail() == TypeDetail.Simple.WIDE_LITERAL;
-    boolean isReal =
-        terms.stream().anyMatch(term -> term.is(Kind.REAL))
-            && terms.stream().filter(term -> term.is(Kind.DOUBLE)).allMatch(isWide);
-    return term -> isReal && isWide.test(term) ? BoundExpression.of(to(term, DataType.REAL)) : term;
-  }
-
-  /**
-   * Only a literal such as {@code 1e40} makes this number a DOUBLE, so it fails if that changes it.
-   * A quotient is rounded in any case.
-   */
-  private static Expr besideWideLiteral(BoundExpression term) {
-    Expr real = to(term, DataType.DOUBLE);
-    if (!(term.is(Kind.BIGINT) || term.is(Kind.DECIMAL)) || term.detail().isRounded()) {
-      return real;
-    }
-    // A direct cast would keep only 15 digits.
-    DataType wide = DataType.decimal(DataType.MAX_PRECISION, term.value().type().scale());
-    Expr readBack = to(to(real, DataType.TEXT), wide);
-    return FunctionCall.of(
-        ScalarFunction.CASE,
-        DataType.DOUBLE,
-        FunctionCall.predicate(ScalarFunction.NOT_EQUAL, to(term, wide), readBack),
-        FunctionCall.of(
-            ScalarFunction.REFUSE,
-            DataType.DOUBLE,
-            Literal.text(
-                "a value would lose digits beside a number that no DECIMAL holds; shorten that number, or cast it to DOUBLE")),
-        real);
-  }
-
   /** Converts without asking whether SQL allows it. */
   public static Expr to(BoundExpression term, DataType type) {
     return switch (term) {
       case BoundExpression.Untyped untyped -> untyped.as(type);
-      case BoundExpression.Typed(Expr expr, _)
-          when !type.equals(type.heldAs()) && isNumber(expr.type()) ->
-          to(to(term, type.heldAs()), type);
-      case BoundExpression.Typed(_, TypeDetail detail)
-          when detail == TypeDetail.Simple.APPROXIMATE_NUMERIC && !type.isFloatingPoint() ->
-          ofApproximateNumeric(term, type);
-      case BoundExpression.Typed(_, TypeDetail.OpenScale _) when type.equals(DataType.TEXT) ->
-          OpenScaleDecimals.text(term);
-      case BoundExpression.Typed(Literal(Value.Real(double real), _), TypeDetail detail)
-          when detail == TypeDetail.Simple.WIDE_LITERAL && type.equals(DataType.TEXT) ->
-          Literal.text(BigDecimal.valueOf(real).stripTrailingZeros().toPlainString());
       case BoundExpression.ArrayElements _, BoundExpression.Typed _ -> to(term.value(), type);
     };
   }
 
-  private static Expr ofApproximateNumeric(BoundExpression term, DataType type) {
-    Expr number = term.value();
-    Optional<Expr> text = Variances.exactText(term);
-    if (!type.isInteger()) {
-      return to(text.orElse(number), type);
-    }
-    return to(
-        text.map(digits -> to(digits, DataType.decimal(DataType.MAX_PRECISION, 0)))
-            .orElseGet(() -> MathFunctionSignatures.roundedAwayFromZero(number)),
-        type);
-  }
-
   /** The types whose cast does not wrap this value, but goes around it to its arguments. */
   public static List<DataType> castsAround(Expr value) {
-    if (MathFunctionSignatures.isHighPower(value)) {
-      return List.of(DataType.REAL, DataType.DOUBLE);
-    }
     return TimeZoneFunctionSignatures.truncatedDate(value).isPresent()
         ? List.of(DataType.DATE)
         : List.of();
   }
 
-  public static Expr to(Expr value, DataType type) {
-    if (DeclaredTypeCasts.apply(value.type(), type)) {
-      return DeclaredTypeCasts.convert(value, type);
+  public static Expr to(Expr expr, DataType type) {
+    if (DeclaredTypeCasts.apply(expr.type(), type)) {
+      return DeclaredTypeCasts.convert(expr, type);
     }
-    if (type.isFloatingPoint() && MathFunctionSignatures.isHighPower(value)) {
-      return MathFunctionSignatures.realOfHighPower((FunctionCall) value, type);
-    }
-    Expr expr =
-        (type.kind() == Kind.DECIMAL || type.isInteger()) && type.scale() < value.type().scale()
-            ? RoundedDecimals.beforeRounding(value, type.scale())
-            : value;
     if (expr.type().equals(type)) {
       return expr;
     }
@@ -181,22 +106,30 @@ public final class TypeCoercion {
     return expr instanceof Literal ? ExpressionSimplifier.value(cast) : cast;
   }
 
-  /**
-   * Gives an untyped constant the type of the other operand. A number is never rounded to fit that
-   * type.
-   */
+  /** A number as a NUMERIC. One that is a NUMERIC already keeps its declared digits. */
+  static Expr numeric(Expr number) {
+    return number.type().kind() == Kind.DECIMAL ? number : to(number, NumericType.PLAIN);
+  }
+
+  /** Converts a NUMERIC to a declared type, and fails for a value that would be rounded. */
+  static Expr exactly(Expr number, DataType type) {
+    return FunctionCall.of(ScalarFunction.EXACT_CAST, type, number);
+  }
+
+  /** As in PostgreSQL, what is computed from a NUMERIC(p,s) is a plain NUMERIC. */
+  static DataType undeclared(DataType type) {
+    return type.kind() == Kind.DECIMAL ? NumericType.PLAIN : type;
+  }
+
+  public static Expr undeclared(Expr value) {
+    return to(value, undeclared(value.type()));
+  }
+
+  /** Gives an untyped constant the type of the other operand, but never rounds it. */
   public static Expr typedLike(BoundExpression term, DataType neighbour) {
-    if (term instanceof BoundExpression.Untyped untyped) {
-      if (neighbour.kind() != Kind.DECIMAL) {
-        return untyped.as(neighbour.isJson() ? neighbour : neighbour.heldAs());
-      }
-      BoundExpression.Untyped number =
-          untyped.rewritten(text -> LiteralTyping.cutFloat(text, neighbour.scale()));
-      DataType type = number.text().flatMap(LiteralTyping::decimalType).orElse(neighbour);
-      number.text().ifPresent(text -> ValueTextFormat.parseExactly(type, text));
-      return number.as(type);
-    }
-    return term.value();
+    return term instanceof BoundExpression.Untyped untyped
+        ? untyped.as(neighbour.isJson() ? neighbour : undeclared(neighbour.heldAs()))
+        : term.value();
   }
 
   /** The type that two expressions widen to, if they are of one family. */
@@ -224,8 +157,7 @@ public final class TypeCoercion {
     } else if (x.kind() == Kind.REAL || y.kind() == Kind.REAL) {
       return Optional.of(DataType.REAL);
     }
-    return Optional.of(
-        DecimalTypeRules.common(DecimalTypeRules.typeOf(a), DecimalTypeRules.typeOf(b)));
+    return Optional.of(NumericType.PLAIN);
   }
 
   /**
@@ -272,7 +204,7 @@ public final class TypeCoercion {
                           "types %s and %s cannot be matched"
                               .formatted(sofar.type(), next.type())));
     }
-    boolean hasName = terms.stream().anyMatch(term -> term.detail() == TypeDetail.Simple.NAME);
+    boolean hasName = terms.stream().anyMatch(term -> term.detail() == TypeDetail.NAME);
     return hasName ? DataType.TEXT : type;
   }
 
@@ -296,10 +228,8 @@ public final class TypeCoercion {
       return list;
     }
     Expr widest = value;
-    UnaryOperator<BoundExpression> narrowed =
-        besideReals(Stream.concat(Stream.of(sought), constants.stream()).toList());
     for (BoundExpression constant : constants) {
-      if (narrowed.apply(constant) instanceof BoundExpression.Typed(Expr expr, _)) {
+      if (constant instanceof BoundExpression.Typed(Expr expr, _)) {
         widest = Literal.nullOf(common(widest, expr).orElse(widest.type()));
       }
     }
@@ -318,7 +248,7 @@ public final class TypeCoercion {
                       BoundExpression.of(to(expr, type.heldAs()));
                   case BoundExpression.Typed(Expr expr, TypeDetail detail)
                       when term.isConstant()
-                          && detail == TypeDetail.Simple.NONE
+                          && detail == TypeDetail.NONE
                           && expr.type().equals(DataType.TEXT)
                           && PaddedText.isPadded(sought) ->
                       BoundExpression.of(to(expr, CharacterType.VARCHAR));

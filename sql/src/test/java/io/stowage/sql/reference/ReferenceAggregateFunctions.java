@@ -27,7 +27,7 @@ final class ReferenceAggregateFunctions {
       case BIT_OR -> bitwise(values, (a, b) -> a | b);
       case VAR_POP -> variance(values, values.size());
       case VAR_SAMP -> variance(values, values.size() - 1);
-      case VARIANCE_NUMERATOR -> values.isEmpty() ? Value.NULL : numerator(values);
+
       case COVAR_POP, COVAR_SAMP, CORR, STRING_AGG ->
           throw new IllegalArgumentException("these are compared with PostgreSQL instead");
     };
@@ -51,26 +51,6 @@ final class ReferenceAggregateFunctions {
             .map(ReferenceNumericFunctions::exact)
             .reduce(BigDecimal.ZERO, BigDecimal::add),
         type);
-  }
-
-  private static Value numerator(List<Value> values) {
-    List<BigDecimal> wholes =
-        values.stream()
-            .map(
-                v ->
-                    v instanceof Value.Real(double real)
-                        ? new BigDecimal(real)
-                        : ReferenceNumericFunctions.exact(v))
-            .toList();
-    BigDecimal sum = wholes.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
-    BigDecimal squares =
-        wholes.stream().map(x -> x.pow(2)).reduce(BigDecimal.ZERO, BigDecimal::add);
-    return new Value.Text(
-        squares
-            .multiply(BigDecimal.valueOf(wholes.size()))
-            .subtract(sum.pow(2))
-            .toBigInteger()
-            .toString());
   }
 
   private static Value variance(List<Value> values, int divisor) {

@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -16,10 +17,14 @@ final class ReferenceNumericFunctions {
 
   static Value apply(FunctionCall call, List<Value> values) {
     ScalarFunction function = call.function();
-    boolean divides =
-        function == ScalarFunction.DIVIDE
-            || function == ScalarFunction.ROUNDED_DIVIDE
-            || function == ScalarFunction.MODULO;
+    if (call.type().equals(NumericType.PLAIN)
+        || function == ScalarFunction.SCALE
+        || function == ScalarFunction.WIDTH_BUCKET) {
+      // The kernels of NUMERIC are compared with PostgreSQL instead.
+      return RowExpressionInterpreter.byKernel(call, values);
+    }
+    boolean divides = function == ScalarFunction.DIVIDE || function == ScalarFunction.MODULO;
+
     if (divides && real(values.getLast()) == 0) {
       throw new StowageException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
@@ -50,6 +55,9 @@ final class ReferenceNumericFunctions {
   }
 
   static Value fit(BigDecimal number, DataType type) {
+    if (type.equals(NumericType.PLAIN)) {
+      return new Value.Exact(number);
+    }
     BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
     boolean fits =
         type.isInteger()
@@ -66,8 +74,8 @@ final class ReferenceNumericFunctions {
     return switch (call.function()) {
       case ADD -> a.add(b);
       case SUBTRACT -> a.subtract(b);
-      case MULTIPLY, ROUNDED_MULTIPLY -> a.multiply(b);
-      case DIVIDE, ROUNDED_DIVIDE ->
+      case MULTIPLY -> a.multiply(b);
+      case DIVIDE ->
           a.divide(b, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
       case MODULO -> a.remainder(b);
       case NEGATE -> a.negate();
@@ -107,7 +115,7 @@ final class ReferenceNumericFunctions {
       case EXP -> Math.exp(a);
       case LN -> Math.log(requiring(a, a <= 0, SqlState.INVALID_ARGUMENT_FOR_LOGARITHM));
       case LOG10 -> Math.log10(requiring(a, a <= 0, SqlState.INVALID_ARGUMENT_FOR_LOGARITHM));
-      case LOG -> Math.log(b) / Math.log(a);
+
       case SIN -> Math.sin(a);
       case COS -> Math.cos(a);
       case TAN -> Math.tan(a);

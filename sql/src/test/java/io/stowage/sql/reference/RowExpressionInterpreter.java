@@ -11,8 +11,6 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
-import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,14 +80,10 @@ final class RowExpressionInterpreter {
       case LEAST -> present(values.stream()).min(Value::compare).orElse(Value.NULL);
       case CAST ->
           isOfIntervals(call)
+                  || (call.type().kind() == DataType.Kind.DECIMAL && first instanceof Value.Real)
               ? byKernel(call, values)
               : cast(first, call.argument(0).type(), call.type());
-      case EXACT_CAST ->
-          ValueTextFormat.parseExactly(
-              call.type(),
-              first instanceof Value.Real(double real) && Double.isFinite(real)
-                  ? new BigDecimal(real, new MathContext(15)).toString()
-                  : ValueTextFormat.format(call.argument(0).type(), first));
+      case EXACT_CAST -> byKernel(call, values);
       case REFUSE ->
           throw new StowageException(
               SqlState.INVALID_PARAMETER_VALUE, ((Value.Text) first).value());
@@ -112,7 +106,7 @@ final class RowExpressionInterpreter {
   }
 
   /** These kernels are compared with PostgreSQL instead. */
-  private static Value byKernel(FunctionCall call, List<Value> values) {
+  static Value byKernel(FunctionCall call, List<Value> values) {
     List<Expr> literals =
         IntStream.range(0, values.size())
             .<Expr>mapToObj(i -> new Literal(values.get(i), call.argument(i).type()))

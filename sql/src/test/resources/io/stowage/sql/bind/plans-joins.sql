@@ -59,7 +59,7 @@ SELECT id FROM trips JOIN c ON fare = c.v
 Result [id]
   Join [fare = key] -> [id]
     Scan trips [id, fare]
-    Project [key := CAST(CAST(v AS DECIMAL(19,0)) AS DECIMAL(21,2))]
+    Project [key := CAST(v AS DECIMAL)]
       Scan c [v]
 
 # A key is computed at its table, so that the three can be joined in any order.

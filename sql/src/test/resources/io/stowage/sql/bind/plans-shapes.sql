@@ -1,9 +1,10 @@
 # Unused aggregates and windows go, and with them the columns that they read.
 SELECT depot, most FROM (SELECT depot, max(fare) AS most, sum(km) AS km, rank() OVER (ORDER BY min(day)) AS r FROM trips GROUP BY depot) g
 ----
-Result [depot, max]
-  Aggregate [depot] max := max(fare)
-    Scan trips [depot, fare]
+Result [depot, most]
+  Project [depot, most := CAST(max AS DECIMAL)]
+    Aggregate [depot] max := max(fare)
+      Scan trips [depot, fare]
 
 # Renames go, projections merge, and a key that is there twice is there once.
 SELECT x, y, sum(z * 2) FROM (SELECT k AS x, k AS y, v + 1 AS z FROM a) r GROUP BY x, y

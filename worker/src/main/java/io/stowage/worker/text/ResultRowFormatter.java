@@ -18,9 +18,7 @@ import io.stowage.storage.encoding.LittleEndianBytes;
 import io.stowage.worker.output.TaskOutputBuffer;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -41,8 +39,7 @@ public final class ResultRowFormatter {
       List<DataType> types, List<Batch> batches, ResultRowFormat form) {
     int rows = batches.stream().mapToInt(Batch::rows).sum();
     Supplier<EncodedResultRows> values =
-        () ->
-            SqlTimeZone.ofSetting(form.timeZone()).apply(() -> values(types, batches, rows, form));
+        () -> SqlTimeZone.ofSetting(form.timeZone()).apply(() -> values(types, batches, rows));
     return switch (form) {
       case ResultRowFormat.Values _ -> values.get();
       case ResultRowFormat.Lines lines -> CopyToLineFormatter.of(values.get(), types.size(), lines);
@@ -71,34 +68,26 @@ public final class ResultRowFormatter {
     of(types, List.of(rows), form).forEach(out::write);
   }
 
-  private static EncodedResultRows values(
-      List<DataType> types, List<Batch> batches, int rows, ResultRowFormat form) {
+  private static EncodedResultRows values(List<DataType> types, List<Batch> batches, int rows) {
     ByteSink out =
         new ByteSink(Math.clamp((long) rows * types.size() * BYTES_PER_VALUE, 0, LARGEST_GUESS));
     DataType[] typeOf = types.toArray(DataType[]::new);
-    int[] fewestPlaces = new int[typeOf.length];
-    Arrays.setAll(fewestPlaces, c -> form.fewestPlaces().getOrDefault(c, typeOf[c].scale()));
     for (Batch batch : batches) {
       Vector[] columns = batch.columns().toArray(Vector[]::new);
       for (int row = 0; row < batch.rows(); row++) {
         for (int c = 0; c < columns.length; c++) {
-          append(columns[c], row, typeOf[c], fewestPlaces[c], out);
+          append(columns[c], row, typeOf[c], out);
         }
       }
     }
     return new EncodedResultRows(rows, ImmutableBytes.adopt(out.toArray()));
   }
 
-  private static void append(
-      Vector column, int row, DataType type, int fewestPlaces, ByteSink out) {
+  private static void append(Vector column, int row, DataType type, ByteSink out) {
     int at = out.claim(Integer.BYTES);
     int length = EncodedResultRows.NULL_LENGTH;
     if (!column.isNull(row)) {
-      if (fewestPlaces < type.scale()) {
-        BigDecimal number = ((Value.Exact) column.value(row, type)).value();
-        out.put(
-            ValueTextFormat.formatDecimal(number, fewestPlaces).getBytes(StandardCharsets.UTF_8));
-      } else if (!FastValueFormatter.tryWrite(column, row, type, out)) {
+      if (!FastValueFormatter.tryWrite(column, row, type, out)) {
         out.put(
             ValueTextFormat.format(type, column.value(row, type)).getBytes(StandardCharsets.UTF_8));
       }

@@ -116,7 +116,9 @@ public final class InProcessCluster implements AutoCloseable {
 
   private static String cell(Field field, Value value) {
     return QueryAnswer.cell(
-        value instanceof Value.Text(String text) ? text : null, isNumber(field.type()));
+        value instanceof Value.Text(String text) ? text : null,
+        isNumber(field.type()),
+        field.type().isFloatingPoint());
   }
 
   @Override

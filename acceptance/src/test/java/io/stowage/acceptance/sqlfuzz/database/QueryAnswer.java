@@ -3,6 +3,8 @@ package io.stowage.acceptance.sqlfuzz.database;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A database's response to a query: rows or an error. */
@@ -12,6 +14,22 @@ public sealed interface QueryAnswer {
     public boolean agreesWith(QueryAnswer other, boolean ordered) {
       return other instanceof Rows others
           && (ordered ? equals(others) : sorted().equals(others.sorted()));
+    }
+
+    /** Whether they agree if 1.5 and 1.50 count as the same. */
+    public boolean hasValuesOf(QueryAnswer other, boolean ordered) {
+      return other instanceof Rows others && trimmed().agreesWith(others.trimmed(), ordered);
+    }
+
+    private Rows trimmed() {
+      return new Rows(
+          rows.stream()
+              .map(
+                  row ->
+                      Stream.of(row.split("\\|", -1))
+                          .map(QueryAnswer::withoutTrailingZeros)
+                          .collect(Collectors.joining("|")))
+              .toList());
     }
 
     public Rows sorted() {
@@ -37,11 +55,20 @@ public sealed interface QueryAnswer {
     }
   }
 
-  /** Numbers must be exactly equal, but may differ in trailing zeros and in the sign of zero. */
-  static String cell(@Nullable String text, boolean isNumber) {
+  /**
+   * An exact number keeps its text. A floating-point one may differ in form and in the sign of
+   * zero.
+   */
+  static String cell(@Nullable String text, boolean isNumber, boolean isFloatingPoint) {
     if (text == null) {
       return "NULL";
     }
-    return isNumber ? new BigDecimal(text).stripTrailingZeros().toPlainString() : "'" + text + "'";
+    return isFloatingPoint ? withoutTrailingZeros(text) : isNumber ? text : "'" + text + "'";
+  }
+
+  private static String withoutTrailingZeros(String cell) {
+    return cell.matches("-?\\d[\\d.eE+-]*")
+        ? new BigDecimal(cell).stripTrailingZeros().toPlainString()
+        : cell;
   }
 }

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -33,10 +34,12 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
           // The driver has its own text for times and intervals.
           Object value = result.getObject(column);
           row.add(
-              cell(
-                  value instanceof Number || value instanceof Boolean
-                      ? value
-                      : result.getString(column)));
+              result.getMetaData().getColumnType(column) == Types.NUMERIC
+                  ? QueryAnswer.cell(result.getString(column), true, false)
+                  : cell(
+                      value instanceof Number || value instanceof Boolean
+                          ? value
+                          : result.getString(column)));
         }
         rows.add(row.toString());
       }
@@ -69,9 +72,13 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
 
   private static String cell(@Nullable Object value) {
     return switch (value) {
-      case null -> QueryAnswer.cell(null, false);
-      case Boolean truth -> QueryAnswer.cell(truth ? "t" : "f", false);
-      default -> QueryAnswer.cell(value.toString(), value instanceof Number);
+      case null -> QueryAnswer.cell(null, false, false);
+      case Boolean truth -> QueryAnswer.cell(truth ? "t" : "f", false, false);
+      default ->
+          QueryAnswer.cell(
+              value.toString(),
+              value instanceof Number,
+              value instanceof Double || value instanceof Float);
     };
   }
 

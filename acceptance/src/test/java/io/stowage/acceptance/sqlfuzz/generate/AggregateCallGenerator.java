@@ -91,7 +91,13 @@ record AggregateCallGenerator(SqlGrammarGenerator grammar, GeneratorScope input)
         option(when(type == GeneratedSqlType.DOUBLE, 3), () -> call.of("sum", type)),
         option(
             when(type == GeneratedSqlType.NUMERIC, 3),
-            () -> "round(%s, 2)".formatted(call.of("avg", type))));
+            () ->
+                "%s(%strim_scale(%s))%s"
+                    .formatted(
+                        choices.oneOf("avg", "avg", "var_pop", "stddev_samp"),
+                        distinct,
+                        readingLocalColumn(filter.scope(), type),
+                        suffix)));
   }
 
   /**

@@ -13,7 +13,7 @@ import java.util.List;
 enum GeneratedSqlType {
   INTEGER("integer", "1", "0", "2", "3", "4"),
   BIGINT("bigint", "1", "0", "2", "3", "4"),
-  NUMERIC("numeric(9, 2)", "1.0", "0.5", "2.00", "2.25", "3.0"),
+  NUMERIC("numeric(9, 2)", "1.0", "0.5", "2.00", "2.25", "3.0", "0.50", "2.250"),
   DOUBLE("double precision", "1::float8", "0.5::float8", "2::float8", "2.25::float8"),
   TEXT("text", "'a'", "'b'", "'ab'", "'B'", "''", "'1'", "'2'"),
   DATE("date", "DATE '2024-02-28'", "DATE '2024-02-29'", "DATE '2024-03-01'"),
@@ -70,7 +70,10 @@ enum GeneratedSqlType {
   static GeneratedSqlType any(RecordedChoices choices) {
     return choices.part(
         "type",
-        () -> choices.percent(35) ? values()[choices.between(0, values().length - 1)] : INTEGER);
+        () ->
+            choices.percent(35)
+                ? values()[choices.between(0, values().length - 1)]
+                : choices.percent(15) ? NUMERIC : INTEGER);
   }
 
   String literal(RecordedChoices choices) {

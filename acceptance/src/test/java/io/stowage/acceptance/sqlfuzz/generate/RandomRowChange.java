@@ -19,4 +19,9 @@ public record RandomRowChange(
             new SqlGrammarGenerator(choices, QueryFeatureProfile.draw(choices)), target, tables)
         .any();
   }
+
+  /** Whether it may store either of two equal values, such as 1.5 and 1.50. */
+  public boolean choosesAmongEquals() {
+    return ambiguity.isPresent() || RandomSqlQuery.choosesAmongEquals(sql);
+  }
 }

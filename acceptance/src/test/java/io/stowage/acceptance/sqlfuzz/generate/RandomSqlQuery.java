@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * A query that has one right answer, and cannot fail.
@@ -17,6 +18,15 @@ public record RandomSqlQuery(
     String sql, String fencedSql, boolean ordered, Set<SqlFeature> features) {
   /** The zone that the queries are meant for, which has summer time. */
   public static final String TIME_ZONE = "Europe/Berlin";
+
+  private static final Pattern CHOICE =
+      Pattern.compile(
+          "GROUP BY|DISTINCT(?! FROM)|UNION(?! ALL)|INTERSECT|EXCEPT|LIMIT|OFFSET|FETCH|OVER|min\\(|max\\(");
+
+  /** Whether a statement has a step that keeps one of several equal values, or orders them. */
+  public static boolean choosesAmongEquals(String sql) {
+    return CHOICE.matcher(sql).find();
+  }
 
   public static RandomSqlQuery draw(
       RecordedChoices choices, QueryFeatureProfile profile, List<TinyRandomTable> tables) {

@@ -8,8 +8,8 @@ import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.RoundedTimeType;
-import io.stowage.sql.lexer.ParsedTypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +32,9 @@ public final class TinyRandomTable {
           new StoredColumn("x", GeneratedSqlType.INTEGER, DataType.INTEGER),
           new StoredColumn("x", GeneratedSqlType.BIGINT, DataType.BIGINT));
 
+  private static final StoredColumn PLAIN_NUMERIC =
+      new StoredColumn("c", GeneratedSqlType.NUMERIC, NumericType.PLAIN, "numeric");
+
   private static final List<StoredColumn> OTHERS =
       List.of(
           new StoredColumn("s", GeneratedSqlType.TEXT, DataType.TEXT),
@@ -41,7 +44,7 @@ public final class TinyRandomTable {
           new StoredColumn("c", GeneratedSqlType.DOUBLE, DataType.DOUBLE),
           new StoredColumn("d", GeneratedSqlType.DATE, DataType.DATE),
           new StoredColumn("d", GeneratedSqlType.BOOLEAN, DataType.BOOLEAN),
-          new StoredColumn("c", GeneratedSqlType.NUMERIC, ParsedTypeName.BARE_DECIMAL, "numeric"),
+          PLAIN_NUMERIC,
           new StoredColumn("e", GeneratedSqlType.TIMESTAMPTZ, DataType.TIMESTAMPTZ),
           new StoredColumn("f", GeneratedSqlType.REAL, DataType.REAL),
           new StoredColumn("u", GeneratedSqlType.UUID, DataType.UUID),
@@ -75,7 +78,7 @@ public final class TinyRandomTable {
   public TinyRandomTable(String name, RecordedChoices choices) {
     this.name = name;
     columns.add(choices.among(INTEGERS));
-    columns.add(choices.among(OTHERS));
+    columns.add(choices.percent(15) ? PLAIN_NUMERIC : choices.among(OTHERS));
     keyed = choices.percent(45);
     keyNotNull = choices.percent(50);
     int count = choices.percent(6) ? choices.between(0, 1) : choices.between(3, MOST_ROWS);
@@ -105,6 +108,10 @@ public final class TinyRandomTable {
       fields.add(fields.getLast());
     }
     return RandomLayoutClauses.forTable(new SeededRandom(choices.between(0, 1 << 30)), fields);
+  }
+
+  public boolean hasPlainNumeric() {
+    return columns.contains(PLAIN_NUMERIC);
   }
 
   public String name() {

@@ -200,13 +200,25 @@ record TypedExpressionGenerator(
                     .formatted(grammar.predicate(scope.nested()), literal.get(), multiple.get())));
   }
 
-  /** Only integers are divided, since the two systems keep different places of other quotients. */
+  /**
+   * The digits of these depend on their operands' scales, which an earlier step may have chosen.
+   */
+  private String rounding() {
+    RecordedChoices choices = grammar.choices;
+    Supplier<String> fixed = () -> "trim_scale(%s)".formatted(operand());
+    return choices.oneOf(
+        option(4, () -> "(%s / nullif(%s, 0))".formatted(fixed.get(), fixed.get())),
+        option(1, () -> "sqrt(abs(%s))".formatted(fixed.get())),
+        option(2, () -> "round(%s, %d)".formatted(operand(), choices.between(0, 3))));
+  }
+
   private String arithmetic() {
     RecordedChoices choices = grammar.choices;
     return choices.oneOf(
         option(10, () -> "(%s %s %s)".formatted(operand(), choices.oneOf("+", "-"), operand())),
         option(2, () -> "(%s - %s * %s)".formatted(operand(), operand(), type.literal(choices))),
         option(2, () -> "%s(%s)".formatted(choices.oneOf("abs", "- "), operand())),
+        option(when(type == GeneratedSqlType.NUMERIC, 12), this::rounding),
         option(
             when(type.isWhole(), 3),
             () -> "(%s %s 2)".formatted(operand(), choices.oneOf("%", "/"))),

@@ -11,6 +11,7 @@ import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.TransformationContext;
 import java.util.ArrayList;
@@ -22,8 +23,6 @@ import java.util.Optional;
  * combines those results. For example, {@code count(x)} becomes the sum of the lower counts.
  */
 final class AggregateSplitter {
-  /** A lower sum must hold the largest value 10^13 times over. No cluster stores so many rows. */
-  private static final int SPARE_DIGITS = 13;
 
   private final TransformationContext context;
   private final List<AggregateCall> lower = new ArrayList<>();
@@ -42,14 +41,9 @@ final class AggregateSplitter {
   static boolean canSplit(AggregateCall call) {
     return switch (call.function()) {
       case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
-      case VAR_POP, VAR_SAMP, VARIANCE_NUMERATOR, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
-      case SUM -> {
-        DataType type = call.argument().orElseThrow().type();
-        yield !type.equals(DataType.DOUBLE)
-            && !type.equals(DataType.INTERVAL)
-            && InfallibleExpressions.wholeDigits(type) + type.scale() + SPARE_DIGITS
-                <= DataType.MAX_PRECISION;
-      }
+      case VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, STRING_AGG -> false;
+      case SUM ->
+          call.output().type().isInteger() || call.output().type().equals(NumericType.PLAIN);
     };
   }
 
@@ -60,10 +54,7 @@ final class AggregateSplitter {
    */
   void split(AggregateCall call, boolean padded) {
     Column output = call.output();
-    DataType type =
-        call.function() == AggregateFunction.SUM
-            ? DataType.decimal(DataType.MAX_PRECISION, output.type().scale())
-            : output.type();
+    DataType type = call.function() == AggregateFunction.SUM ? NumericType.PLAIN : output.type();
     Column partial = context.newColumn("partial_" + output.name(), type);
     lower.add(new AggregateCall(partial, call.function(), call.argument(), call.filter()));
     if (call.function() != AggregateFunction.COUNT) {

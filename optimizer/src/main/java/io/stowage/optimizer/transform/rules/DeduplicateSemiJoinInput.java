@@ -32,9 +32,10 @@ final class DeduplicateSemiJoinInput implements TransformationRule {
     }
     LogicalPlan right = plan.inputs().getLast();
     List<Column> keys = right.columns();
-    // The join's condition may tell -0.0 from 0.0, which the aggregate would merge.
+    // The join's condition may tell -0.0 from 0.0 or 1.5 from 1.50, which the aggregate would
+    // merge.
     if (keys.isEmpty()
-        || keys.stream().anyMatch(key -> key.type().isFloatingPoint())
+        || keys.stream().anyMatch(key -> key.type().equalValuesMayDiffer())
         || !context.isWorthTrying(
             !context.isStoredBy(right, join.keysOn(JoinSide.RIGHT))
                 && context.groups(right, keys)

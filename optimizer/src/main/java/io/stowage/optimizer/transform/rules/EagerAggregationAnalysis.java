@@ -62,13 +62,13 @@ final class EagerAggregationAnalysis {
 
   /**
    * Without keys the lower aggregate would return a row even for no input. A DOUBLE key would merge
-   * -0.0 with 0.0, which an expression above may tell apart.
+   * -0.0 with 0.0, and a plain NUMERIC 1.5 with 1.50, which an expression above may tell apart.
    */
   boolean isValid() {
     return aggregate.calls().stream()
             .allMatch(call -> isSplit(call) || call.function().ignoresDuplicates())
         && !keys().isEmpty()
-        && keys().stream().noneMatch(key -> key.type().isFloatingPoint());
+        && keys().stream().noneMatch(key -> key.type().equalValuesMayDiffer());
   }
 
   /** The input's own columns that the lower aggregate's keys are, or are computed from. */

@@ -198,7 +198,7 @@ frameBound : 'current' 'row' | ('unbounded' | operand) side=('preceding' | 'foll
 // TypeName reads these tokens again, since column definitions need it too.
 type
   : ('pg_catalog' '.')? (plainName ('precision' | 'varying')? | 'interval' unit=intervalField?)
-    ('(' NUMBER (',' NUMBER)? ')')? (('with' | 'without') 'time' 'zone')? (array='[' ']')?
+    ('(' NUMBER (',' '-'? NUMBER)? ')')? (('with' | 'without') 'time' 'zone')? (array='[' ']')?
   ;
 
 names : '(' name (',' name)* ')' ;

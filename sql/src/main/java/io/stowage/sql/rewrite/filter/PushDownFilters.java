@@ -102,7 +102,9 @@ public final class PushDownFilters {
     return node.withInput(push(List.copyOf(sinking), node.input())).filtered(staying);
   }
 
-  /** A condition must keep or drop whole groups, and one group has both -0.0 and 0.0. */
+  /**
+   * A condition must keep or drop whole groups, and one group has -0.0 and 0.0, or 1.5 and 1.50.
+   */
   private static Function<Expr, Optional<Expr>> onKeys(List<Column> keys) {
     ColumnIdSet grouped = ColumnIdSet.of(keys);
     return conjunct ->
@@ -111,7 +113,9 @@ public final class PushDownFilters {
             .filter(
                 _ ->
                     ComparisonSimplifier.subjectOf(conjunct).isPresent()
-                        || conjunct.columns().noneMatch(column -> column.type().isFloatingPoint()));
+                        || conjunct
+                            .columns()
+                            .noneMatch(column -> column.type().equalValuesMayDiffer()));
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.stowage.sql.rewrite.join;
 
 import static io.stowage.model.expr.ScalarFunction.CASE;
-import static io.stowage.model.expr.ScalarFunction.CAST;
 import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
 
@@ -9,20 +8,15 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
 import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
 import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -89,29 +83,17 @@ public final class ExtractJoinKeys {
     List<Assignment> left = new ArrayList<>();
     List<Assignment> right = new ArrayList<>();
     List<Join.Key> keys = new ArrayList<>();
-    List<Expr> conditions = new ArrayList<>(residual.conjuncts());
     for (Equality equality : equalities) {
-      int scale = Math.max(equality.left().type().scale(), equality.right().type().scale());
       keys.add(
           new Join.Key(
-              columnFor(
-                  rescaled(
-                      guarded(equality.left(), residual, node.input(JoinSide.LEFT)),
-                      scale,
-                      conditions),
-                  left),
-              columnFor(
-                  rescaled(
-                      guarded(equality.right(), residual, node.input(JoinSide.RIGHT)),
-                      scale,
-                      conditions),
-                  right),
+              columnFor(guarded(equality.left(), residual, node.input(JoinSide.LEFT)), left),
+              columnFor(guarded(equality.right(), residual, node.input(JoinSide.RIGHT)), right),
               equality.nullSafe()));
     }
     List<DraftPlan> inputs =
         List.of(
             node.input(JoinSide.LEFT).extended(left), node.input(JoinSide.RIGHT).extended(right));
-    return DraftPlan.join(kind, keys, Expr.and(conditions), inputs);
+    return DraftPlan.join(kind, keys, residual, inputs);
   }
 
   /**
@@ -137,45 +119,6 @@ public final class ExtractJoinKeys {
     }
     computed.add(new Assignment(fresh.next("key", value.type()), value));
     return computed.getLast().column();
-  }
-
-  /**
-   * Equal DECIMALs have equal hashes only if they have the same scale, so both keys get the larger
-   * one. A value that is too large for that equals none on the other side. It gets the key 0, and a
-   * condition is added that it fails.
-   */
-  private static Expr rescaled(Expr value, int scale, List<Expr> conditions) {
-    DataType type = value.type();
-    if (type.scale() == scale) {
-      return value;
-    }
-    int precision = type.precision() + scale - type.scale();
-    DataType key = DataType.decimal(Math.min(DataType.MAX_PRECISION, precision), scale);
-    Expr cast = FunctionCall.of(CAST, key, value);
-    if (precision == key.precision()) {
-      return cast;
-    }
-    BigDecimal limit =
-        BigDecimal.TEN
-            .pow(key.precision() - scale)
-            .setScale(type.scale(), RoundingMode.UNNECESSARY);
-    Expr fits =
-        Expr.and(
-            List.of(
-                FunctionCall.predicate(
-                    ScalarFunction.LESS, value, new Literal(new Value.Exact(limit), type)),
-                FunctionCall.predicate(
-                    ScalarFunction.GREATER,
-                    value,
-                    new Literal(new Value.Exact(limit.negate()), type))));
-    Expr fitsOrIsNull = FunctionCall.predicate(ScalarFunction.COALESCE, fits, Literal.TRUE);
-    conditions.add(fitsOrIsNull);
-    return FunctionCall.of(
-        CASE,
-        key,
-        fitsOrIsNull,
-        cast,
-        new Literal(new Value.Exact(BigDecimal.valueOf(0, scale)), key));
   }
 
   private record Equality(Expr left, Expr right, boolean nullSafe) {

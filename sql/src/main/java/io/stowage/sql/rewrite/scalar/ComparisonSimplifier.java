@@ -15,6 +15,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -74,11 +75,16 @@ public final class ComparisonSimplifier {
           : withLiteral(comparison, bare, literal).orElse(unchanged);
     }
     Expr other = LosslessCasts.unwrap(right);
-    boolean comparable =
-        bare.type().keyType().equals(other.type().keyType())
-            || (bare.type().kind() == DataType.Kind.DECIMAL
-                && other.type().kind() == DataType.Kind.DECIMAL);
-    return comparable ? FunctionCall.predicate(comparison, bare, other) : unchanged;
+    if (bare.type().keyType().equals(other.type().keyType())) {
+      return FunctionCall.predicate(comparison, bare, other);
+    }
+    // An integer that is compared with a NUMERIC keeps its cast.
+    return left.type().kind() == DataType.Kind.DECIMAL
+        ? FunctionCall.predicate(
+            comparison,
+            bare.type().isInteger() ? left : bare,
+            other.type().isInteger() ? right : other)
+        : unchanged;
   }
 
   static Expr in(Expr subject, List<Expr> candidates) {
@@ -118,9 +124,13 @@ public final class ComparisonSimplifier {
     };
   }
 
-  private static Optional<Literal> exactly(Literal literal, DataType type) {
+  /** The equal value of another type, if it has one. */
+  public static Optional<Literal> exactly(Literal literal, DataType type) {
     if (literal.type().equals(type.heldAs()) || literal.type().equals(type)) {
       return Optional.of(literal);
+    }
+    if (type.equals(NumericType.PLAIN)) {
+      return Optional.of(new Literal(literal.value(), type));
     }
     Optional<Literal> floor = rounded(literal, type, RoundingMode.FLOOR);
     return floor.equals(rounded(literal, type, RoundingMode.CEILING)) ? floor : Optional.empty();

@@ -68,7 +68,7 @@ public final class ConstantFolder {
     };
   }
 
-  /** The inverse of {@link #numberOf}, rounding to the type's scale; empty if out of its range. */
+  /** The inverse of {@link #numberOf}, rounding to a declared scale; empty if out of its range. */
   static Optional<Literal> literalOf(BigDecimal number, DataType type) {
     BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
     boolean fits =
@@ -82,7 +82,10 @@ public final class ConstantFolder {
               false;
         };
     boolean decimal = type.kind() == DataType.Kind.DECIMAL;
-    Value value = decimal ? new Value.Exact(rounded) : new Value.Whole(rounded.longValue());
+    Value value =
+        decimal
+            ? new Value.Exact(rounded.setScale(Math.max(type.scale(), 0), RoundingMode.UNNECESSARY))
+            : new Value.Whole(rounded.longValue());
     return fits ? Optional.of(new Literal(value, type)) : Optional.empty();
   }
 

@@ -40,8 +40,7 @@ public final class ExpressionSimplifier {
     if (!RETURN_AN_ARGUMENT.contains(call.function())) {
       arguments.replaceAll(ExpressionSimplifier::withoutLabel);
     }
-    return simplify(
-        TinyResults.toleratedIn(new FunctionCall(call.function(), arguments, call.type())));
+    return simplify(new FunctionCall(call.function(), arguments, call.type()));
   }
 
   /** A condition that is true for the same rows. It need not tell FALSE from NULL. */

@@ -4,6 +4,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 
 /**
  * Whether evaluating an expression can raise an error. This decides whether a rewrite may evaluate
@@ -63,10 +64,11 @@ public enum RuntimeErrorRisk {
           MAKE_DATE,
           ONLY_ROW,
           EXACT_CAST,
+          WIDTH_BUCKET,
           REFUSE ->
           ERROR;
-      case ROUNDED_MULTIPLY -> OVERFLOW;
-      case DIVIDE, ROUNDED_DIVIDE, MODULO, SPLIT_PART -> isPositive(last) ? NONE : ERROR;
+      case ROUNDED_MULTIPLY, VARIANCE, STDDEV -> OVERFLOW;
+      case DIVIDE, ROUNDED_DIVIDE, DIV, MODULO, SPLIT_PART -> isPositive(last) ? NONE : ERROR;
       case SUBSTRING -> call.arguments().size() == 2 || isPositive(last) ? NONE : ERROR;
       case LIKE, REGEXP_LIKE, REGEXP_REPLACE, REGEXP_SUBSTR ->
           call.argument(1) instanceof Literal ? NONE : ERROR;
@@ -92,7 +94,7 @@ public enum RuntimeErrorRisk {
       case CAST_IN_ZONE -> ofCast(call.argument(0).type().heldAs(), call.type());
       case TO_LOCAL_TIME, FROM_LOCAL_TIME, ADD_IN_ZONE ->
           last instanceof Literal ? OVERFLOW : ERROR;
-      case SORT_KEY, STRING_AGG_ENTRY, DOUBLE_PAIR, VARIANCE_TEXT, STDDEV_TEXT -> NONE;
+      case SORT_KEY, STRING_AGG_ENTRY, DOUBLE_PAIR, SCALE, TRIM_SCALE -> NONE;
       case ENCODE,
           DECODE,
           JSON_CHECK,
@@ -118,7 +120,8 @@ public enum RuntimeErrorRisk {
             || to.isDateOrTime()
             || to.equals(DataType.TIME)
             || to.equals(DataType.INTERVAL)
-            || (to.precision() == DataType.MAX_PRECISION && !from.isFloatingPoint());
+            || to.equals(NumericType.PLAIN)
+            || (to.precision() >= DataType.MAX_PRECISION && !from.isFloatingPoint());
     return roomy && !from.equals(DataType.TEXT) ? OVERFLOW : ERROR;
   }
 

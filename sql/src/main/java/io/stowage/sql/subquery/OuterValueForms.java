@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import com.google.common.collect.Sets;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -13,10 +14,12 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,22 +27,29 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Keeps the sign of an outer query's zero. A subquery is computed once for outer values that are
+ * Keeps the form of an outer query's value. A subquery is computed once for outer values that are
  * equal, and -0.0 equals 0.0. So where the sign of an outer {@code y} can show, the subquery also
  * reads whether it is negative, and {@code atan2(y, x)} becomes {@code atan2(CASE WHEN y = 0 AND
- * negative THEN -0.0 WHEN y = 0 THEN 0.0 ELSE y END, x)}.
+ * negative THEN -0.0 WHEN y = 0 THEN 0.0 ELSE y END, x)}. Likewise 1.50 equals 1.5, so where the
+ * scale of a NUMERIC can show, {@code y} becomes {@code round(y, scale)}.
  */
-public final class SignedZeros {
+public final class OuterValueForms {
+  /** The functions whose results have the same value for equal NUMERICs. */
+  private static final Set<ScalarFunction> IGNORE_SCALES =
+      Sets.union(
+          EnumSet.range(ScalarFunction.IS_NULL, ScalarFunction.MULTIPLY),
+          EnumSet.range(ScalarFunction.NEGATE, ScalarFunction.TRUNC));
+
   private final SubqueryPlaceholders calls;
   private final Set<Column> outer;
-  private final Map<Column, Column> signs = new LinkedHashMap<>();
+  private final Map<Column, Column> forms = new LinkedHashMap<>();
 
   /** For the subqueries that read these columns of an enclosing query. */
-  public SignedZeros(SubqueryPlaceholders calls, Collection<Column> outer) {
+  public OuterValueForms(SubqueryPlaceholders calls, Collection<Column> outer) {
     this.calls = calls;
     this.outer =
         outer.stream()
-            .filter(column -> column.type().isFloatingPoint())
+            .filter(column -> column.type().equalValuesMayDiffer())
             .collect(Collectors.toSet());
   }
 
@@ -47,9 +57,9 @@ public final class SignedZeros {
    * The columns that the restored plans read in addition, and how the enclosing query computes
    * them.
    */
-  public List<Assignment> signs() {
-    return signs.entrySet().stream()
-        .map(sign -> new Assignment(sign.getValue(), isNegative(sign.getKey())))
+  public List<Assignment> assignments() {
+    return forms.entrySet().stream()
+        .map(form -> new Assignment(form.getValue(), formOf(form.getKey())))
         .toList();
   }
 
@@ -72,16 +82,18 @@ public final class SignedZeros {
     return new LogicalPlan(operator, plan.inputs().stream().map(this::restore).toList());
   }
 
-  private Expr restore(Expr expr, boolean signShows) {
+  private Expr restore(Expr expr, boolean formShows) {
     return switch (expr) {
       case Literal _ -> expr;
-      case Column column when outer.contains(column) -> signShows ? withSign(column) : column;
+      case Column column when outer.contains(column) -> formShows ? withForm(column) : column;
       case Column column -> calls.mapArguments(column, argument -> restore(argument, false));
       case FunctionCall call -> {
         boolean shows =
             call.function() == ScalarFunction.ATAN2
                 || call.type().equals(DataType.TEXT)
-                || (signShows && call.type().isFloatingPoint());
+                || (formShows && call.type().equalValuesMayDiffer())
+                || (call.argument(0).type().kind() == DataType.Kind.DECIMAL
+                    && !IGNORE_SCALES.contains(call.function()));
         yield new FunctionCall(
             call.function(),
             call.arguments().stream().map(argument -> restore(argument, shows)).toList(),
@@ -90,9 +102,25 @@ public final class SignedZeros {
     };
   }
 
+  private Expr withForm(Column value) {
+    if (value.type().isFloatingPoint()) {
+      return withSign(value);
+    }
+    Column scale = forms.computeIfAbsent(value, _ -> calls.ids().fresh("scale", DataType.INTEGER));
+    return FunctionCall.of(ScalarFunction.ROUND, value.type(), value, scale);
+  }
+
+  private static Expr formOf(Column value) {
+    return value.type().isFloatingPoint()
+        ? isNegative(value)
+        : ConditionalFunctionResolver.coalesce(
+            FunctionCall.of(ScalarFunction.SCALE, DataType.INTEGER, value),
+            LiteralTyping.integer(0));
+  }
+
   private Expr withSign(Column value) {
     Column negative =
-        signs.computeIfAbsent(value, _ -> calls.ids().fresh("negative", DataType.BOOLEAN));
+        forms.computeIfAbsent(value, _ -> calls.ids().fresh("negative", DataType.BOOLEAN));
     Literal zero = new Literal(new Value.Real(0.0), value.type());
     Expr isZero = FunctionCall.predicate(ScalarFunction.EQUAL, value, zero);
     return FunctionCall.of(

@@ -1,0 +1,228 @@
+package io.stowage.columns.function;
+
+import io.stowage.columns.number.FormerNumericMath;
+import io.stowage.columns.number.IntegerArithmetic;
+import io.stowage.columns.number.NumericArithmetic;
+import io.stowage.columns.number.NumericCasts;
+import io.stowage.columns.number.NumericMath;
+import io.stowage.columns.number.NumericPowers;
+import io.stowage.columns.number.RoundingRule;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.UnscaledRegister;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorBuilder;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericLimits;
+import io.stowage.model.type.NumericType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.ToDoubleBiFunction;
+
+/** The kernels of the functions whose first argument is a NUMERIC, and of casts to and from it. */
+public final class DecimalKernels {
+  private DecimalKernels() {}
+
+  /** Empty for a call that has nothing to do with NUMERICs, or treats them as any other type. */
+  static Optional<ScalarKernel> find(FunctionCall call) {
+    DataType from = call.argument(0).type();
+    DataType to = call.type();
+    if (call.function() == ScalarFunction.CAST) {
+      boolean applies =
+          (isNumeric(from) || isNumeric(to)) && isNumber(from) && isNumber(to) && !from.equals(to);
+      return applies
+          ? Optional.of(in -> NumericCasts.cast(in.vector(0), from, to))
+          : Optional.empty();
+    }
+    if (call.function() == ScalarFunction.EXACT_CAST) {
+      return Optional.of(in -> exactly(in.vector(0), from, to));
+    }
+    if (!isNumeric(from)) {
+      return Optional.empty();
+    }
+    return to.precision() > 0 || to.isFloatingPoint() ? former(call) : current(call);
+  }
+
+  /**
+   * For a ROUND or a CAST of a quotient of NUMERICs to a few places: one kernel for both steps,
+   * which takes the quotient's arguments.
+   */
+  public static Optional<ScalarKernel> ofRoundedQuotient(FunctionCall call) {
+    DataType type = call.type();
+    long places =
+        switch (call.arguments().getLast()) {
+          case Literal(Value.Whole(long written), _) -> written;
+          case Expr _ when call.function() == ScalarFunction.CAST && type.precision() > 0 ->
+              type.scale();
+          default -> -1;
+        };
+    boolean applies =
+        call.argument(0) instanceof FunctionCall quotient
+            && quotient.function() == ScalarFunction.DIVIDE
+            && quotient.type().equals(NumericType.PLAIN)
+            && 0 <= places
+            && places <= UnscaledRegister.LONG_DIGITS;
+    return applies
+        ? Optional.of(
+            binary(
+                (a, b) ->
+                    NumericCasts.coerce(
+                        NumericArithmetic.roundedQuotient(a, b, (int) places), type)))
+        : Optional.empty();
+  }
+
+  private static Optional<ScalarKernel> current(FunctionCall call) {
+    return Optional.ofNullable(
+        switch (call.function()) {
+          case ADD -> binary(NumericArithmetic::add);
+          case SUBTRACT -> binary(NumericArithmetic::subtract);
+          case MULTIPLY, ROUNDED_MULTIPLY -> binary(NumericArithmetic::multiply);
+          case DIVIDE -> binary(NumericArithmetic::divide);
+          case DIV -> binary(NumericArithmetic::wholeQuotient);
+          case MODULO -> binary(NumericArithmetic::modulo);
+          case NEGATE -> in -> NumericArithmetic.negate(numbers(in, 0));
+          case ABS -> in -> NumericArithmetic.abs(numbers(in, 0));
+          case SIGN -> in -> NumericArithmetic.sign(numbers(in, 0));
+          case CEIL -> rounding(RoundingRule.CEILING);
+          case FLOOR -> rounding(RoundingRule.FLOOR);
+          case ROUND -> rounding(RoundingRule.HALF_AWAY);
+          case TRUNC -> rounding(RoundingRule.TOWARD_ZERO);
+          case SCALE -> in -> scales(numbers(in, 0));
+          case TRIM_SCALE -> DecimalKernels::trimmed;
+          case SQRT -> in -> NumericArithmetic.sqrt(numbers(in, 0));
+          case EXP -> in -> NumericArithmetic.map(numbers(in, 0), NumericPowers::exp);
+          case LN -> in -> NumericArithmetic.ln(numbers(in, 0));
+          case LOG -> binary((a, b) -> NumericArithmetic.combine(a, b, NumericPowers::log));
+          case POWER -> binary(NumericArithmetic::power);
+          case VARIANCE -> DecimalKernels::variances;
+          case STDDEV -> in -> NumericArithmetic.map(variances(in), NumericMath::deviation);
+          default -> null;
+        });
+  }
+
+  /** A call of a subpartitioning from before cluster version 6, whose type chose its scale. */
+  private static Optional<ScalarKernel> former(FunctionCall call) {
+    DataType type = call.type();
+    if (type.isFloatingPoint()) {
+      ToDoubleBiFunction<BigDecimal, BigDecimal> function =
+          call.function() == ScalarFunction.LOG ? FormerNumericMath::log : FormerNumericMath::power;
+      return Optional.of(
+          binary(
+              (a, b) ->
+                  DoubleVector.generate(
+                      a.size(), i -> function.applyAsDouble(finite(a, i), finite(b, i)))));
+    }
+    Optional<ScalarKernel> unrounded =
+        switch (call.function()) {
+          case DIVIDE, ROUNDED_DIVIDE ->
+              Optional.of(
+                  binary(
+                      (a, b) ->
+                          NumericArithmetic.combine(
+                              a, b, (x, y) -> FormerNumericMath.divide(x, y, type.scale()))));
+          case SQRT -> Optional.of(in -> NumericArithmetic.sqrt(trimmed(in)));
+          case LN -> Optional.of(in -> NumericArithmetic.ln(trimmed(in)));
+          case LOG ->
+              Optional.of(
+                  binary(
+                      (a, b) ->
+                          NumericArithmetic.combine(
+                              a, NumericArithmetic.trimScale(b, 0), NumericPowers::log)));
+          default -> current(call);
+        };
+    return unrounded.map(
+        kernel -> in -> NumericCasts.coerce((NumericVector) kernel.apply(in), type));
+  }
+
+  /** The kernel of WIDTH_BUCKET, for NUMERICs or DOUBLEs. */
+  static ScalarKernel widthBucket(DataType type) {
+    return in ->
+        IntegerArithmetic.cast(
+            LongVector.generate(
+                in.rows(),
+                i ->
+                    NumericMath.widthBucket(
+                        in.vector(0).value(i, type),
+                        in.vector(1).value(i, type),
+                        in.vector(2).value(i, type),
+                        in.longs(3)[i])),
+            DataType.INTEGER);
+  }
+
+  private static Vector exactly(Vector values, DataType from, DataType to) {
+    if (values instanceof TextVector texts) {
+      return NumericArithmetic.generate(
+          texts.size(), row -> ValueTextFormat.parseExactly(to, texts.string(row)));
+    }
+    NumericVector numbers = (NumericVector) NumericCasts.cast(values, from, NumericType.PLAIN);
+    return numbers.hasOneScale() && numbers.scale() <= to.scale()
+        ? NumericCasts.coerce(numbers, to)
+        : NumericArithmetic.map(numbers, number -> NumericLimits.coerceExactly(number, to));
+  }
+
+  private static ScalarKernel rounding(RoundingRule rule) {
+    return in ->
+        in.count() == 1
+            ? NumericArithmetic.round(numbers(in, 0), 0, rule)
+            : NumericArithmetic.round(numbers(in, 0), in.longs(1), rule);
+  }
+
+  private static NumericVector trimmed(KernelArguments in) {
+    return NumericArithmetic.trimScale(numbers(in, 0), in.count() == 1 ? 0 : (int) in.longs(1)[0]);
+  }
+
+  private static Vector scales(NumericVector numbers) {
+    VectorBuilder out = VectorBuilder.of(DataType.INTEGER, numbers.size());
+    for (int row = 0; row < numbers.size(); row++) {
+      out.append(
+          numbers.isFinite(row) ? new Value.Whole(numbers.decimal(row).scale()) : Value.NULL);
+    }
+    return out.build();
+  }
+
+  private static NumericVector variances(KernelArguments in) {
+    return NumericArithmetic.generate(
+        in.rows(),
+        i ->
+            NumericMath.variance(
+                numbers(in, 0).number(i),
+                numbers(in, 1).number(i),
+                in.longs(2)[i],
+                in.longs(3)[i]));
+  }
+
+  private static BigDecimal finite(NumericVector numbers, int row) {
+    if (!numbers.isFinite(row)) {
+      throw new StowageException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "this table's subpartitioning cannot take NaN");
+    }
+    return numbers.decimal(row);
+  }
+
+  private static ScalarKernel binary(BiFunction<NumericVector, NumericVector, Vector> function) {
+    return in -> function.apply(numbers(in, 0), numbers(in, 1));
+  }
+
+  private static NumericVector numbers(KernelArguments in, int argument) {
+    return (NumericVector) in.vector(argument);
+  }
+
+  private static boolean isNumeric(DataType type) {
+    return type.kind() == DataType.Kind.DECIMAL;
+  }
+
+  private static boolean isNumber(DataType type) {
+    return isNumeric(type) || type.isInteger() || type.isFloatingPoint();
+  }
+}

@@ -178,7 +178,6 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
 - [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
 - [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 if both are NUMERICs without a scale or for a user who reads them only through a view, fail with 22003, where the release before rounded them.
-- [`job-moved-table-misses-comment`](bugs/job-moved-table-misses-comment.md). Broken promise: a statement about a table itself, such as COMMENT, GRANT or RENAME, is told that the table does not exist while that moves between two schemas of its search path.
 - [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md). Broken promise: a query that is sent again under its key gets 0A000, and not the rows of its first outcome.
 - [`sql-rare-types-differ`](bugs/sql-rare-types-differ.md). Broken promise: `x::numeric` fails with 22003 for a DOUBLE from 1e18 on, if it is computed or if its column also holds numbers below 1.
 - [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md). Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
@@ -420,6 +419,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-many-updates-lose-races`](bugs/job-many-updates-lose-races.md). UPDATEs failed with 40001 only because many were sent at once.
 - [`job-merge-real-zero`](bugs/job-merge-real-zero.md). A MERGE on a REAL key overwrote -0 with 0.
 - [`job-moved-table-told-missing`](bugs/job-moved-table-told-missing.md). A table that moved within the search path was said to be missing.
+- [`job-moved-table-misses-comment`](bugs/job-moved-table-misses-comment.md). COMMENT, GRANT and RENAME were told that a table was missing while it moved within the search path.
 - [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). In a cluster where everybody could take names, a user who posed as a colleague received rows.
 - [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). A COMMIT undid another session's new definition of a layout, and its erasure of deleted rows.
 - [`job-node-freezes-without-carriers`](bugs/job-node-freezes-without-carriers.md). A node could freeze for good while it loaded a class.

@@ -13,6 +13,6 @@ and the session resolves the names again and sends it again, up to 16 times. A s
 
 **Test.** `MovedTablesTest`.
 
-[Statements about a table itself](job-moved-table-misses-comment.md) can still miss it.
+[Statements about a table itself](job-moved-table-misses-comment.md) could still miss it, and their fix replaced this one.
 
 **Cost.** A 42P01 for an unqualified name, under a path of several schemas, takes up to two more reads of the catalog. `system.jobs` lists a refused job for each miss.

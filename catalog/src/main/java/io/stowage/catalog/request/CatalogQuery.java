@@ -25,6 +25,7 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -44,9 +45,15 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * Tables for planning, without their files, and with only those second layouts that can be read.
    * Rejected unless the user has all that is needed. A view that is to be read comes with all that
    * it reads, for which its owner needs the rights.
+   *
+   * @param names how the statement's names were resolved. If one has moved, it is rejected.
    */
-  record ReadTables(UserIdentity user, List<RequiredPrivilege> needs)
-      implements CatalogQuery<ReadTablesReply> {}
+  record ReadTables(UserIdentity user, List<RequiredPrivilege> needs, NameResolution names)
+      implements CatalogQuery<ReadTablesReply> {
+    public ReadTables(UserIdentity user, List<RequiredPrivilege> needs) {
+      this(user, needs, NameResolution.PUBLIC);
+    }
+  }
 
   /**
    * A table with its files and their present holders. Nothing is pinned. A large table does not fit
@@ -107,11 +114,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /**
    * Looks unqualified names up among the temporary tables, and then in those schemas of the path
    * that the user may use.
-   *
-   * @param filled the one of the names that the statement puts rows into
    */
-  record ResolveNames(
-      UserIdentity user, List<String> searchPath, List<String> names, Optional<String> filled)
+  record ResolveNames(UserIdentity user, NameSearch search)
+      implements CatalogQuery<NameResolution> {}
+
+  /** The same resolution, but for the names whose tables are now elsewhere on the path. */
+  record FollowMovedNames(UserIdentity user, NameResolution names)
       implements CatalogQuery<NameResolution> {}
 
   /** The size of one replica of all tables, with the second layouts that users have added. */

@@ -19,6 +19,7 @@ import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
@@ -52,15 +53,25 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
   /**
    * Records a job, executes its access command and ends it as done or failed, all in one log entry.
    */
-  record RunAccessCommand(JobSubmission submission, AccessCommand accessCommand)
-      implements NewJob {}
+  record RunAccessCommand(
+      JobSubmission submission, AccessCommand accessCommand, NameResolution names)
+      implements NewJob {
+    public RunAccessCommand(JobSubmission submission, AccessCommand accessCommand) {
+      this(submission, accessCommand, NameResolution.PUBLIC);
+    }
+  }
 
   /**
    * Likewise for a schema command. A COMMIT is rejected with INSUFFICIENT_RESOURCES, and may be
    * sent again, while a file that the transaction wrote is on fewer than two live machines.
    */
-  record RunSchemaCommand(JobSubmission submission, SchemaCommand schemaCommand)
-      implements NewJob {}
+  record RunSchemaCommand(
+      JobSubmission submission, SchemaCommand schemaCommand, NameResolution names)
+      implements NewJob {
+    public RunSchemaCommand(JobSubmission submission, SchemaCommand schemaCommand) {
+      this(submission, schemaCommand, NameResolution.PUBLIC);
+    }
+  }
 
   /**
    * Many new jobs in one log entry. Each gets the reply that it would get by itself, or none if it

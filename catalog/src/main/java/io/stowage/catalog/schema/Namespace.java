@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
@@ -61,7 +62,9 @@ public final class Namespace {
   }
 
   public String scopedNameOf(String name) {
-    return transaction.flatMap(own -> own.scopedNameOf(name)).orElseGet(() -> committedNameOf(name));
+    return transaction
+        .flatMap(own -> own.scopedNameOf(name))
+        .orElseGet(() -> committedNameOf(name));
   }
 
   public String keyOf(String name) {
@@ -86,7 +89,9 @@ public final class Namespace {
         .findFirst();
   }
 
-  /** The scoped name to change, create or drop an object under. A transaction makes its copy here. */
+  /**
+   * The scoped name to change, create or drop an object under. A transaction makes its copy here.
+   */
   public String scopedNameForChange(String name) {
     requireOpenTransaction();
     transaction.ifPresent(own -> writer.ifPresent(user -> own.noteRights(name, user)));
@@ -119,7 +124,9 @@ public final class Namespace {
 
   /** A table, with what others have appended if it is the transaction's copy. */
   public TableVersionSet latestVersionsOf(String name) {
-    return transaction.flatMap(own -> own.caughtUp(name)).orElseGet(() -> objects.tables().versionsOf(keyOf(name)));
+    return transaction
+        .flatMap(own -> own.caughtUp(name))
+        .orElseGet(() -> objects.tables().versionsOf(keyOf(name)));
   }
 
   /** Why the session's transaction can no longer use this object, if it cannot. */
@@ -192,7 +199,8 @@ public final class Namespace {
   }
 
   void createSchema(String name, String owner) {
-    String key = keyForStoring(name); objects.definitions().put(ObjectDefinition.empty(key));
+    String key = keyForStoring(name);
+    objects.definitions().put(ObjectDefinition.empty(key));
     objects.accessControl().setOwner(key, owner);
   }
 
@@ -213,8 +221,13 @@ public final class Namespace {
     return workspaces.find(scope.temporary()).isPresent();
   }
 
-  boolean hasLostTemporaryTables() {
-    return scope.temporary() != 0 && !hasTemporaryWorkspace();
+  /** Throws if the session had temporary tables, and has lost them. */
+  void requireTemporaryTables() {
+    if (scope.temporary() != 0 && !hasTemporaryWorkspace()) {
+      throw new StowageException(
+          SqlState.ADMIN_SHUTDOWN,
+          "this session's temporary tables were dropped when its coordinator was declared dead; connect again");
+    }
   }
 
   /** Throws if the schema that a name needs does not exist. DDL says that before anything else. */
@@ -237,7 +250,9 @@ public final class Namespace {
 
   Optional<View> view(String name) {
     String key = keyOf(name);
- return objects.definitions().has(key) ? new ViewResolver(this).resolve(objects.definitions().of(key)) : Optional.empty();
+    return objects.definitions().has(key)
+        ? new ViewResolver(this).resolve(objects.definitions().of(key))
+        : Optional.empty();
   }
 
   /** The views that name a table or a view in their own queries. */
@@ -250,7 +265,9 @@ public final class Namespace {
   }
 
   List<View> viewsReferringTo(String reference) {
-    return objects.definitions().readersOf(reference)
+    return objects
+        .definitions()
+        .readersOf(reference)
         .flatMap(key -> nameOf(key).stream())
         .sorted()
         .flatMap(reader -> view(reader).stream())
@@ -262,7 +279,9 @@ public final class Namespace {
    * an open transaction has made does not count, since its COMMIT would fail.
    */
   Stream<View.Input> usesByOthersTemporaryViews(String name) {
-    return ObjectNames.isTemporary(name) ? Stream.empty() : objects.tracking().usesBy(this, name, this::isOthersTemporary);
+    return ObjectNames.isTemporary(name)
+        ? Stream.empty()
+        : objects.tracking().usesBy(this, name, this::isOthersTemporary);
   }
 
   private boolean isOthersTemporary(String key) {
@@ -305,7 +324,9 @@ public final class Namespace {
 
   private NavigableSet<String> privateNames() {
     NavigableSet<String> names = new TreeSet<>();
-    objects.directory().scopedNamesStartingWith(StorageKeys.inWorkspace(scope.temporary(), ""))
+    objects
+        .directory()
+        .scopedNamesStartingWith(StorageKeys.inWorkspace(scope.temporary(), ""))
         .forEach(key -> names.add(StorageKeys.nameOf(key)));
     transaction.ifPresent(own -> names.addAll(own.names()));
     return names;
@@ -319,7 +340,7 @@ public final class Namespace {
             objects.directory().scopedNames().tailSet(after, false).iterator(),
             key -> !StorageKeys.isPrivate(key) && !own.contains(key));
     return Streams.stream(
-            Iterators.mergeSorted(
-                List.of(others, own.tailSet(after, false).iterator()), Comparator.naturalOrder()));
+        Iterators.mergeSorted(
+            List.of(others, own.tailSet(after, false).iterator()), Comparator.naturalOrder()));
   }
 }

@@ -6,13 +6,10 @@ import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.reply.SchemaObject;
-import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
@@ -69,7 +66,7 @@ public record NamespaceReader(Namespace names) {
     BiConsumer<UserIdentity, RequiredPrivilege> add =
         (reader, need) -> {
           if (ObjectNames.isTemporary(need.table())) {
-            requireTemporaryTables();
+            names.requireTemporaryTables();
           }
           require(reader, need);
           found.add(need.table());
@@ -200,84 +197,27 @@ public record NamespaceReader(Namespace names) {
                         .isPresent());
   }
 
-  private void requireTemporaryTables() {
-    if (names.hasLostTemporaryTables()) {
-      throw new StowageException(
-          SqlState.ADMIN_SHUTDOWN,
-          "this session's temporary tables were dropped when its coordinator was declared dead; connect again");
-    }
-  }
-
-  public NameResolution resolve(CatalogQuery.ResolveNames query) {
-    // Otherwise a name that meant a temporary table would now mean a published one.
-    requireTemporaryTables();
-    List<String> usable =
-        query.searchPath().stream()
-            .flatMap(entry -> schemaFor(query.user(), entry).stream())
-            .filter(schema -> mayUse(query.user(), schema))
-            .toList();
-    List<String> searched = new ArrayList<>(usable);
-    if (!searched.contains(ObjectNames.TEMPORARY_SCHEMA)) {
-      searched.addFirst(ObjectNames.TEMPORARY_SCHEMA);
-    }
-    var plain = new NameResolution(Map.of(), usable.stream().findFirst());
-    Map<String, String> schemas = new HashMap<>();
-    for (String name : query.names()) {
-      List<String> having =
-          searched.stream()
-              .filter(schema -> names.kindOf(ObjectNames.of(schema, name)).isPresent())
-              .distinct()
-              .toList();
-      if (mayBePlanted(query, name, having)) {
-        schemas.put(name, NameResolution.DISPUTED);
-        continue;
-      }
-      having.stream()
-          .findFirst()
-          .filter(schema -> !ObjectNames.of(schema, name).equals(plain.existing(name)))
-          .ifPresent(schema -> schemas.put(name, schema));
-    }
-    return new NameResolution(schemas, plain.currentSchema());
-  }
-
-  /**
-   * Whether another user has taken a name in public, where anybody can, ahead of somebody else's
-   * object. Who names another schema in his path means what its users put there. But a superuser
-   * needs no grant, so nothing shows that her table there is meant for rows that went to his.
-   */
-  private boolean mayBePlanted(CatalogQuery.ResolveNames query, String name, List<String> schemas) {
-    if (schemas.size() < 2) {
-      return false;
-    }
-    AccessControl access = accessControl();
-    String user = query.user().name();
-    List<String> keys =
-        schemas.stream().map(schema -> names.keyOf(ObjectNames.of(schema, name))).toList();
-    List<String> hiddenOwners = keys.stream().skip(1).map(access::ownerOf).toList();
-    boolean divertsRows =
-        query.filled().equals(Optional.of(name))
-            && access.isSuperuser(user)
-            && hiddenOwners.stream().anyMatch(access::isSuperuser);
-    return (divertsRows || schemas.getFirst().equals(ObjectNames.PUBLIC_SCHEMA))
-        && access
-            .claimantAgainst(user, keys.getFirst())
-            .filter(claimant -> !hiddenOwners.stream().allMatch(claimant::equals))
-            .isPresent();
-  }
-
   /** A listed object, and the heap that it takes. */
   public record ListedDefinition(SchemaObject object, long bytes) {}
 
   /** The schemas, the views and the tables with comments whose names come after this one. */
   public Stream<ListedDefinition> definitionsAfter(String after) {
     ObjectDefinitionStore definitions = names.objects().definitions();
-    return names.namesAfter(after).filter(name -> definitions.has(names.keyOf(name))).map(this::listed);
+    return names
+        .namesAfter(after)
+        .filter(name -> definitions.has(names.keyOf(name)))
+        .map(this::listed);
   }
 
   private ListedDefinition listed(String name) {
     ObjectDefinition definition = names.objects().definitions().of(names.keyOf(name));
     return new ListedDefinition(
-        new SchemaObject(names.idOf(name), name, accessControl().ownerOf(definition.key()), names.view(name), definition.comments()),
+        new SchemaObject(
+            names.idOf(name),
+            name,
+            accessControl().ownerOf(definition.key()),
+            names.view(name),
+            definition.comments()),
         definition.heapBytes());
   }
 
@@ -327,27 +267,6 @@ public record NamespaceReader(Namespace names) {
       accessControl().requireRightToName(user, name);
     }
     accessControl().require(user, List.of(new RequiredPrivilege(names.keyOf(name), need.right())));
-  }
-
-  /** Anybody can give a schema another user's name, so "$user" means none that such a user owns. */
-  private Optional<String> schemaFor(UserIdentity user, String entry) {
-    if (!entry.equals(ObjectNames.OWN_SCHEMA)) {
-      return Optional.of(entry);
-    }
-    String owner = accessControl().ownerOf(names.keyOf(ObjectNames.ofSchema(user.name())));
-    return accessControl()
-        .find(owner)
-        .filter(found -> found.superuser() || found.name().equals(user.name()))
-        .map(_ -> user.name())
-        .filter(schema -> !schema.contains("."));
-  }
-
-  private boolean mayUse(UserIdentity user, String schema) {
-    return ObjectNames.requiredSchema(ObjectNames.of(schema, "any"))
-        .map(
-            name ->
-                names.kindOf(name).isPresent() && accessControl().mayUse(user, names.keyOf(name)))
-        .orElse(true);
   }
 
   private UserIdentity ownerOf(View view) {

@@ -4,7 +4,6 @@ import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessControl;
-import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.naming.ObjectDirectory;
@@ -38,6 +37,7 @@ import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.ObjectDefinitionStore;
+import io.stowage.catalog.schema.SearchPathResolver;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.FragmentedTableFinder;
@@ -56,6 +56,8 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
@@ -96,8 +98,8 @@ public final class CatalogState {
   private final CatalogSequence sequence;
   private final NodeRegistry nodes;
   private final ObjectDirectory directory;
- private final CatalogObjects objects;
- private final TableMetadataStore tables;
+  private final CatalogObjects objects;
+  private final TableMetadataStore tables;
   private final AccessControl accessControl;
   private final ObjectDefinitionStore definitions;
   private final WorkspaceRegistry workspaces;
@@ -131,30 +133,42 @@ public final class CatalogState {
     nodes = new NodeRegistry(image.head.nodes(), sequence);
     garbageHints = new GarbageHintLog(image.head.garbageHints(), sequence);
     directory = image.directory();
- tables = new TableMetadataStore(image.lineages, directory::nameOf, garbageHints::add, nodes::clusterVersion);
+    tables =
+        new TableMetadataStore(
+            image.lineages, directory::nameOf, garbageHints::add, nodes::clusterVersion);
     definitions = new ObjectDefinitionStore(image.schemas.definitions());
     accessControl =
         new AccessControl(
             image.head.users(),
             image.head.owners(),
             image.head.grants(),
-            image.head.expectedNames(), directory,
+            image.head.expectedNames(),
+            directory,
             key -> tables.table(key).isPresent() || definitions.has(key));
-    objects = new CatalogObjects(directory, tables, definitions, accessControl, sequence::next, nodes::clusterVersion, new TrackingByName());
- var privateWrites = new PrivateWriteLog(image.head.privateWrites());
+    objects =
+        new CatalogObjects(
+            directory,
+            tables,
+            definitions,
+            accessControl,
+            sequence::next,
+            nodes::clusterVersion,
+            new TrackingByName());
+    var privateWrites = new PrivateWriteLog(image.head.privateWrites());
     workspaces =
         new WorkspaceRegistry(
-            image.schemas.workspaces(),
-            objects,
-            nodes::isAlive,
-            privateWrites::noteClosed);
+            image.schemas.workspaces(), objects, nodes::isAlive, privateWrites::noteClosed);
     accessControl.locations().restore(image.head.locations());
     jobStore =
         new JobRecordStore(image.head.lastJob(), image.unfinished, image.history, privateWrites);
     stagedFiles = new StagedFileStore(image.stagedFiles);
     jobs =
         new JobCommandProcessor(
-            sequence, nodes, directory, tables, jobStore,
+            sequence,
+            nodes,
+            directory,
+            tables,
+            jobStore,
             garbageHints,
             accessControl,
             workspaces,
@@ -186,7 +200,8 @@ public final class CatalogState {
         stagedFiles.image(),
         jobStore.historyImage(),
         allVersionSets(),
-        new CatalogImage.SchemaImage(directory.image(), List.copyOf(definitions.all().values()), workspaces.image()));
+        new CatalogImage.SchemaImage(
+            directory.image(), List.copyOf(definitions.all().values()), workspaces.image()));
   }
 
   /**
@@ -434,8 +449,12 @@ public final class CatalogState {
     names.requireOpenTransaction();
     NamespaceReader reader = new NamespaceReader(names);
     return switch (query) {
-      case CatalogQuery.ReadTables(UserIdentity user, List<RequiredPrivilege> needs) ->
-          tablesFor(reader.require(user, needs));
+      case CatalogQuery.ReadTables read -> {
+        if (new SearchPathResolver(names, read.user()).hasMoved(read.names())) {
+          throw SearchPathResolver.moved();
+        }
+        yield tablesFor(reader.require(read.user(), read.needs()));
+      }
       case CatalogQuery.ReadManifest(String name) -> manifest(names.keyOf(name));
       case CatalogQuery.ReadFirstManifestPage(String name) -> firstPage(names.keyOf(name));
       case CatalogQuery.ReadNextManifestPage(ManifestPosition from) -> nextPage(from);
@@ -459,7 +478,10 @@ public final class CatalogState {
           secondLayouts(TableSummaryBuilder.pageAfter(tables.withSecondLayouts(), after));
       case CatalogQuery.ListSchemaObjects(String after) ->
           ready(NamespaceReader.pageOf(reader.definitionsAfter(after)));
-      case CatalogQuery.ResolveNames resolve -> ready(reader.resolve(resolve));
+      case CatalogQuery.ResolveNames(UserIdentity user, NameSearch search) ->
+          ready(new SearchPathResolver(names, user).resolve(search));
+      case CatalogQuery.FollowMovedNames(UserIdentity user, NameResolution old) ->
+          ready(new SearchPathResolver(names, user).follow(old));
       case CatalogQuery.SumTableBytes() ->
           ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
       case CatalogQuery.FindLayoutsWithSameRouting(Layout layout, Optional<UserIdentity> user) ->
@@ -525,13 +547,11 @@ public final class CatalogState {
         reader.visibilityFor(user),
         names
             .tablesAfter("")
-            .collect(
-                toImmutableSortedMap(byName, name -> name, name -> ownedTable(names, name))),
+            .collect(toImmutableSortedMap(byName, name -> name, name -> ownedTable(names, name))),
         List.copyOf(tables.withSecondLayouts()),
         reader
             .definitionsAfter("")
-            .collect(
-                toImmutableSortedMap(byName, each -> each.object().name(), each -> each)),
+            .collect(toImmutableSortedMap(byName, each -> each.object().name(), each -> each)),
         accessControl.users(),
         reader.grants(),
         accessControl.locations().usableBy(accessControl.requireUser(user)),
@@ -663,7 +683,10 @@ public final class CatalogState {
   private synchronized Supplier<List<OvergrownTable>> overgrownTables(Optional<String> only) {
     return overgrownTables.find(
         tables.versionSets().values(),
-        name -> List.of(accessControl.ownerOf(directory.keyOf(name)), accessControl.keeperOfBounds(directory.keyOf(name))),
+        name ->
+            List.of(
+                accessControl.ownerOf(directory.keyOf(name)),
+                accessControl.keeperOfBounds(directory.keyOf(name))),
         nodes.topology().placement().slices(),
         only);
   }

@@ -36,6 +36,7 @@ import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceEditor;
 import io.stowage.catalog.schema.NamespaceReader;
 import io.stowage.catalog.schema.SchemaCommandExecutor;
+import io.stowage.catalog.schema.SearchPathResolver;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.TransactionUserChanges;
 import io.stowage.catalog.schema.WorkspaceRegistry;
@@ -49,6 +50,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
@@ -77,7 +79,7 @@ final class JobCommandProcessor {
   private final CatalogSequence sequence;
   private final NodeRegistry nodes;
   private final ObjectDirectory directory;
- private final TableMetadataStore tables;
+  private final TableMetadataStore tables;
   private final JobRecordStore jobStore;
   private final GarbageHintLog garbageHints;
   private final AccessControl accessControl;
@@ -90,7 +92,9 @@ final class JobCommandProcessor {
 
   JobCommandProcessor(
       CatalogSequence sequence,
-      NodeRegistry nodes, ObjectDirectory directory, TableMetadataStore tables,
+      NodeRegistry nodes,
+      ObjectDirectory directory,
+      TableMetadataStore tables,
       JobRecordStore jobStore,
       GarbageHintLog garbageHints,
       AccessControl accessControl,
@@ -103,11 +107,12 @@ final class JobCommandProcessor {
     this.sequence = sequence;
     this.nodes = nodes;
     this.directory = directory;
- this.tables = tables;
+    this.tables = tables;
     this.jobStore = jobStore;
     claims = new KeyClaims(jobStore, workspaces, nodes, this::recordHeldFailures);
     oldKeys = new VersionFiveKeys(workspaces, jobStore);
-    quotas = new UserQuotaChecker(directory, accessControl, tables, jobStore, nodes::clusterVersion);
+    quotas =
+        new UserQuotaChecker(directory, accessControl, tables, jobStore, nodes::clusterVersion);
     jobStore.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
 
@@ -171,7 +176,7 @@ final class JobCommandProcessor {
       }
       claims.fenceOthers(submission, now);
     }
-    requireFreshView(newJob, now);
+    requireFreshNames(newJob, now);
     if (!(newJob instanceof JobCatalogCommand.RunSchemaCommand run
         && run.schemaCommand() instanceof SchemaCommand.CommitTransaction)) {
       return admitAndStart(newJob, now);
@@ -238,21 +243,38 @@ final class JobCommandProcessor {
     }
   }
 
-  /** Rejects a CREATE VIEW before it is recorded, so that its coordinator can bind it again. */
-  private void requireFreshView(JobCatalogCommand.NewJob newJob, CatalogTime now) {
-    if (newJob
-            instanceof
-            JobCatalogCommand.RunSchemaCommand(
-                JobSubmission submission,
-                SchemaCommand.CreateView create)
-        && new NamespaceReader(workspaces.namespaceOf(submission)).isStale(create.view())
+  /** Rejects a command before it is recorded, so that its coordinator can bind it again. */
+  private void requireFreshNames(JobCatalogCommand.NewJob newJob, CatalogTime now) {
+    JobSubmission submission = newJob.submission();
+    Optional<StowageException> stale =
+        switch (newJob) {
+          case JobCatalogCommand.RunSchemaCommand run ->
+              moveOf(run.names(), submission).or(() -> changeOfColumns(run));
+          case JobCatalogCommand.RunAccessCommand run -> moveOf(run.names(), submission);
+          default -> Optional.empty();
+        };
+    if (stale.isPresent()
         && jobStore.madeBy(submission).isEmpty()
         && holderOfKey(submission, now).isEmpty()) {
-      throw new StowageException(
-          SqlState.SERIALIZATION_FAILURE,
-          "the columns that view \"%s\" reads were changed while it was being created; send it again"
-              .formatted(create.view().name()));
+      throw stale.get();
     }
+  }
+
+  private Optional<StowageException> moveOf(NameResolution names, JobSubmission job) {
+    return new SearchPathResolver(workspaces.namespaceOf(job), job.principal()).hasMoved(names)
+        ? Optional.of(SearchPathResolver.moved())
+        : Optional.empty();
+  }
+
+  private Optional<StowageException> changeOfColumns(JobCatalogCommand.RunSchemaCommand run) {
+    return run.schemaCommand() instanceof SchemaCommand.CreateView create
+            && new NamespaceReader(workspaces.namespaceOf(run.submission())).isStale(create.view())
+        ? Optional.of(
+            new StowageException(
+                SqlState.SERIALIZATION_FAILURE,
+                "the columns that view \"%s\" reads were changed while it was being created; send it again"
+                    .formatted(create.view().name())))
+        : Optional.empty();
   }
 
   private SubmitReply admitAndStart(JobCatalogCommand.NewJob newJob, CatalogTime now) {
@@ -275,11 +297,13 @@ final class JobCommandProcessor {
               }
               case JobCatalogCommand.RunAccessCommand(
                       JobSubmission _,
-                      AccessCommand accessCommand) ->
+                      AccessCommand accessCommand,
+                      NameResolution _) ->
                   runAtOnce(job, () -> runAccessCommand(job, accessCommand, now), now);
               case JobCatalogCommand.RunSchemaCommand(
                       JobSubmission submission,
-                      SchemaCommand command) ->
+                      SchemaCommand command,
+                      NameResolution _) ->
                   runAtOnce(
                       job,
                       () ->
@@ -421,8 +445,13 @@ final class JobCommandProcessor {
         readWriteSet.assumptions().stream()
             .map(TableVersionAssumption::table)
             .distinct()
-            .map(name -> new JobAttempt.PinnedInput(names.scopedNameOf(name), tables.table(names.keyOf(name)).orElseThrow().dataVersion(), names.idOf(name)))
-.toList();
+            .map(
+                name ->
+                    new JobAttempt.PinnedInput(
+                        names.scopedNameOf(name),
+                        tables.table(names.keyOf(name)).orElseThrow().dataVersion(),
+                        names.idOf(name)))
+            .toList();
     JobAttempt attempt =
         new JobAttempt(
             sequence.next(),
@@ -470,7 +499,9 @@ final class JobCommandProcessor {
     for (JobAttempt.PinnedInput input : attempt.inputs()) {
       String table = StorageKeys.nameOf(input.table());
       ManifestPage page =
-          tables.pinnedPage(input.key(), table,
+          tables.pinnedPage(
+              input.key(),
+              table,
               attempt.number(),
               layout -> readWriteSet.readsLayout(table, layout),
               pager);
@@ -507,8 +538,8 @@ final class JobCommandProcessor {
               .formatted(job.id()));
     }
     String scopedName = attempt.target().get();
- String name = StorageKeys.nameOf(scopedName);
- String target = directory.keyOf(scopedName);
+    String name = StorageKeys.nameOf(scopedName);
+    String target = directory.keyOf(scopedName);
     NamespaceEditor editor = editorFor(job);
     editor.names().requireOpenTransaction();
     if (job.submission().transaction().filter(workspaces::isOvertaken).isPresent()
@@ -558,12 +589,15 @@ final class JobCommandProcessor {
     var _ = sequence.next();
     nodes.fixPlacement();
     String key = editor.names().objects().keyForStoring(scopedName);
- accessControl.recordChange(job.submission().user(), key, command.change()); next.ifPresentOrElse(versions -> tables.publish(key, versions), () -> tables.drop(key));
+    accessControl.recordChange(job.submission().user(), key, command.change());
+    next.ifPresentOrElse(versions -> tables.publish(key, versions), () -> tables.drop(key));
     updateDependents.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
       accessControl.recordBounds(
           job.submission().user(),
-          key, change, tables.table(key).orElseThrow(),
+          key,
+          change,
+          tables.table(key).orElseThrow(),
           attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
     }
     return new CommitReply.Published(
@@ -875,13 +909,22 @@ final class JobCommandProcessor {
   void pinByIds(Map<String, Long> ids) {
     for (JobRecord job : List.copyOf(jobStore.unfinished())) {
       job.liveAttempt()
-          .map(live -> live.withInputs(live.inputs().stream()
-              .map(old -> new JobAttempt.PinnedInput(old.table(), old.dataVersion(), ids.getOrDefault(old.table(), ObjectIds.NONE)))
-              .toList()))
-          .ifPresent(live -> {
-            liveAttempts.put(live.number(), live);
-            jobStore.update(job.withAttempt(live));
-          });
+          .map(
+              live ->
+                  live.withInputs(
+                      live.inputs().stream()
+                          .map(
+                              old ->
+                                  new JobAttempt.PinnedInput(
+                                      old.table(),
+                                      old.dataVersion(),
+                                      ids.getOrDefault(old.table(), ObjectIds.NONE)))
+                          .toList()))
+          .ifPresent(
+              live -> {
+                liveAttempts.put(live.number(), live);
+                jobStore.update(job.withAttempt(live));
+              });
     }
   }
 

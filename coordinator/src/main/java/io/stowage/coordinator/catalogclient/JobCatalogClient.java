@@ -26,6 +26,7 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
 import java.time.Duration;
 import java.util.List;
@@ -269,16 +270,18 @@ public final class JobCatalogClient {
   }
 
   /** Records and carries out an access command, such as GRANT, in one log entry. */
-  public JobRecord runAccessCommand(AccessCommand accessCommand) {
+  public JobRecord runAccessCommand(AccessCommand accessCommand, NameResolution names) {
     return jobWithOutcome(
-            send(own -> new JobCatalogCommand.RunAccessCommand(own, accessCommand), catalog::call))
+            send(
+                own -> new JobCatalogCommand.RunAccessCommand(own, accessCommand, names),
+                catalog::call))
         .orElseThrow();
   }
 
   /** Likewise for a schema command, such as CREATE VIEW or COMMIT. */
-  public JobRecord runSchemaCommand(SchemaCommand command) {
+  public JobRecord runSchemaCommand(SchemaCommand command, NameResolution names) {
     return jobWithOutcome(
-            send(own -> new JobCatalogCommand.RunSchemaCommand(own, command), catalog::call))
+            send(own -> new JobCatalogCommand.RunSchemaCommand(own, command, names), catalog::call))
         .orElseThrow();
   }
 

@@ -17,6 +17,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.SessionScope;
 import java.util.List;
 import java.util.Optional;
@@ -108,7 +109,7 @@ record CatalogSessionWorkspaces(CoordinatorContext context, JobRecovery recovery
     return context
         .catalog()
         .within(scope)
-        .call(new CatalogQuery.ResolveNames(user, searchPath, names, filled));
+        .call(new CatalogQuery.ResolveNames(user, new NameSearch(searchPath, names, filled)));
   }
 
   private long open(String token) {

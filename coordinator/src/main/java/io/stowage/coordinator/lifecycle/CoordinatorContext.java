@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The services that all jobs of one coordinator share. */
@@ -64,9 +65,19 @@ record CoordinatorContext(
     return catalog.within(settings.scope());
   }
 
+  /** See {@link MovedNameFollower}. Whatever takes a {@link #snapshot} must run within this. */
+  <T> T followingMoves(StatementRequest request, Function<StatementRequest, T> work) {
+    return new MovedNameFollower(catalog).run(request, work);
+  }
+
   PlanningSnapshot snapshot(SqlStatement statement, JobSettings settings, Instant now) {
     return PlanningSnapshot.read(
-        statement, settings.user(), now, catalogFor(settings), clusterView::topology);
+        statement,
+        settings.user(),
+        settings.resolutionOf(statement),
+        now,
+        catalogFor(settings),
+        clusterView::topology);
   }
 
   /** The {@code lookups} are the session's catalog, as the planner is to read it. */

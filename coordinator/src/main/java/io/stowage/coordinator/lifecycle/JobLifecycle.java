@@ -121,7 +121,7 @@ final class JobLifecycle {
    */
   AttemptOutcome.Final fail(StowageException error) {
     StowageException definite =
-        jobClient.unsettledPublication().isPresent() ? error : asDefiniteFailure(explained(error));
+        jobClient.unsettledPublication().isPresent() ? error : asDefiniteFailure(error);
     JobRecord job = end(() -> jobClient.abort(definite, metrics.total(0, 0)));
     count(job);
     if (job.failure().equals(Optional.of(JobFailure.of(definite)))) {
@@ -129,10 +129,6 @@ final class JobLifecycle {
       throw definite;
     }
     return new AttemptOutcome.Recorded(job);
-  }
-
-  private StowageException explained(StowageException error) {
-    return request.searched().map(it -> it.explain(error, request.jobSettings())).orElse(error);
   }
 
   /**
@@ -169,8 +165,11 @@ final class JobLifecycle {
         lookups ->
             cancellation.polled(
                 () ->
-                    context.prepare(
-                        request, lookups, input, identity, now, settings, metrics, reader));
+                    context.followingMoves(
+                        request,
+                        named ->
+                            context.prepare(
+                                named, lookups, input, identity, now, settings, metrics, reader)));
     PlannedStatement planned;
     LargePlanRecorder recorder =
         new LargePlanRecorder(jobClient, request.jobSettings().key().isPresent());

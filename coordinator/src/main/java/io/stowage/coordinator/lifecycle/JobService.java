@@ -37,7 +37,6 @@ import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.CatalogDatabaseListing;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
-import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
@@ -191,10 +190,13 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         needsBinding
             ? context.inPlanningTime(
                 () ->
-                    context
-                        .snapshot(statement, jobSettings, Instant.now())
-                        .binder()
-                        .describe(statement, declared))
+                    context.followingMoves(
+                        new StatementRequest(jobSettings, statement, List.of(), Duration.ZERO),
+                        named ->
+                            context
+                                .snapshot(named.statement(), named.jobSettings(), Instant.now())
+                                .binder()
+                                .describe(named.statement(), declared)))
             : StatementDescription.NOTHING;
     return statement instanceof SqlStatement.Explain
         ? new StatementDescription(
@@ -207,8 +209,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   @Override
   public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
 
-    if (request.statement() instanceof SqlStatement.Administer administer) {
-      return runAccessCommand(request, administer.decree(), cancellation);
+    if (request.statement() instanceof SqlStatement.Administer) {
+      return runAccessCommand(request, cancellation);
     }
     if (SchemaStatementRunner.runs(request.statement())) {
       return new SchemaStatementRunner(context, request, cancellation).run();
@@ -327,7 +329,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
    * queue is.
    */
   private StatementReply runAccessCommand(
-      StatementRequest request, AccessCommand command, StatementCancellation cancellation) {
+      StatementRequest request, StatementCancellation cancellation) {
 
     boolean hashesPassword =
         request.jobSettings().key().isPresent()
@@ -344,8 +346,17 @@ public final class JobService implements StatementExecutor, AutoCloseable {
                 JobSubmissionCodec.passwordDigest(request, salt),
                 context.clusterView().self()));
     cancellation.belongsTo(jobClient::answeringId);
-    JobRecord job = jobClient.await(jobClient.runAccessCommand(command), cancellation);
+    JobRecord job =
+        jobClient.await(
+            context.followingMoves(request, named -> sendAccessCommand(named, jobClient)),
+            cancellation);
     return ReplyBuilder.of(request.statement(), new AttemptOutcome.Recorded(job));
+  }
+
+  private static JobRecord sendAccessCommand(StatementRequest request, JobCatalogClient jobClient) {
+    var statement = (SqlStatement.Administer) request.statement();
+    return jobClient.runAccessCommand(
+        statement.decree(), request.jobSettings().resolutionOf(statement));
   }
 
   private StatementReply admit(
@@ -407,16 +418,20 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   private StatementReply startCopyIn(
       StatementRequest request, CopyOptions options, StatementCancellation cancellation) {
     try {
-      PlanningSnapshot snapshot =
-          context.snapshot(request.statement(), request.jobSettings(), Instant.now());
-      snapshot.requireSchemaOfTarget(
-          request.statement(), context.catalogFor(request.jobSettings()));
-      return receive(request, options, snapshot.inputFields(request.statement()), cancellation);
+      return receive(
+          request, options, context.followingMoves(request, this::inputFields), cancellation);
     } catch (CatalogUnreachableException e) {
       throw e;
     } catch (StowageException e) {
       return failBeforeInput(request, options, e, cancellation);
     }
+  }
+
+  private List<Field> inputFields(StatementRequest copy) {
+    PlanningSnapshot snapshot =
+        context.snapshot(copy.statement(), copy.jobSettings(), Instant.now());
+    snapshot.requireSchemaOfTarget(copy.statement(), context.catalogFor(copy.jobSettings()));
+    return snapshot.inputFields(copy.statement());
   }
 
   /**

@@ -50,7 +50,10 @@ record SchemaStatementRunner(
     cancellation.belongsTo(jobClient::answeringId);
     JobRecord job;
     try {
-      job = send(jobClient);
+      job =
+          context.followingMoves(
+              request,
+              named -> new SchemaStatementRunner(context, named, cancellation).send(jobClient));
     } catch (CatalogUnreachableException e) {
       throw e;
     } catch (StowageException e) {
@@ -107,7 +110,8 @@ record SchemaStatementRunner(
         if (command instanceof SchemaCommand.CommitTransaction) {
           requireLiveHolders();
         }
-        return jobClient.runSchemaCommand(command);
+        return jobClient.runSchemaCommand(
+            command, request.jobSettings().resolutionOf(request.statement()));
       } catch (StowageException e) {
         if (e.state() == SqlState.OBJECT_IN_USE) {
           if (deferrals.pauseUnlessExhausted(cancellation)) {

@@ -72,15 +72,18 @@ record SystemTableQuery(
       OptimizerSettings settings, SystemTableReadLimiter.Reader reader, Catalog frozen) {
     return cancellation.polled(
         () ->
-            context.prepare(
+            context.followingMoves(
                 request,
-                frozen,
-                Optional.empty(),
-                JobIdentity.NONE,
-                now,
-                settings,
-                monitor.metrics(),
-                reader));
+                named ->
+                    context.prepare(
+                        named,
+                        frozen,
+                        Optional.empty(),
+                        JobIdentity.NONE,
+                        now,
+                        settings,
+                        monitor.metrics(),
+                        reader)));
   }
 
   /** Views are read before the snapshot is taken. */
@@ -88,7 +91,11 @@ record SystemTableQuery(
     if (versions.isEmpty()) {
       return List.of();
     }
-    return context.snapshot(request.statement(), request.jobSettings(), now).views().stream()
+    return context
+        .followingMoves(
+            request, named -> context.snapshot(named.statement(), named.jobSettings(), now))
+        .views()
+        .stream()
         .filter(view -> versions.getOrDefault(view.name(), 0L) != view.version())
         .map(View::name)
         .toList();

@@ -11,6 +11,7 @@ import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.plan.ResultSink;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.View;
@@ -57,7 +58,13 @@ public record ViewRebinder(Catalog catalog) {
           (SqlStatement.Planned)
               StatementParser.parseOne("TABLE " + SqlIdentifiers.quoteTable(view.name()));
       PlanningSnapshot snapshot =
-          PlanningSnapshot.read(query, UserIdentity.ADMIN, Instant.now(), catalog, _ -> topology);
+          PlanningSnapshot.read(
+              query,
+              UserIdentity.ADMIN,
+              NameResolution.PUBLIC,
+              Instant.now(),
+              catalog,
+              _ -> topology);
       List<Field> read = ((ResultSink) snapshot.binder().bind(query).root().operator()).fields();
       return read.size() == view.fields().size()
           ? Streams.zip(

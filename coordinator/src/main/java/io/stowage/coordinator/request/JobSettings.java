@@ -7,8 +7,10 @@ import io.stowage.model.type.SqlTimeZone;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
+import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The user of a job, and the session settings that it runs under.
@@ -72,6 +74,13 @@ public record JobSettings(
         otherResolution,
         timeZone,
         timeout);
+  }
+
+  /** The resolution, with only the names to check that this statement uses. */
+  public NameResolution resolutionOf(SqlStatement statement) {
+    return resolution.search().names().isEmpty()
+        ? NameResolution.PUBLIC
+        : resolution.searchingFor(statement.names().collect(Collectors.toSet())::contains);
   }
 
   /** Whether the system runs the job for itself, at low priority. */

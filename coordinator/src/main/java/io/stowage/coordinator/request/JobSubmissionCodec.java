@@ -1,5 +1,6 @@
 package io.stowage.coordinator.request;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -9,6 +10,7 @@ import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.type.DataType;
@@ -47,6 +49,10 @@ public final class JobSubmissionCodec {
   private static final String SECOND_LAYOUTS = "second_layouts";
 
   private static final String CURRENT_SCHEMA = "current_schema";
+
+  private static final String SEARCH_PATH = "search_path";
+  private static final String SEARCHED_NAMES = "searched_names";
+  private static final String FILLED_NAME = "filled_name";
 
   /** Followed by an unqualified name, whose schema is the setting's value. */
   private static final String SCHEMA_OF = "schema of ";
@@ -266,7 +272,13 @@ public final class JobSubmissionCodec {
         .timeout()
         .ifPresent(time -> settings.put(TIMEOUT_MILLIS, Long.toString(time.toMillis())));
     NameResolution resolution = jobSettings.resolution();
-    if (!resolution.equals(NameResolution.PUBLIC)) {
+    NameSearch search = resolution.search();
+    if (!search.equals(NameSearch.NONE)) {
+      settings.put(SEARCH_PATH, String.join(".", search.path()));
+      settings.put(SEARCHED_NAMES, String.join(".", search.names()));
+      search.filled().ifPresent(name -> settings.put(FILLED_NAME, name));
+    }
+    if (!resolution.isAllPublic()) {
       settings.put(CURRENT_SCHEMA, resolution.currentSchema().orElse(""));
       resolution.schemas().forEach((name, schema) -> settings.put(SCHEMA_OF + name, schema));
     }
@@ -282,7 +294,16 @@ public final class JobSubmissionCodec {
                     setting -> setting.getKey().substring(SCHEMA_OF.length()),
                     Map.Entry::getValue)),
         Optional.of(settings.getOrDefault(CURRENT_SCHEMA, ObjectNames.PUBLIC_SCHEMA))
-            .filter(schema -> !schema.isEmpty()));
+            .filter(schema -> !schema.isEmpty()),
+        new NameSearch(
+            namesIn(settings, SEARCH_PATH),
+            namesIn(settings, SEARCHED_NAMES),
+            Optional.ofNullable(settings.get(FILLED_NAME))));
+  }
+
+  /** They are joined by dots, which no name has. */
+  private static List<String> namesIn(Map<String, String> settings, String setting) {
+    return Splitter.on('.').omitEmptyStrings().splitToList(settings.getOrDefault(setting, ""));
   }
 
   /** The type, if it has one, and then "=" and the text, unless it is NULL. */

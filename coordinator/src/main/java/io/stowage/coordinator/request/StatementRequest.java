@@ -18,7 +18,6 @@ import java.util.Optional;
  * @param statementStart what {@code statement_timestamp()} gives, if that is not {@code now()}
  * @param context empty if no key can come to name the statement
  * @param transaction for a COMMIT, the fingerprint of all that it publishes
- * @param searched present if its names may be resolved again
  */
 public record StatementRequest(
     JobSettings jobSettings,
@@ -28,8 +27,7 @@ public record StatementRequest(
     Optional<Instant> transactionStart,
     Optional<Instant> statementStart,
     Optional<KeyContext> context,
-    Optional<SubmissionFingerprint> transaction,
-    Optional<SearchedNames> searched) {
+    Optional<SubmissionFingerprint> transaction) {
   public static final String SYSTEM_SCHEMA = "system.";
 
   public StatementRequest {
@@ -50,7 +48,6 @@ public record StatementRequest(
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
-        Optional.empty(),
         Optional.empty());
   }
 
@@ -65,8 +62,7 @@ public record StatementRequest(
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
-        transaction,
-        Optional.empty());
+        transaction);
   }
 
   public Instant now() {
@@ -105,8 +101,7 @@ public record StatementRequest(
         transactionStart,
         statementStart,
         context,
-        transaction,
-        searched);
+        transaction);
   }
 
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */

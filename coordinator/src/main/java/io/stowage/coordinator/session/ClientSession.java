@@ -362,12 +362,8 @@ public final class ClientSession implements AutoCloseable {
               catalogQueries.describe(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
-    return names.followingMoves(
-        resolve(statement),
-        names.searchedBy(statement, settings.searchPath()),
-        resolved ->
-            cancellable(
-                _ -> executor.describe(resolved.settings(), resolved.statement(), declared)));
+    var resolved = resolve(statement);
+    return cancellable(_ -> executor.describe(resolved.settings(), resolved.statement(), declared));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
@@ -546,8 +542,7 @@ public final class ClientSession implements AutoCloseable {
               ? Optional.of(Instant.now())
               : Optional.empty(),
           context,
-          Optional.empty(),
-          names.searchedBy(statement, settings.searchPath()));
+          Optional.empty());
     } catch (StowageException e) {
       throw failBeforeRunning(statement.text(), e);
     }
@@ -701,12 +696,7 @@ public final class ClientSession implements AutoCloseable {
     OpenStatements.OpenStatement entry = openStatements.start(cancellation, keyed.isPresent());
     settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
     try {
-      StatementReply reply =
-          names.followingMoves(
-              new SessionNameResolver.ResolvedStatement(request.statement(), request.jobSettings()),
-              request.searched(),
-              resolved ->
-                  run(request.with(resolved.settings(), resolved.statement()), cancellation));
+      StatementReply reply = run(request, cancellation);
       keyed = keyed.filter(_ -> reply instanceof StatementReply.CopyIn);
       return switch (reply) {
         case StatementReply.Done done -> {

@@ -1,12 +1,10 @@
 package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.request.JobSettings;
-import io.stowage.coordinator.request.SearchedNames;
 import io.stowage.coordinator.request.StatementExecutor;
-import io.stowage.coordinator.request.TableMovedException;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
@@ -25,7 +23,6 @@ import java.util.function.Function;
  */
 final class SessionNameResolver {
   static final List<String> ONLY_PUBLIC = List.of(ObjectNames.PUBLIC_SCHEMA);
-  private static final int MOST_TRIES = 16;
 
   /** A statement whose names are the catalog's, and the settings to run it under. */
   record ResolvedStatement(SqlStatement statement, JobSettings settings) {}
@@ -66,61 +63,12 @@ final class SessionNameResolver {
     temporaryTables.shutDown();
   }
 
-  /**
-   * Empty if no table can move within the path. So it is for statements whose names a transaction
-   * uses again at its COMMIT, and which therefore must keep their meaning.
-   */
-  Optional<SearchedNames> searchedBy(SqlStatement statement, List<String> searchPath) {
-    if (searchPath.size() < 2
-        || statement instanceof SqlStatement.Administer
-        || statement instanceof SqlStatement.ChangeSchema
-        || statement instanceof SqlStatement.CompactTable) {
-      return Optional.empty();
-    }
-    return Optional.of(new SearchedNames(statement, searchPath, executor.workspaces()));
-  }
-
-  /** Does work, and again with the names resolved anew whenever it has missed a moved table. */
-  <T> T followingMoves(
-      ResolvedStatement first,
-      Optional<SearchedNames> searched,
-      Function<ResolvedStatement, T> work) {
-    ResolvedStatement resolved = first;
-    for (int tries = 1; ; tries++) {
-      try {
-        return work.apply(resolved);
-      } catch (StowageException e) {
-        JobSettings settings = resolved.settings();
-        // Under a key any error but a refusal is final, so the job itself has looked for a move.
-        StowageException error =
-            searched
-                .filter(_ -> settings.key().isEmpty())
-                .map(it -> it.explain(e, settings))
-                .orElse(e);
-        if (!(error instanceof TableMovedException) || tries == MOST_TRIES) {
-          throw error;
-        }
-        resolved = resolveAgain(searched.orElseThrow(), settings).orElseThrow(() -> error);
-      }
-    }
-  }
-
-  /** Empty after an error, which would pass for the outcome of a key that is still free. */
-  private Optional<ResolvedStatement> resolveAgain(SearchedNames searched, JobSettings settings) {
-    try {
-      return Optional.of(
-          resolve(searched.sent(), settings, searched.path(), settings.scope().transaction()));
-    } catch (StowageException _) {
-      return Optional.empty();
-    }
-  }
-
   private NameResolution resolution(
       SqlStatement statement, UserIdentity user, List<String> searchPath, long transaction) {
     if (searchPath.equals(ONLY_PUBLIC) && temporaryTables.number() == 0) {
       return NameResolution.PUBLIC;
     }
-    List<String> names = SearchedNames.unqualified(statement);
+    List<String> names = unqualified(statement);
     // Any view may call current_schema(), which needs the path too.
     boolean needsPath =
         statement.names().findAny().isPresent()
@@ -129,16 +77,9 @@ final class SessionNameResolver {
     if (!needsPath) {
       return NameResolution.PUBLIC;
     }
+    Optional<String> filled = statement.fills().filter(names::contains);
     Function<List<String>, NameResolution> search =
-        path ->
-            executor
-                .workspaces()
-                .resolve(
-                    user,
-                    scope(transaction),
-                    path,
-                    names,
-                    statement.fills().filter(names::contains));
+        path -> executor.workspaces().resolve(user, scope(transaction), path, names, filled);
     NameResolution found = search.apply(searchPath);
     Map<String, String> schemas = new HashMap<>(found.schemas());
     if (found.currentSchema().equals(Optional.of(ObjectNames.TEMPORARY_SCHEMA))) {
@@ -162,7 +103,24 @@ final class SessionNameResolver {
             name ->
                 PgCatalogDatabase.hasRelation(name.getKey())
                     && !precedesPgCatalog(name.getValue(), searchPath));
-    return new NameResolution(schemas, found.currentSchema());
+    // Within a path of one schema, no table can move.
+    List<String> movable =
+        names.stream()
+            .filter(name -> searchPath.size() > 1 && !PgCatalogDatabase.hasRelation(name))
+            .toList();
+    return new NameResolution(
+        schemas,
+        found.currentSchema(),
+        new NameSearch(searchPath, names, filled).withNames(movable));
+  }
+
+  /** Before it is resolved, a name without a schema looks like one in public. */
+  private static List<String> unqualified(SqlStatement statement) {
+    return statement
+        .names()
+        .filter(name -> name.equals(ObjectNames.localName(name)))
+        .distinct()
+        .toList();
   }
 
   /** Unless the path names them, the temporary schema comes first, and then pg_catalog. */

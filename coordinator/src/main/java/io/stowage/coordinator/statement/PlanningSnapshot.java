@@ -21,6 +21,8 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.limit.PlanningClock;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.NameSearch;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
@@ -74,12 +76,15 @@ public record PlanningSnapshot(
   public static PlanningSnapshot read(
       SqlStatement statement,
       UserIdentity user,
+      NameResolution names,
       Instant now,
       Catalog catalog,
       LongFunction<ClusterTopology> topologies) {
     List<RequiredPrivilege> needs = RequiredPrivileges.of(statement);
     ReadTablesReply read =
-        needs.isEmpty() ? ReadTablesReply.NOTHING : catalog.call(new ReadTables(user, needs));
+        needs.isEmpty()
+            ? ReadTablesReply.NOTHING
+            : catalog.call(new ReadTables(user, needs, names));
     MissedWritePlaceholder.rejectUse(statement, read);
     TableLookup stored = TableLookup.of(read.tables());
     Optional<ClaimedTarget> claimed = ClaimedTarget.of(statement, read);
@@ -144,7 +149,8 @@ public record PlanningSnapshot(
       List<String> path = List.of(ObjectNames.schemaOf(schema.get()));
       if (catalog
           .call(
-              new CatalogQuery.ResolveNames(UserIdentity.ADMIN, path, List.of(), Optional.empty()))
+              new CatalogQuery.ResolveNames(
+                  UserIdentity.ADMIN, new NameSearch(path, List.of(), Optional.empty())))
           .currentSchema()
           .isEmpty()) {
         throw ObjectKind.SCHEMA.missing(schema.get());

@@ -98,7 +98,12 @@ public enum SqlState {
    * Our own: an external file is not as the plan took it to be. The job is planned again, so no
    * client sees this.
    */
-  FALSE_FILE_CLAIM("XXF01");
+  FALSE_FILE_CLAIM("XXF01"),
+  /**
+   * Our own: a table has moved within the search path since a statement's names were resolved. They
+   * are resolved again, so no client sees this.
+   */
+  NAME_MOVED("XXF02");
 
   private static final Map<String, SqlState> BY_CODE =
       Stream.of(values()).collect(Collectors.toMap(SqlState::code, state -> state));

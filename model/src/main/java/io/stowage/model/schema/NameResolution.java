@@ -3,9 +3,11 @@ package io.stowage.model.schema;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * What the unqualified names of one statement mean under its session's search path.
@@ -14,7 +16,8 @@ import java.util.TreeMap;
  *     path that has it. If the current schema is the temporary one, a missing name has the next.
  * @param currentSchema the first schema on the path that exists, where new objects go
  */
-public record NameResolution(Map<String, String> schemas, Optional<String> currentSchema) {
+public record NameResolution(
+    Map<String, String> schemas, Optional<String> currentSchema, NameSearch search) {
   /** For the usual session, which has only public on its path and no temporary tables. */
   public static final NameResolution PUBLIC =
       new NameResolution(Map.of(), Optional.of(ObjectNames.PUBLIC_SCHEMA));
@@ -27,6 +30,24 @@ public record NameResolution(Map<String, String> schemas, Optional<String> curre
 
   public NameResolution {
     schemas = Collections.unmodifiableMap(new TreeMap<>(schemas));
+  }
+
+  public NameResolution(Map<String, String> schemas, Optional<String> currentSchema) {
+    this(schemas, currentSchema, NameSearch.NONE);
+  }
+
+  /** Whether every name means what it would under the path {@code public}. */
+  public boolean isAllPublic() {
+    return schemas.isEmpty() && currentSchema.equals(PUBLIC.currentSchema);
+  }
+
+  /** The same meanings, but only the names that mean one of these objects count as searched for. */
+  public NameResolution searchingFor(Predicate<String> objects) {
+    List<String> names =
+        search.names().stream()
+            .filter(name -> !DISPUTED.equals(schemas.get(name)) && objects.test(existing(name)))
+            .toList();
+    return new NameResolution(schemas, currentSchema, search.withNames(names));
   }
 
   /**

@@ -70,7 +70,7 @@ public final class StatementParser {
    * makes of them. Errors then give line and column within the statement's own text.
    */
   public static SqlStatement resolve(SqlStatement statement, NameResolution resolution) {
-    if (resolution.equals(NameResolution.PUBLIC)) {
+    if (resolution.isAllPublic()) {
       return statement;
     }
     List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);

@@ -76,9 +76,7 @@ class CatalogInterpreterFuzzTest {
               && failure.code().equals(SqlState.FEATURE_NOT_SUPPORTED.code());
       if (expected instanceof QueryAnswer.Rows rows && !refused) {
         answered++;
-        if (RandomSqlQuery.choosesAmongEquals(query.sql())
-            ? !rows.hasValuesOf(actual, query.ordered())
-            : !rows.agreesWith(actual, query.ordered())) {
+        if (!query.allowsEither(rows, actual)) {
           failures.add(
               "%s%nPostgreSQL: %s%nStowage: %s%n".formatted(query.sql(), expected, actual));
         }

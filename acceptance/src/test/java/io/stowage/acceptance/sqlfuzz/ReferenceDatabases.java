@@ -48,8 +48,7 @@ final class ReferenceDatabases implements AutoCloseable {
     if (actual.agreesWith(expected, query.ordered())) {
       return ComparisonVerdict.RIGHT;
     }
-    if (RandomSqlQuery.choosesAmongEquals(query.sql())
-        && actual.hasValuesOf(expected, query.ordered())) {
+    if (query.allowsEither(actual, expected)) {
       return ComparisonVerdict.RIGHT_BY_ANOTHER_CHOICE;
     }
     if (!query.features().contains(SqlFeature.GROUPING_SETS)) {

@@ -17,7 +17,7 @@ SELECT variance(DISTINCT v), stddev_pop(DISTINCT v) FROM (VALUES (2), (-2), (2),
 
 -- Each value keeps its places.
 CREATE TABLE tags (k int, price numeric) /*+ PARTITIONED BY HASH (price) SUBPARTITIONED BY (price * 2) */;
-INSERT INTO tags VALUES (1, 1.50), (2, 2.0), (3, 3), (4, 1.5), (5, 'NaN'), (6, '-Infinity');
+INSERT INTO tags VALUES (1, 1.50), (2, 2.0), (3, 3), (4, 1.5), (5, 'NaN'), (6, '-Infinity'), (7, NULL);
 SELECT price || ' EUR' AS label, scale(price), min_scale(price), trim_scale(price) FROM tags ORDER BY k;
 SELECT k FROM tags WHERE price = 1.5 AND price::text = '1.50';
 SELECT k FROM tags WHERE (price * 2)::text = '3.00';

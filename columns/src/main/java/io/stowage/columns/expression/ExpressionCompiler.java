@@ -171,7 +171,10 @@ final class ExpressionCompiler {
 
   private ExpressionEvaluator strict(FunctionCall call) {
     return new StrictFunctionEvaluator(
-        ScalarKernelRegistry.of(call), arguments(call), call.type(), isCheap(call));
+        ScalarKernelRegistry.of(call),
+        arguments(call),
+        call.type(),
+        isCheap(call) && !call.function().mayFindNothing());
   }
 
   private Optional<ExpressionEvaluator> roundedQuotient(FunctionCall call) {

@@ -1,6 +1,7 @@
 package io.stowage.acceptance.sqlfuzz.generate;
 
 import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
+import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,15 @@ public record RandomSqlQuery(
   /** Whether a statement has a step that keeps one of several equal values, or orders them. */
   public static boolean choosesAmongEquals(String sql) {
     return CHOICE.matcher(sql).find();
+  }
+
+  /**
+   * Whether two answers differ only in a choice among equal numbers. ORDER BY alone leaves open
+   * just which of them comes first.
+   */
+  public boolean allowsEither(QueryAnswer.Rows one, QueryAnswer other) {
+    return one.hasValuesOf(other, ordered)
+        && (choosesAmongEquals(sql) || one.agreesWith(other, false));
   }
 
   public static RandomSqlQuery draw(

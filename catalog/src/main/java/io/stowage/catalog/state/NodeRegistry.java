@@ -129,7 +129,10 @@ final class NodeRegistry {
   }
 
   void raiseClusterVersion(int to) {
-    if (to > clusterVersion) {
+    if (clusterVersion == UNFOUNDED) {
+      // No node has seen a topology yet.
+      clusterVersion = to;
+    } else if (to > clusterVersion) {
       clusterVersion = to;
       version = sequence.next();
     }

@@ -77,7 +77,7 @@ class IcebergWithSparkTest {
       settings.put("spark.sql.catalog." + catalog + ".cache-enabled", "false");
     }
     settings.put("aws.requestChecksumCalculation", "when_required");
-    spark = started(new SparkPeerProcess(folder, settings));
+    spark = started(new SparkPeerProcess("spark-peer", folder, settings));
 
     cluster = started(new InMemoryTestCluster(folder.resolve("cluster"), 4));
     client = cluster.first().connect("bob");

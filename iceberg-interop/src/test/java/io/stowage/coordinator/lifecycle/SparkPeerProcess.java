@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Real Spark in a process of its own, with the jars that {@code iceberg-interop/spark-peer} names.
+ * Real Spark in a process of its own, with the jars that a POM in {@code iceberg-interop} names.
  */
 final class SparkPeerProcess implements AutoCloseable {
   private static final Path PROJECT = Path.of("..").toAbsolutePath().normalize();
@@ -31,12 +31,17 @@ final class SparkPeerProcess implements AutoCloseable {
   private final BufferedWriter statements;
 
   /** Starts Spark, or skips the test if its jars cannot be fetched. */
-  SparkPeerProcess(Path folder, Map<String, String> settings)
+  SparkPeerProcess(String jars, Path folder, Map<String, String> settings)
       throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
-        List.of("-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", classPath(folder)));
+        List.of(
+            "-Xmx1g",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            classPath(MODULE.resolveSibling(jars), folder)));
     Stream.of("java.lang", "java.nio", "sun.nio.ch", "sun.util.calendar")
         .forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
     Map<String, String> properties = new TreeMap<>(settings);
@@ -61,7 +66,7 @@ final class SparkPeerProcess implements AutoCloseable {
     statements = process.outputWriter(StandardCharsets.UTF_8);
   }
 
-  private static String classPath(Path folder) throws IOException, InterruptedException {
+  private static String classPath(Path jars, Path folder) throws IOException, InterruptedException {
     Path log = folder.resolve("maven.log");
     Process maven =
         new ProcessBuilder(
@@ -69,7 +74,7 @@ final class SparkPeerProcess implements AutoCloseable {
                 "-B",
                 "-q",
                 "-f",
-                MODULE.resolve("pom.xml").toString(),
+                jars.resolve("pom.xml").toString(),
                 "package")
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
@@ -81,7 +86,7 @@ final class SparkPeerProcess implements AutoCloseable {
       throw new AssertionError(problem);
     }
     assumeTrue(fetched, problem);
-    return Files.readString(MODULE.resolve("target/classpath"));
+    return Files.readString(jars.resolve("target/classpath"));
   }
 
   /** Runs statements, and gives the last one's rows a line each, with values between bars. */

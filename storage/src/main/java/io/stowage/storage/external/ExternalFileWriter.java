@@ -15,7 +15,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.storage.objectstore.ObjectStore;
 import io.stowage.storage.objectstore.PendingObject;
 import io.stowage.storage.store.DiskErrors;
-import io.stowage.storage.write.ParquetWriter;
+import io.stowage.storage.write.PortableParquetWriter;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,7 +37,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
   /**
    * An estimate of the memory that it takes: a row group, and a part of an upload with its copy.
    */
-  static final long RETAINED_BYTES = 32 << 20;
+  static final long RETAINED_BYTES = PortableParquetWriter.GROUP_BYTES + (24 << 20);
 
   /** Writes rows as lines of CSV. */
   public interface CsvEncoder {
@@ -115,7 +115,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
     private final String url;
     private final PendingObject object;
     private final List<Field> fields;
-    private @Nullable ParquetWriter parquet;
+    private @Nullable PortableParquetWriter parquet;
     private @Nullable OutputStream text;
     private long size;
     private long rows;
@@ -132,7 +132,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
         case ExternalFileFormat.Parquet _ -> {
           parquet =
               parquet == null
-                  ? ParquetWriter.external(output.target().columns(), this::append)
+                  ? new PortableParquetWriter(output.target().columns(), this::append)
                   : parquet;
           parquet.write(batch);
         }

@@ -1,10 +1,11 @@
 package io.stowage.storage.external;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.table.Field;
 import io.stowage.storage.objectstore.DurableFolders;
 import io.stowage.storage.store.DiskErrors;
-import io.stowage.storage.write.ParquetWriter;
+import io.stowage.storage.write.PortableParquetWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -19,13 +20,16 @@ public final class ParquetExportWriter implements AutoCloseable {
   private final Path path;
   private final Path unfinished;
   private final FileChannel channel;
-  private final ParquetWriter writer;
+  private final PortableParquetWriter writer;
 
   /** Starts a file that will replace whatever is at {@code path}. */
   public ParquetExportWriter(Path path, List<Field> fields) {
     this.path = path;
     this.unfinished = path.resolveSibling("." + path.getFileName() + ".unfinished");
-    this.writer = ParquetWriter.plain(fields, this::append);
+    this.writer =
+        new PortableParquetWriter(
+            fields.stream().map(field -> new ExternalColumn(field.name(), field.type())).toList(),
+            this::append);
     try {
       // In a shared folder, somebody else may have put a link or a file of her own under this name.
       Files.deleteIfExists(unfinished);

@@ -1,6 +1,5 @@
 package io.stowage.storage.format;
 
-import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -41,9 +40,7 @@ public final class ParquetMetadataWriter {
   private final List<ColumnStorageType> columns;
   private final List<org.apache.parquet.format.RowGroup> groups = new ArrayList<>();
   private List<ColumnChunk> chunks = new ArrayList<>();
-  private List<ExternalColumn> external = List.of();
   private final BitSet hidden = new BitSet();
-  private long rows;
 
   public ParquetMetadataWriter(List<Field> fields, List<ColumnStorageType> columns) {
     this.fields = fields;
@@ -68,6 +65,10 @@ public final class ParquetMetadataWriter {
                   page.rows(), nulls, page.rows(), encodingOf(type, page), page.levelBytes(), 0)
               .setIs_compressed(page.isCompressed()));
     }
+    return bytesOf(header);
+  }
+
+  public static byte[] bytesOf(PageHeader header) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       Util.writePageHeader(header, out);
@@ -116,28 +117,27 @@ public final class ParquetMetadataWriter {
         shown(chunks).stream().mapToLong(chunk -> chunk.meta_data.total_uncompressed_size).sum();
     groups.add(new org.apache.parquet.format.RowGroup(chunks, bytes, groupRows));
     chunks = new ArrayList<>();
-    rows += groupRows;
-  }
-
-  /** Makes the footer say what Iceberg wants to know of the fields. */
-  public void describeAs(List<ExternalColumn> described) {
-    external = described;
   }
 
   public byte[] footer(VerifiedFileLayout stamp) {
     List<SchemaElement> schema = ParquetSchemaConverter.of(shown(fields), shown(columns));
     groups.forEach(group -> group.setColumns(shown(group.columns)));
-    for (int field = 0; field < external.size(); field++) {
-      ParquetSchemaConverter.annotate(schema.get(field + 1), external.get(field));
-    }
-    FileMetaData footer =
-        new FileMetaData(FORMAT_VERSION, schema, rows, groups)
-            .setCreated_by("stowage version 1.0.0")
+    return bytesOf(
+        footerOf(FORMAT_VERSION, schema, groups)
             .setKey_value_metadata(
-                List.of(new KeyValue("stowage.stamp").setValue(stamp.toString())))
-            .setColumn_orders(
-                Collections.nCopies(
-                    schema.size() - 1, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+                List.of(new KeyValue("stowage.stamp").setValue(stamp.toString()))));
+  }
+
+  static FileMetaData footerOf(
+      int version, List<SchemaElement> schema, List<org.apache.parquet.format.RowGroup> groups) {
+    long rows = groups.stream().mapToLong(group -> group.num_rows).sum();
+    return new FileMetaData(version, schema, rows, groups)
+        .setCreated_by("stowage version 1.0.0")
+        .setColumn_orders(
+            Collections.nCopies(schema.size() - 1, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+  }
+
+  static byte[] bytesOf(FileMetaData footer) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       Util.writeFileMetaData(footer, out);
@@ -166,7 +166,7 @@ public final class ParquetMetadataWriter {
   }
 
   /** Readers disagree on NaN, so a chunk that has one is given no bounds. */
-  private static Statistics statisticsOf(ColumnStorageType storage, MinMaxStatistics bounds) {
+  static Statistics statisticsOf(ColumnStorageType storage, MinMaxStatistics bounds) {
     DataType type = storage.declaredType();
     Statistics statistics = new Statistics().setNull_count(bounds.nulls());
     if (bounds.isKnown()

@@ -55,7 +55,7 @@ final class ParquetSchemaConverter {
     };
   }
 
-  private static SchemaElement element(Field field, ColumnStorageType column) {
+  static SchemaElement element(Field field, ColumnStorageType column) {
     DataType type = field.type().isJson() ? field.type() : column.declaredType();
     SchemaElement element =
         new SchemaElement(field.name())

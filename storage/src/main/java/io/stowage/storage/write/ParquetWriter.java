@@ -1,7 +1,6 @@
 package io.stowage.storage.write;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.Stage;
@@ -12,7 +11,6 @@ import io.stowage.storage.format.ColumnChunkIndex;
 import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
-import io.stowage.storage.format.ParquetInterval;
 import io.stowage.storage.format.ParquetMetadataWriter;
 import io.stowage.storage.format.RowGroupDescriptor;
 import io.stowage.storage.format.RowGroupDirectory;
@@ -23,8 +21,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /** Writes batches as one Parquet file, holding one row group in memory at a time. */
 public final class ParquetWriter {
@@ -43,7 +39,6 @@ public final class ParquetWriter {
   private final ParquetMetadataWriter metadata;
   private final List<RowGroupDescriptor> groups = new ArrayList<>();
   private final List<ColumnChunkWriter> chunks = new ArrayList<>();
-  private UnaryOperator<Batch> conversion = UnaryOperator.identity();
   private int groupRows;
   private long groupBytes;
 
@@ -64,8 +59,8 @@ public final class ParquetWriter {
   }
 
   /**
-   * Creates a writer of a file that belongs to no table and has no layout. A NUMERIC field must be
-   * one of Parquet's DECIMALs, and its values may come with any scale.
+   * Creates a writer of a file that belongs to no table and has no layout. One that leaves the
+   * cluster is for {@link PortableParquetWriter}.
    *
    * @param file takes the file's bytes in order, and may not keep a buffer
    */
@@ -74,39 +69,17 @@ public final class ParquetWriter {
         VerifiedFileLayout.of(
             new Stage.FieldsAndLayout(
                 fields, new Layout(new TablePartitioning.Unpartitioned(1), List.of())));
-    ParquetWriter writer =
-        new ParquetWriter(
-            fields,
-            stamp,
-            stamp.types().stream().map(ColumnStorageType::exported).toList(),
-            Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
-            new EncodeBuffers(),
-            file);
-    writer.conversion =
-        batch -> ParquetInterval.exported(ParquetDecimals.conform(batch, fields), fields);
-    return writer;
-  }
-
-  /** Creates a writer as {@link #plain} does, whose footer has the columns' field ids. */
-  public static ParquetWriter external(List<ExternalColumn> columns, Consumer<ByteBuffer> file) {
-    ParquetWriter writer = plain(columns.stream().map(ExternalColumn::field).toList(), file);
-    writer.metadata.describeAs(columns);
-    return writer;
-  }
-
-  /** The bounds of each field in the whole of a finished file. */
-  public List<MinMaxStatistics> bounds() {
-    return IntStream.range(0, columns.size())
-        .mapToObj(
-            field ->
-                groups.stream()
-                    .map(group -> group.fields().get(field))
-                    .reduce(MinMaxStatistics.EMPTY, MinMaxStatistics::plus))
-        .toList();
+    return new ParquetWriter(
+        fields,
+        stamp,
+        stamp.types().stream().map(ColumnStorageType::full).toList(),
+        Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
+        new EncodeBuffers(),
+        file);
   }
 
   public void write(Batch batch) {
-    pageAssembler.add(conversion.apply(batch));
+    pageAssembler.add(batch);
   }
 
   /** Writes the rest of the rows and the footer. */

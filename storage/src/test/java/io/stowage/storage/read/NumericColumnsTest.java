@@ -15,13 +15,13 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.table.DataFile;
-import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.fixture.FileStoreFixture;
-import io.stowage.storage.write.ParquetWriter;
+import io.stowage.storage.write.PortableParquetWriter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -106,11 +106,12 @@ class NumericColumnsTest {
 
   @Test
   void aFileForOthersNeverRounds() {
-    List<Field> fields = List.of(new Field("share", DataType.decimal(38, 2)));
-    ParquetWriter.plain(fields, _ -> {}).write(Batch.of(2, numbers("1", "1.5000")));
+    List<ExternalColumn> columns = List.of(new ExternalColumn("share", DataType.decimal(38, 2)));
+    new PortableParquetWriter(columns, _ -> {}).write(Batch.of(2, numbers("1", "1.5000")));
     for (String refused : List.of("1.125", "NaN", "1" + "0".repeat(36))) {
       assertThatThrownBy(
-              () -> ParquetWriter.plain(fields, _ -> {}).write(Batch.of(1, numbers(refused))))
+              () ->
+                  new PortableParquetWriter(columns, _ -> {}).write(Batch.of(1, numbers(refused))))
           .isInstanceOfSatisfying(
               StowageException.class,
               e -> assertThat(e.state()).isEqualTo(SqlState.NUMERIC_VALUE_OUT_OF_RANGE))

@@ -69,7 +69,7 @@ public final class RepeatedReply {
     if (isQuery(statement)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "job %d has run this query under the same key, and there was no room to keep its rows; send it under a new key"
+          "job %d has run this query under the same key, and its rows were not kept, since there is room only for small results; send it under a new key"
               .formatted(job));
     }
     return new StatementReply.Done(CommandTag.of(statement, rows));

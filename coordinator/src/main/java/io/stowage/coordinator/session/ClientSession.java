@@ -15,7 +15,6 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.limit.PlanningMemory;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
@@ -23,13 +22,11 @@ import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.PasswordHashing;
-import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgcatalog.SessionDirectory;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
-import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,10 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +58,8 @@ public final class ClientSession implements AutoCloseable {
   private final PgCatalogQueries catalogQueries;
   private final KeyOutcomes outcomes;
   private final KeyedBatch batch;
+ private final CancellableWork cancellable;
+ private final SessionParser parser;
 
   /** A statement that has taken a job key. Its text is empty if it stands for a transaction. */
   private record KeyedStatement(String key, Optional<String> text, Supplier<OptionalLong> job) {}
@@ -73,11 +69,7 @@ public final class ClientSession implements AutoCloseable {
 
   private @Nullable StowageException latestSettled;
 
-  /**
-   * How long the latest text took to parse. The first statement that runs after it counts this as
-   * planning time.
-   */
-  private Duration parsing = Duration.ZERO;
+
 
   public ClientSession(UserIdentity user, StatementExecutor executor) {
     this.user = user;
@@ -85,7 +77,9 @@ public final class ClientSession implements AutoCloseable {
     settings = new SessionSettings(() -> executor.searchPathOf(user));
     catalogQueries = new PgCatalogQueries(user, settings, this::set, executor);
     this.names = new SessionNameResolver(executor);
-    this.outcomes = new KeyOutcomes(user, executor, settings, this::waitCancellably);
+    this.cancellable = new CancellableWork(openStatements, settings);
+ this.parser = new SessionParser(user, executor, settings, cancellable);
+ this.outcomes = new KeyOutcomes(user, executor, settings, cancellable);
     this.batch = new KeyedBatch(settings, outcomes);
     this.transaction =
         new TransactionBlock(user, executor, settings, names, outcomes, this::submit);
@@ -274,31 +268,13 @@ public final class ClientSession implements AutoCloseable {
    */
   public List<SqlStatement> parse(String text) {
     try {
-      reserveMemoryFor(text);
-      long start = System.nanoTime();
-      TokenCursor tokens = TokenCursor.of(text);
-      requireExisting(NameLengthLimit.longNamesIn(tokens));
-      List<SqlStatement> statements = timeZone().apply(() -> StatementParser.parseLazily(tokens));
-      if (!(isOneWrite(statements) && executor.isCrowded() && !PasswordHashing.mayBeIn(text))) {
-        statements.forEach(StatementParser::check);
-      }
-      parsing = Duration.ofNanos(System.nanoTime() - start);
-      return statements;
+      return parser.parse(text);
     } catch (StowageException e) {
       throw failBeforeRunning(PasswordHashing.cutFrom(text), e);
     }
   }
 
-  /**
-   * Whether a text is one write, after any SETs. Under overload such a text is not fully parsed
-   * before admission, since parsing is most of the cost of a refusal. If its query turns out to be
-   * invalid, only settings have been changed by the time its job fails.
-   */
-  private static boolean isOneWrite(List<SqlStatement> statements) {
-    return statements.getLast().writes().isPresent()
-        && statements.subList(0, statements.size() - 1).stream()
-            .allMatch(SqlStatement.SetSetting.class::isInstance);
-  }
+
 
   /**
    * The types of a statement's parameters, and the fields of its {@link StatementReply.Rows}. This
@@ -357,13 +333,13 @@ public final class ClientSession implements AutoCloseable {
     }
     Optional<LazilyParsedQuery> ofCatalogs = PgCatalogQueries.queryOf(statement);
     if (ofCatalogs.isPresent()) {
-      return cancellable(
+      return cancellable.call(
           cancellation ->
               catalogQueries.describe(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
     var resolved = resolve(statement);
-    return cancellable(_ -> executor.describe(resolved.settings(), resolved.statement(), declared));
+    return cancellable.call(_ -> executor.describe(resolved.settings(), resolved.statement(), declared));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
@@ -480,7 +456,7 @@ public final class ClientSession implements AutoCloseable {
     return timeZone()
         .apply(
             () ->
-                cancellable(
+                cancellable.call(
                     cancellation ->
                         catalogQueries.evaluate(
                             transaction.settingsInScope(), selectList, types, cancellation)));
@@ -520,8 +496,7 @@ public final class ClientSession implements AutoCloseable {
 
   private StatementRequest requestFor(
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
-    Duration parsed = parsing;
-    parsing = Duration.ZERO;
+    Duration parsed = parser.takeParsingTime();
     try {
       var resolved = resolveUnlessSkipped(statement);
       if (settings.isReadOnly()) {
@@ -633,57 +608,13 @@ public final class ClientSession implements AutoCloseable {
         .orElseGet(() -> executor.execute(request, cancellation));
   }
 
-  /**
-   * Does work that is no statement of its own, and that a cancel or a timeout ends all the same.
-   */
-  private <T> T cancellable(Function<StatementCancellation, T> work) {
-    StatementCancellation cancellation = new StatementCancellation();
-    OpenStatements.OpenStatement entry = openStatements.start(cancellation, false);
-    settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
-    try {
-      return cancellation.polled(() -> work.apply(cancellation));
-    } finally {
-      entry.end();
-    }
-  }
 
-  private void waitCancellably(Consumer<StatementCancellation> wait) {
-    var _ =
-        cancellable(
-            cancellation -> {
-              wait.accept(cancellation);
-              return true;
-            });
-  }
 
-  private void requireExisting(Set<String> longNames) {
-    if (longNames.isEmpty()) {
-      return;
-    }
-    Optional<StowageException> refusal =
-        cancellable(
-            cancellation ->
-                executor.withListing(
-                    settings.forJob(user),
-                    cancellation,
-                    listing -> NameLengthLimit.refusalOf(longNames, listing)));
-    if (refusal.isPresent()) {
-      throw refusal.get();
-    }
-  }
 
-  /** A long text may have to wait for others. A short one has too few words to be charged. */
-  private void reserveMemoryFor(String text) {
-    if (PlanningMemory.isCharged(PlanningMemory.ofTokens(text.length()))) {
-      long bytes = PlanningMemory.ofTokens(TokenCursor.countTokens(text));
-      var _ =
-          cancellable(
-              _ -> {
-                PlanningMemory.holdAtLeast(bytes);
-                return bytes;
-              });
-    }
-  }
+
+
+
+
 
   private StatementReply submit(StatementRequest request) {
     StatementCancellation cancellation = new StatementCancellation();

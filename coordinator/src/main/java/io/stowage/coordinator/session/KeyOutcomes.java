@@ -8,7 +8,6 @@ import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.RepeatCheck;
 import io.stowage.coordinator.request.SessionWorkspaces;
-import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -18,7 +17,6 @@ import io.stowage.model.schema.SessionScope;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,14 +41,14 @@ final class KeyOutcomes {
   private final UserIdentity user;
   private final StatementExecutor executor;
   private final SessionSettings settings;
-  private final Consumer<Consumer<StatementCancellation>> cancellable;
+  private final CancellableWork cancellable;
   private volatile boolean isClientGone;
 
   KeyOutcomes(
       UserIdentity user,
       StatementExecutor executor,
       SessionSettings settings,
-      Consumer<Consumer<StatementCancellation>> cancellable) {
+      CancellableWork cancellable) {
     this.cancellable = cancellable;
     this.user = user;
     this.executor = executor;
@@ -91,7 +89,7 @@ final class KeyOutcomes {
     Optional<RepeatCheck> taken = claim(key, workspace);
     while (taken.isPresent() && !taken.get().holder().job().ended()) {
       JobRecord running = taken.get().holder().job();
-      cancellable.accept(cancellation -> executor.workspaces().awaitEnd(running, cancellation));
+      cancellable.run(cancellation -> executor.workspaces().awaitEnd(running, cancellation));
       taken = claim(key, workspace);
     }
     return taken;
@@ -127,23 +125,36 @@ final class KeyOutcomes {
             .forJob(user)
             .within(new SessionScope(0, transaction), NameResolution.PUBLIC)
             .withKey(Optional.of(key));
-    StowageException told = error;
-    for (Duration left = age.multipliedBy(2);
-        left.isPositive() && JobFailure.of(told).equals(JobFailure.TAKEN_OVER);
-        left = left.minus(POLL_INTERVAL)) {
-      Duration pause = Comparators.min(left, POLL_INTERVAL);
-      try {
-        cancellable.accept(cancellation -> cancellation.sleep(pause));
-      } catch (StowageException _) {
-        break;
-      }
-      try {
-        var _ = executor.workspaces().claim(sending, COMMIT, Optional.empty());
-      } catch (StowageException latest) {
-        told = latest;
-      }
+    if (!isTakenOver(error)) {
+      return error;
     }
-    return told;
+    try {
+      return cancellable.call(
+          cancellation -> {
+            StowageException told = error;
+            for (Duration left = age.multipliedBy(2); left.isPositive() && isTakenOver(told); left = left.minus(POLL_INTERVAL)) {
+              cancellation.sleep(Comparators.min(left, POLL_INTERVAL));
+              told = errorOfClaim(sending).orElse(told);
+            }
+            return told;
+          });
+    } catch (StowageException _) {
+      return error;
+    }
+  }
+
+  private static boolean isTakenOver(StowageException error) {
+    return JobFailure.of(error).equals(JobFailure.TAKEN_OVER);
+  }
+
+  /** The claim of a sending that has been rolled back changes nothing, and tells why it was. */
+  private Optional<StowageException> errorOfClaim(JobSettings sending) {
+    try {
+      var _ = executor.workspaces().claim(sending, COMMIT, Optional.empty());
+      return Optional.empty();
+    } catch (StowageException e) {
+      return Optional.of(e);
+    }
   }
 
   /** What a transaction is told at its first statement if its key's job has failed. */

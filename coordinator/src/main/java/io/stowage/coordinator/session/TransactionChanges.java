@@ -103,7 +103,11 @@ final class TransactionChanges {
     savepoints.add(new Savepoint(name, changes, position, settings, bytes));
   }
 
-  void release(String name) {
+  void releaseAll() {
+ savepoints.clear();
+ }
+
+ void release(String name) {
     savepoints.subList(positionOf(name), savepoints.size()).clear();
   }
 

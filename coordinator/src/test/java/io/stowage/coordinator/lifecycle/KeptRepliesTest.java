@@ -130,7 +130,18 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
   void aResultThatIsTooLargeToKeepIsDeliveredWholeAndOnlyThenUsesItsKeyUp() {
     ((StatementReply.Rows) keyedReply(LARGE_QUERY)).rows().close();
     assertThat(other.run(KEY + LARGE_QUERY)).isEqualTo(other.run(LARGE_QUERY));
-    assertThat(other.error(KEY + LARGE_QUERY)).startsWith("0A000").contains("no room");
+    assertThat(other.error(KEY + LARGE_QUERY)).startsWith("0A000").contains("not kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; "})
+  void aDroppedUserGetsNoKeptRows(String begin) {
+    SessionTestClient admin = cluster.first().connect("bob");
+    admin.run("CREATE USER eve");
+    SessionTestClient eve = cluster.first().connect("eve");
+    eve.run(KEY + "SELECT 1");
+    admin.run("DROP USER eve");
+    assertThat(eve.error(KEY + begin + "SELECT 1")).startsWith("28000");
   }
 
   @Test

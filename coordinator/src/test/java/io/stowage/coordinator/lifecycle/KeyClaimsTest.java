@@ -1,5 +1,10 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.catalog.job.KeyHolder;
+import java.util.Optional;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.request.CatalogQuery;
@@ -123,6 +128,32 @@ class KeyClaimsTest extends InMemoryClusterTestBase {
             + KEY
             + "COMMIT; TABLE t";
     assertThat(List.of(client.run(work), other.run(work))).containsOnly("1");
+  }
+
+  @Test
+  void aReplayThatIsGivenASecondKeyCannotGoOnWithoutOne() {
+    client.run(KEY + "BEGIN; " + INSERT + INSERT + "COMMIT");
+    assertThat(other.error(KEY + "BEGIN; " + INSERT + "SAVEPOINT p; SET job_key = 'l'")).startsWith("25001");
+    assertThat(other.error("ROLLBACK TO p; " + INSERT + "COMMIT")).startsWith("3B001");
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("2");
+  }
+
+  @Test
+  void theLaterPartsOfABatchAreInDoubtUnderAKeyOfAnEarlierRelease() {
+    String insert = "INSERT INTO t VALUES ($1)";
+    ParameterValue one = new ParameterValue.Untyped(Optional.of("1"));
+    client.run(KEY + insert, one);
+    client.session().endMessage();
+    cluster.first().interceptor =
+        (request, call) ->
+            request instanceof JobCatalogCommand.FindKeyHolder
+                ? ((Optional<?>) call.get()).map(holder -> new KeyHolder(((KeyHolder) holder).job(), SubmissionFingerprint.NONE))
+                : call.get();
+    for (int part = 2; part <= 3; part++) {
+      assertThatThrownBy(() -> client.session().expect(client.session().parse(insert).getFirst()))
+          .hasMessageContaining("an earlier release used the key");
+      client.session().endMessage();
+    }
   }
 
   /** So do psycopg's nested transaction() and psqlODBC. */

@@ -11,3 +11,5 @@
 **Fix.** None was tried, for want of time. A ROLLBACK could record an error that was undone just before it. That would also use up the key of a client that has handled the error and means to try again.
 
 **Test.** The script, which is expected to fail.
+
+**Closed since** by [claiming keys](../key-claims.md). The later sending now rolls the earlier one back, and its ROLLBACK makes the undone error the outcome. The test is `KeyClaimsTest.nothingIsPublishedAfterAnErrorThatADriverUndoesBeforeItRollsBack`.

@@ -29,3 +29,5 @@ A query that is cut off by the death of its coordinator is not affected, since i
 The error is clear, and never passes for an empty result. That was checked for SELECT, an empty SELECT, `COPY TO STDOUT`, EXECUTE, a held cursor, a message of two queries and the job API.
 
 **Test.** The script, which is expected to fail.
+
+**Closed since** by [claiming keys](../key-claims.md). The catalog now keeps up to 1 MB of rows with a key. The test is `KeptRepliesTest.aRepeatedQueryGetsItsFirstRowsWithOrWithoutBegin`.

@@ -21,3 +21,5 @@ that covers keys which were never sent is broken. The script stays open, so that
 **Test.** `KeyedBatchTest`, and `KeyOutcomesTest.aRepeatThatHasFailedBeforeItsKeyLearnsOfItsOutcomeWhenItSetsIt`. The script, which is expected to fail, shows what is left.
 
 **Cost.** An error of the extended protocol is sent with the next Sync or Flush, or after a second of silence, and no longer at once.
+
+**Closed since** by [claiming keys](../key-claims.md). A key after the first query or write is now refused with 25001, so no such transaction is ever committed. The test is `KeyClaimsTest.aKeyAfterTheFirstQueryOrWriteIsRefusedInEverySending`.

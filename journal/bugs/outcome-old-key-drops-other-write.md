@@ -11,3 +11,5 @@
 **Why no fix is possible.** That release recorded nothing of a transaction's COPY rows, so a true repeat and another write look the same. Refusing both would give a definite error for rows that were published.
 
 **Test.** The script, which is expected to fail.
+
+**Closed since** by [claiming keys](../key-claims.md). What cannot be shown to be the same now gets 40003. The test is `RecordedClustersTest.loadUnderOldKey`, on a key that the real older release stored.

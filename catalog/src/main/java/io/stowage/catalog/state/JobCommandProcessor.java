@@ -159,9 +159,9 @@ final class JobCommandProcessor {
       case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
           jobStore.holderOf(user, key, now).map(jobStore::withResults);
       case JobCatalogCommand.ClaimKey claim -> {
- var _ = accessControl.requireUser(claim.sending().principal());
- yield claims.claim(claim, now);
- }
+        var _ = accessControl.requireUser(claim.sending().principal());
+        yield claims.claim(claim, now);
+      }
       case JobCatalogCommand.WatchKey watch -> oldKeys.watch(watch, now);
       case JobCatalogCommand.HoldFailure hold ->
           workspaces.holdFailure(hold.transaction(), hold.failure());

@@ -1,24 +1,25 @@
 package io.stowage.catalog.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.client.CatalogTestDriver;
-import io.stowage.catalog.reply.ClaimReply;
 import io.stowage.catalog.history.IdempotencyKeyStore;
-import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.reply.ClaimReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.schema.SessionScope;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.stowage.model.schema.SchemaCommand;
-import io.stowage.model.schema.SessionScope;
 import java.util.Set;
-import io.stowage.catalog.reply.SubmitReply;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Each command here is also sent twice, and to a replica that was loaded from a snapshot. */
 class ClaimKeyCommandTest {
@@ -31,25 +32,49 @@ class ClaimKeyCommandTest {
   void onlyTheLatestClaimStands() {
     JobSubmission first = claimed();
     JobSubmission second = claimed();
-    assertThat(claim(first, Optional.empty())).isEqualTo(new ClaimReply.RolledBack(JobFailure.TAKEN_OVER));
+    assertThat(claim(first, Optional.empty()))
+        .isEqualTo(new ClaimReply.RolledBack(JobFailure.TAKEN_OVER));
     assertThat(catalog.call(new JobCatalogCommand.RecordFailure(first, CatalogTestDriver.FAILURE)))
         .isEqualTo(new SubmitReply.RolledBack(JobFailure.TAKEN_OVER));
 
-    assertThat(claim(second, Optional.of(CatalogTestDriver.FAILURE))).isInstanceOf(ClaimReply.Granted.class);
+    assertThat(claim(second, Optional.of(CatalogTestDriver.FAILURE)))
+        .isInstanceOf(ClaimReply.Granted.class);
     assertThat(holder().job().failure()).contains(CatalogTestDriver.FAILURE);
-    assertThat(claim(first, Optional.empty())).isEqualTo(new ClaimReply.RolledBack(CatalogTestDriver.FAILURE));
+    assertThat(claim(first, Optional.empty()))
+        .isEqualTo(new ClaimReply.RolledBack(CatalogTestDriver.FAILURE));
   }
 
   @Test
   void aClaimGetsTheRepliesThatWereCommittedUntilTheKeyExpires() {
-    var result = new KeptResult("text", "request", CatalogTestDriver.FIELDS, List.of(new KeptResult.Page(1, ByteString.copyFromUtf8("row"))));
+    var result =
+        new KeptResult(
+            "text",
+            "request",
+            CatalogTestDriver.FIELDS,
+            List.of(new KeptResult.Page(1, ByteString.copyFromUtf8("row"))));
     var replies =
-        new KeptReplies(List.of(3L, 0L), Set.of(0), List.of(new KeptReplies.RecoveredError(CatalogTestDriver.FAILURE, Set.of(1))), List.of(result));
+        new KeptReplies(
+            List.of(3L, 0L),
+            Set.of(0),
+            List.of(new KeptReplies.RecoveredError(CatalogTestDriver.FAILURE, Set.of(1))),
+            List.of(result));
     JobSubmission sending = claimed();
     var commit =
         new JobSubmission(
-            "commit", driver.coordinator, KEY, sending.fingerprint().with(replies), sending.user(), sending.userSince(), "COMMIT", List.of(), false, Map.of(), Optional.empty(), sending.scope());
-    catalog.call(new JobCatalogCommand.RunSchemaCommand(commit, new SchemaCommand.CommitTransaction()));
+            "commit",
+            driver.coordinator,
+            KEY,
+            sending.fingerprint().with(replies),
+            sending.user(),
+            sending.userSince(),
+            "COMMIT",
+            List.of(),
+            false,
+            Map.of(),
+            Optional.empty(),
+            sending.scope());
+    catalog.call(
+        new JobCatalogCommand.RunSchemaCommand(commit, new SchemaCommand.CommitTransaction()));
     assertThat(holder().replies()).isEqualTo(replies);
 
     catalog.now += IdempotencyKeyStore.LIFE_MS + 1;

@@ -1,8 +1,9 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.coordinator.request.StatementCancellation;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import io.stowage.coordinator.request.StatementCancellation;
+
 /** Does work that is no statement of its own, and that a cancel or a timeout ends all the same. */
 record CancellableWork(OpenStatements openStatements, SessionSettings settings) {
   <T> T call(Function<StatementCancellation, T> work) {

@@ -58,8 +58,8 @@ public final class ClientSession implements AutoCloseable {
   private final PgCatalogQueries catalogQueries;
   private final KeyOutcomes outcomes;
   private final KeyedBatch batch;
- private final CancellableWork cancellable;
- private final SessionParser parser;
+  private final CancellableWork cancellable;
+  private final SessionParser parser;
 
   /** A statement that has taken a job key. Its text is empty if it stands for a transaction. */
   private record KeyedStatement(String key, Optional<String> text, Supplier<OptionalLong> job) {}
@@ -69,8 +69,6 @@ public final class ClientSession implements AutoCloseable {
 
   private @Nullable StowageException latestSettled;
 
-
-
   public ClientSession(UserIdentity user, StatementExecutor executor) {
     this.user = user;
     this.executor = executor;
@@ -78,8 +76,8 @@ public final class ClientSession implements AutoCloseable {
     catalogQueries = new PgCatalogQueries(user, settings, this::set, executor);
     this.names = new SessionNameResolver(executor);
     this.cancellable = new CancellableWork(openStatements, settings);
- this.parser = new SessionParser(user, executor, settings, cancellable);
- this.outcomes = new KeyOutcomes(user, executor, settings, cancellable);
+    this.parser = new SessionParser(user, executor, settings, cancellable);
+    this.outcomes = new KeyOutcomes(user, executor, settings, cancellable);
     this.batch = new KeyedBatch(settings, outcomes);
     this.transaction =
         new TransactionBlock(user, executor, settings, names, outcomes, this::submit);
@@ -274,8 +272,6 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
-
-
   /**
    * The types of a statement's parameters, and the fields of its {@link StatementReply.Rows}. This
    * binds a SELECT, as executing it does again: where both are wanted at once, take the fields from
@@ -339,7 +335,8 @@ public final class ClientSession implements AutoCloseable {
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
     var resolved = resolve(statement);
-    return cancellable.call(_ -> executor.describe(resolved.settings(), resolved.statement(), declared));
+    return cancellable.call(
+        _ -> executor.describe(resolved.settings(), resolved.statement(), declared));
   }
 
   /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
@@ -607,14 +604,6 @@ public final class ClientSession implements AutoCloseable {
                                 request.jobSettings(), query, request.parameters(), cancellation))))
         .orElseGet(() -> executor.execute(request, cancellation));
   }
-
-
-
-
-
-
-
-
 
   private StatementReply submit(StatementRequest request) {
     StatementCancellation cancellation = new StatementCancellation();

@@ -132,7 +132,9 @@ final class KeyOutcomes {
       return cancellable.call(
           cancellation -> {
             StowageException told = error;
-            for (Duration left = age.multipliedBy(2); left.isPositive() && isTakenOver(told); left = left.minus(POLL_INTERVAL)) {
+            for (Duration left = age.multipliedBy(2);
+                left.isPositive() && isTakenOver(told);
+                left = left.minus(POLL_INTERVAL)) {
               cancellation.sleep(Comparators.min(left, POLL_INTERVAL));
               told = errorOfClaim(sending).orElse(told);
             }

@@ -1,18 +1,21 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.PlanningMemory;
+import io.stowage.sql.lexer.PasswordHashing;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import io.stowage.sql.lexer.PasswordHashing;
-import io.stowage.model.limit.PlanningMemory;
 import java.util.Set;
-import io.stowage.sql.statement.SqlStatement;
-import io.stowage.coordinator.request.StatementExecutor;
-import io.stowage.sql.statement.StatementParser;
-import io.stowage.model.error.StowageException;
-import io.stowage.sql.lexer.TokenCursor;
-import io.stowage.model.access.UserIdentity;
-/** Parses a session's texts, within the coordinator's limits on memory and on the length of names. */
+
+/**
+ * Parses a session's texts, within the coordinator's limits on memory and on the length of names.
+ */
 final class SessionParser {
   private final UserIdentity user;
   private final StatementExecutor executor;
@@ -25,7 +28,11 @@ final class SessionParser {
    */
   private Duration parsing = Duration.ZERO;
 
-  SessionParser(UserIdentity user, StatementExecutor executor, SessionSettings settings, CancellableWork cancellable) {
+  SessionParser(
+      UserIdentity user,
+      StatementExecutor executor,
+      SessionSettings settings,
+      CancellableWork cancellable) {
     this.user = user;
     this.executor = executor;
     this.settings = settings;
@@ -33,16 +40,17 @@ final class SessionParser {
   }
 
   List<SqlStatement> parse(String text) {
-reserveMemoryFor(text);
-      long start = System.nanoTime();
-      TokenCursor tokens = TokenCursor.of(text);
-      requireExisting(NameLengthLimit.longNamesIn(tokens));
-      List<SqlStatement> statements = settings.timeZone().apply(() -> StatementParser.parseLazily(tokens));
-      if (!(isOneWrite(statements) && executor.isCrowded() && !PasswordHashing.mayBeIn(text))) {
-        statements.forEach(StatementParser::check);
-      }
-      parsing = Duration.ofNanos(System.nanoTime() - start);
-      return statements;
+    reserveMemoryFor(text);
+    long start = System.nanoTime();
+    TokenCursor tokens = TokenCursor.of(text);
+    requireExisting(NameLengthLimit.longNamesIn(tokens));
+    List<SqlStatement> statements =
+        settings.timeZone().apply(() -> StatementParser.parseLazily(tokens));
+    if (!(isOneWrite(statements) && executor.isCrowded() && !PasswordHashing.mayBeIn(text))) {
+      statements.forEach(StatementParser::check);
+    }
+    parsing = Duration.ofNanos(System.nanoTime() - start);
+    return statements;
   }
 
   Duration takeParsingTime() {

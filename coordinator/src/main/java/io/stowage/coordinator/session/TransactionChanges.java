@@ -104,10 +104,10 @@ final class TransactionChanges {
   }
 
   void releaseAll() {
- savepoints.clear();
- }
+    savepoints.clear();
+  }
 
- void release(String name) {
+  void release(String name) {
     savepoints.subList(positionOf(name), savepoints.size()).clear();
   }
 

@@ -85,13 +85,15 @@ final class TransactionWrites {
     return isGranted;
   }
 
-  /** The client has gone on to another key, so no later error may tell it of this one's outcome. It can only roll back, since going on would publish a part of the work without a key.
- */
+  /**
+   * The client has gone on to another key, so no later error may tell it of this one's outcome. It
+   * can only roll back, since going on would publish a part of the work without a key.
+   */
   void abandonReplay() {
     if (isReplay()) {
       key = Optional.empty();
- sending = Optional.of(new TransactionRun(workspace));
- changes().releaseAll();
+      sending = Optional.of(new TransactionRun(workspace));
+      changes().releaseAll();
     }
   }
 

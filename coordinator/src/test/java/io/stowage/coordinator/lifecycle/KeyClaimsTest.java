@@ -1,16 +1,16 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.catalog.job.KeyHolder;
-import java.util.Optional;
-import io.stowage.sql.bind.ParameterValue;
-import io.stowage.catalog.job.SubmissionFingerprint;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.sql.bind.ParameterValue;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -133,7 +133,8 @@ class KeyClaimsTest extends InMemoryClusterTestBase {
   @Test
   void aReplayThatIsGivenASecondKeyCannotGoOnWithoutOne() {
     client.run(KEY + "BEGIN; " + INSERT + INSERT + "COMMIT");
-    assertThat(other.error(KEY + "BEGIN; " + INSERT + "SAVEPOINT p; SET job_key = 'l'")).startsWith("25001");
+    assertThat(other.error(KEY + "BEGIN; " + INSERT + "SAVEPOINT p; SET job_key = 'l'"))
+        .startsWith("25001");
     assertThat(other.error("ROLLBACK TO p; " + INSERT + "COMMIT")).startsWith("3B001");
     assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("2");
   }
@@ -147,7 +148,10 @@ class KeyClaimsTest extends InMemoryClusterTestBase {
     cluster.first().interceptor =
         (request, call) ->
             request instanceof JobCatalogCommand.FindKeyHolder
-                ? ((Optional<?>) call.get()).map(holder -> new KeyHolder(((KeyHolder) holder).job(), SubmissionFingerprint.NONE))
+                ? ((Optional<?>) call.get())
+                    .map(
+                        holder ->
+                            new KeyHolder(((KeyHolder) holder).job(), SubmissionFingerprint.NONE))
                 : call.get();
     for (int part = 2; part <= 3; part++) {
       assertThatThrownBy(() -> client.session().expect(client.session().parse(insert).getFirst()))

@@ -82,6 +82,7 @@ The entries also use these terms:
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
 - [Reading CSV as people save it](csv-intake.md). Each file's layout follows from its start, inference only counts, and a doubt is an error that names its option.
 - [Publishing outside only goes forward](publishing-goes-forward.md). A single file is retried or left in doubt, and written again only on proof; no Iceberg table is created by a request that could arrive late.
+- [The Parquet that leaves the cluster](portable-parquet.md). It has a writer of its own, with only the encodings that old readers know.
 - [Reading external files](external-files.md). Files are a table that exists for one attempt, pinned by version, and a cut in CSV is proven by the range before it.
 - [Locations and external output](external-output.md). Tasks leave their files unpublished, and the coordinator publishes one run of each between two markers.
 - [Iceberg's catalogs and commits](iceberg-catalogs.md). A catalog belongs to a location, and a commit names its job so that it happens once.

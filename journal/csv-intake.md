@@ -35,3 +35,21 @@ A wrong guess on the way: digits with a leading zero were tested first, as codes
 ## One reader for `import`
 The client used to read a file twice, once to infer and once to send its bytes, which the workers parsed again. It now infers from the same 16 MB as the cluster, parses
 ranges on four threads and sends blocks. If a later row defies the sample, it cancels the COPY and starts again with all rows seen, so the types are still those that suit every row.
+
+## Cost
+Processor seconds of the client and all nodes, for clean files of eight columns. Three workers ran on a machine under a load of about 30, and cbe1aa43 and the new build took turns.
+The figures are medians of five or seven runs, with the range.
+
+| | Rows | Before | After |
+|---|---|---|---|
+| `import` | 1,000 | 2.23 (2.06 to 2.46) | 2.27 (2.00 to 2.48) |
+| `import` | 100,000 | 3.29 (2.89 to 3.38) | 3.37 (3.23 to 3.65) |
+| `import` | 3 million | 11.7 (10.5 to 12.8) | 10.2 (9.0 to 10.5); 2.7 s on the clock, from 5.1 |
+| `read_csv` | 1,000 | 0.25 (0.20 to 0.82) | 0.28 (0.16 to 0.90) |
+| `read_csv` | 100,000 | 0.39 (0.30 to 0.53) | 0.46 (0.41 to 0.60) |
+| `read_csv` | 3 million | 2.77 (2.43 to 2.80) | 2.62 (2.33 to 2.75) |
+
+The first version was 8 to 13% slower on the smaller imports and 9% on the large `read_csv`. Two changes mended that, and were measured together:
+the check of a guessed type now glances at a few bytes where the parser will check the rest, and the command reads the options of only the subcommand that runs.
+One measurement showed imports twice as slow, because a copy of the build had lost its ahead-of-time cache.
+By itself, inference of 100,000 rows takes 50 ms where it took 59. Finding a file's layout adds about half a millisecond.

@@ -104,6 +104,11 @@ class CsvIntakeTest {
   @Test
   void aDoubtNamesItsLineAndTheOptionThatSettlesIt() throws IOException {
     assertSettled(CLEAN + "Total,,1265.75,\n", 5, "skip_footer", "1");
+    assertSettled(CLEAN + ",,1265.75,\n", 5, "skip_footer", "1");
+    assertSettled(CLEAN + ",Toplam,1265.75,\n", 5, "skip_footer", "1");
+    assertSettled(CLEAN + ",Total for March,1266,\n", 5, "skip_footer", "1");
+    assertThat(read(CLEAN + ",,1266,\n")).endsWith("NULL|NULL|1266|NULL");
+    assertThat(read("firm,kg\nAlder,1\nTotal Oil,1\n")).endsWith("Total Oil|1");
     assertSettled(CLEAN + "3 rows\n\n", 5, "skip_footer", "1");
     assertSettled(CLEAN.replaceFirst("\n", "\n,,kg,\n"), 2, "skip_after_header", "1");
     assertSettled(CLEAN.replace("\n2", "\n,,,\n2"), 3, "empty_rows", "false");
@@ -171,6 +176,7 @@ class CsvIntakeTest {
             "1.2.10|1.2.11|2024.1.3",
             "10115|75001|SW1A 1AA",
             "F|F|F|F|M",
+            "1001|12E3",
             "12 Main St|4 May Lane",
             " a |NA|n/a",
             "1".repeat(40))) {
@@ -183,6 +189,8 @@ class CsvIntakeTest {
   void nearlyAllNumbersOrDatesAreNotText() throws IOException {
     assertThat(read("id,kg\n1,9\n2,\"\"\n3,120\n")).endsWith("kg BIGINT\n1|9\n2|NULL\n3|120");
     assertThat(read("id,kg\n1,9\n2,\"\"\n", "types", "kg int")).endsWith("1|9\n2|NULL");
+    assertThat(read("a,b,c\n\"\",\"\",\"\"\n", "types", "a uuid, b interval, c text"))
+        .endsWith("NULL|NULL|");
     assertThat(read("id,kg\n1,9\n2,n/a\n")).contains("line 3, column kg", "null => 'n/a'");
     assertThat(read("id,kg\n1,9\n2,n/a\n3,\n", "null", "n/a")).endsWith("2|NULL\n3|NULL");
     for (String values :

@@ -179,11 +179,13 @@ final class CsvColumnParser {
 
   private Vector parseRespelled(UnparsedCells cells) {
     UnparsedCells plain = new UnparsedCells();
+    boolean keepsBytes =
+        !type.isByteString() || type.kind() == DataType.Kind.TEXT || type.equals(DataType.BYTEA);
     for (int row = 0, cell = position; row < cells.rows(); row++, cell += width) {
       boolean isNull = cells.isNull(cell);
       if (isNull || type.isByteString() || isPlain(cells, cell)) {
         plain.sink().put(cells.bytes(), cells.start(cell), cells.end(cell) - cells.start(cell));
-        isNull |= type.equals(DataType.UUID) && isNull(cells.string(cell));
+        isNull |= !keepsBytes && isNull(cells.string(cell));
       } else {
         rows.check(cells, cell);
         String text = cells.string(cell);

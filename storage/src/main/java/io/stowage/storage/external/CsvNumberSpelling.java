@@ -31,7 +31,8 @@ final class CsvNumberSpelling {
   private static final Pattern WITH_COMMA = numbers(",", "\\.");
 
   private static final Pattern CODE =
-      Pattern.compile("[+-]?0\\d[\\d .,]*+|\\+[\\d ]{7,}+|\\d{%d,}+".formatted(MOST_DIGITS + 1));
+      Pattern.compile(
+          "[+-]?0\\d[\\d .,]*+|\\+[\\d ]{7,}+|\\d++E\\d++|\\d{%d,}+".formatted(MOST_DIGITS + 1));
 
   private static final Pattern GROUPED =
       Pattern.compile("\\d{1,3}(?:(?: \\d{3})++|(?:\\.\\d{3}){2,}+)");

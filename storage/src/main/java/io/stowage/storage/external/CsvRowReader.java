@@ -4,14 +4,12 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.storage.external.CsvLayout.EmptyRows;
-import io.stowage.storage.external.CsvSpelling.Kind;
 import io.stowage.storage.store.DiskErrors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +18,19 @@ import org.jspecify.annotations.Nullable;
  * rule looks at one line, or at the file's end, so it holds wherever a range begins.
  */
 final class CsvRowReader implements AutoCloseable {
-  private static final Pattern TOTAL =
-      Pattern.compile(
-          "(?iu)(?:grand |sub)?(?:totals?|sum)(?: general| g\u00E9n\u00E9ral)?:?|(?:summe|gesamt(?:summe|ergebnis)?|totaal|totale|summa|suma|razem|\u0438\u0442\u043E\u0433\u043E|\u5408\u8A08|\u5408\u8BA1):?");
-
   private final String url;
   private final InputStream input;
   private final CsvLayout layout;
   private final CsvReadOptions options;
   private final int columns;
+  private final boolean startsFile;
   private final boolean endsFile;
   private final long linesBefore;
   private final byte[] firstName;
   private final LineCountingInput bytes;
   private final CsvFileTokenizer tokenizer;
   private UnparsedCells previous = new UnparsedCells();
+  private long batches;
   private boolean ended;
   private boolean hasSeenBreakInRow;
 
@@ -56,6 +52,7 @@ final class CsvRowReader implements AutoCloseable {
     this.layout = layout;
     this.options = options;
     this.columns = layout.names().size();
+    this.startsFile = startsFile;
     this.endsFile = endsFile;
     this.linesBefore = layout.rowsLine() - 1;
     this.firstName =
@@ -86,7 +83,10 @@ final class CsvRowReader implements AutoCloseable {
         cells.dropOpenRow();
       }
     }
-    previous = cells.rows() > 0 ? cells : previous;
+    if (cells.rows() > 0) {
+      previous = cells;
+      batches++;
+    }
     if (ended) {
       requireCleanEnd();
     }
@@ -188,20 +188,9 @@ final class CsvRowReader implements AutoCloseable {
     }
   }
 
-  /** Whether the last row has a word for a total, numbers, and nothing else. */
   private boolean endsWithTotals() {
-    int end = previous.rows() * columns;
-    List<String> filled =
-        IntStream.range(Math.max(0, end - columns), end)
-            .mapToObj(cell -> previous.string(cell).strip())
-            .filter(text -> !text.isEmpty())
-            .toList();
-    return filled.size() > 1
-        && TOTAL.matcher(filled.getFirst()).matches()
-        && filled.stream()
-            .skip(1)
-            .map(text -> CsvSpelling.of(text).kind())
-            .allMatch(kind -> Kind.NUMBERS.contains(kind) || kind == Kind.MISSING);
+    return previous.rows() > 0
+        && new CsvTotalsRow(previous, columns).isLast(startsFile && batches == 1);
   }
 
   private long line() {

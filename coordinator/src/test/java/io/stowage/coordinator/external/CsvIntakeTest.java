@@ -331,6 +331,8 @@ class CsvIntakeTest {
     assertThat(read(",\n a, b\n,\n,\n", "header", "false"))
         .endsWith("NULL|NULL\n a| b\nNULL|NULL\nNULL|NULL");
     assertThat(read("\n1;2\n", "header", "false", "columns", "v")).isEqualTo("v TEXT\nNULL\n1;2");
+    String letter = "a line\n".repeat(20_000);
+    assertThat(read("1,\"" + letter + "\"\n", "header", "false")).endsWith("\n1|" + letter);
     assertThat(read("v\n1\n\n2\n")).isEqualTo("v BIGINT\n1\nNULL\n2");
   }
 

@@ -55,7 +55,8 @@ final class CsvLayoutDetector {
     this.width = isFirstRowAll ? split.rows().getFirst().width() : split.tableWidth();
   }
 
-  static CsvLayout detect(Head start, CsvReadOptions options) {
+  /** Empty if the head ends within its first row, and {@code mayGrow}. */
+  static Optional<CsvLayout> detect(Head start, CsvReadOptions options, boolean mayGrow) {
     Matcher sep = SEP_LINE.matcher(start.latin());
     boolean hasSep = sep.lookingAt();
     Head head = hasSep ? start.after(sep.end(), 1) : start;
@@ -65,10 +66,13 @@ final class CsvLayoutDetector {
             .or(() -> hasSep ? Optional.of(sep.group(1).charAt(0)) : Optional.empty())
             .or(() -> isWrittenByCopy(head) ? Optional.of(',') : Optional.empty());
     CsvHeadRows split = CsvHeadRows.detect(head, options, delimiter);
+    if (split.rows().isEmpty() && !head.isAll() && mayGrow) {
+      return Optional.empty();
+    }
     if (split.rows().isEmpty() && split.failure().isPresent()) {
       throw split.failure().get();
     }
-    return new CsvLayoutDetector(head, options, split).layout();
+    return Optional.of(new CsvLayoutDetector(head, options, split).layout());
   }
 
   private static boolean isWrittenByCopy(Head head) {

@@ -17,6 +17,7 @@ import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * The text of an external CSV file, as UTF-8 without a byte order mark. The file may have another
@@ -78,17 +79,32 @@ final class CsvObjectText {
     if (magic.startsWith(BYTE_ORDER_MARK) && !options.encoding().equals(StandardCharsets.UTF_8)) {
       throw CsvErrors.format(url(), 1, "its byte order mark is that of UTF-8; name no encoding");
     }
-    try (InputStream text = textOf(0, size())) {
+    try (InputStream text = new BufferedInputStream(textOf(0, size()))) {
       int skipped = options.skip().orElse(0);
-      return CsvLayoutDetector.detect(
-          skipped == 0 ? headOf(text, 0, 1) : headAfter(skipped, new BufferedInputStream(text)),
-          options);
+      long offset = skipLines(skipped, text);
+      String head = latin(text.readNBytes(HEAD_BYTES));
+      // Nearly any bytes parse as CSV.
+      ImportFileFormat.requireCsv(url(), head);
+      for (int asked = HEAD_BYTES; ; asked *= 2) {
+        boolean isAll = head.length() < asked;
+        boolean mayGrow = !isAll && asked <= RowSizeAndCancellationGuard.current().lineBytes();
+        Optional<CsvLayout> layout =
+            mayGrow && head.lines().limit(HEAD_LINES).count() < HEAD_LINES
+                ? Optional.empty()
+                : CsvLayoutDetector.detect(
+                    new Head(url(), head, offset, skipped + 1L, isAll), options, mayGrow);
+        if (layout.isPresent()) {
+          return layout.get();
+        }
+        head += latin(text.readNBytes(asked));
+      }
     } catch (IOException e) {
       throw damaged(e);
     }
   }
 
-  private Head headAfter(int lines, BufferedInputStream text) throws IOException {
+  /** Returns the number of their bytes. */
+  private static long skipLines(int lines, InputStream text) throws IOException {
     long offset = 0;
     for (int left = lines, last = 0; ; offset++) {
       text.mark(1);
@@ -96,26 +112,11 @@ final class CsvObjectText {
       boolean endsPair = last == '\r' && next == '\n';
       if (next < 0 || (left == 0 && !endsPair)) {
         text.reset();
-        return headOf(text, offset, lines + 1L);
+        return offset;
       }
       left -= !endsPair && (next == '\r' || next == '\n') ? 1 : 0;
       last = next;
     }
-  }
-
-  /** Refuses text that is plainly of another format, since nearly any bytes parse as CSV. */
-  private Head headOf(InputStream text, long offset, long line) throws IOException {
-    int asked = HEAD_BYTES;
-    String head = latin(text.readNBytes(asked));
-    ImportFileFormat.requireCsv(url(), head);
-    while (head.length() == asked && head.lines().limit(HEAD_LINES).count() < HEAD_LINES) {
-      if (asked > RowSizeAndCancellationGuard.current().lineBytes()) {
-        break;
-      }
-      head += latin(text.readNBytes(asked));
-      asked *= 2;
-    }
-    return new Head(url(), head, offset, line, head.length() < asked);
   }
 
   /** The rows in a range of bytes that starts and ends with a line. */

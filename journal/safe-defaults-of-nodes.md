@@ -26,7 +26,8 @@ an edition would have to be stored, and changed by some command. Shipping our ow
 ## Credentials
 The members encrypt a location's options before they log the command, and decrypt them in a reply, so the state machine and the coordinators know nothing of it. The hard part was the key of an existing cluster.
 Its id is no secret, its password and its authority can change, and its secrets file may be read-only, with a copy on each machine. The key is therefore derived from the authority, which is the same on all, and is written
-into the file by whatever rotates that. The migration carries the encrypted options, since a random nonce cannot be drawn in the state machine. The old log still has them in the clear, so finalizing replaces it by a snapshot.
+into the file by whatever rotates that. The migration carries the encrypted options, since a random nonce cannot be drawn in the state machine. The old log still has them in the clear, so each member replaces it by a snapshot once it has applied the migration.
+Doing that only when the upgrade is finalized was tried first, and missed a catalog that is restored from an old backup.
 
 ## Logs
 Removing quoted parts from messages would miss some, and mangle others. So a log line keeps an error's message only if its SQLSTATE is about nodes, disks or conflicts. An unforeseen exception is logged with its class

@@ -59,6 +59,15 @@ final class ArchitectureTest {
   static final ArchRule PACKAGES_HAVE_NO_CYCLES =
       slices().matching("io.stowage.(**)").should().beFreeOfCycles();
 
+  @ArchTest
+  static final ArchRule ONLY_THE_STATE_MACHINE_REPLAYS =
+      classes()
+          .that()
+          .resideInAPackage("io.stowage.catalog.replay")
+          .should()
+          .onlyHaveDependentClassesThat()
+          .resideInAnyPackage("io.stowage.catalog.replay", "io.stowage.catalog.state");
+
   @ArchTest static final ArchRule ANTLR_STAYS_IN_SQL = confined("org.antlr..", "sql");
 
   @ArchTest

@@ -142,6 +142,14 @@ final class UpgradeTest {
       RecordedClustersTest.requireAsRecorded(
           cluster, new RecordedCluster(5).answersIn(cluster.folder()));
 
+      // That backup had them in the clear too.
+      assertThat(
+              ConditionPoller.until(
+                  PATIENCE,
+                  () ->
+                      members(cluster.folder())
+                          .noneMatch(member -> hasText(member, "-secret-key"))))
+          .isTrue();
       Path backup = cluster.folder().resolve("later");
       cluster.stowage("catalog", "backup", backup).succeeded();
       assertThat(hasText(backup, "-secret-key")).isFalse();

@@ -50,7 +50,6 @@ public final class CatalogRequestCodec {
     return message;
   }
 
-  /** Skips the fields that a later release has added. */
   @SuppressWarnings("unchecked") // The field is bound to the request's own R.
   public static <R> R decodeReply(CatalogRequest<R> request, byte[] bytes) {
     try {

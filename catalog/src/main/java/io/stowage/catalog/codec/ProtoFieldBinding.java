@@ -52,8 +52,8 @@ record ProtoFieldBinding(
   }
 
   /**
-   * Leaves an empty message unset, so that a new component that is not used yet stays invisible to
-   * older releases.
+   * Leaves an empty message unset, so that a record without it has the bytes that earlier releases
+   * stored.
    */
   private static void setUnlessEmpty(Message.Builder to, FieldDescriptor field, Object value) {
     boolean empty = value instanceof Message message && message.getSerializedSize() == 0;

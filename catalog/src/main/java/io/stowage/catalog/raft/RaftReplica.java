@@ -256,14 +256,6 @@ public final class RaftReplica implements AutoCloseable {
   }
 
   /**
-   * Has {@link #checkFiles} replace the closed segments of the log by a snapshot, once in this
-   * replica's life. Returns whether that has been done.
-   */
-  public boolean replaceLogBySnapshot() {
-    return unreadableLog.replaceOnce();
-  }
-
-  /**
    * The size of a snapshot that another member has begun to send and that is not installed, or 0.
    */
   public long offeredSnapshotBytes() {

@@ -5,6 +5,7 @@ import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.DurableFileOperations;
 import io.stowage.catalog.rejoin.RaftTermEpochs;
 import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
@@ -17,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,6 +79,8 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile CatalogState state = new CatalogState();
   private volatile Optional<Throwable> failure = Optional.empty();
   private long bytesSinceSnapshot;
+  private final AtomicReference<OptionalLong> migrationIndex =
+      new AtomicReference<>(OptionalLong.empty());
   private long snapshotMustReach = RaftLog.INVALID_LOG_INDEX;
 
   RatisStateMachine(RaftSnapshotStorage snapshots, Path logFolder, HighWaterMarkFile applied) {
@@ -185,6 +190,9 @@ final class RatisStateMachine extends BaseStateMachine {
       CommandLogEntry entry = ENTRY.decode(bytes);
       state.beginCommand(RaftTermEpochs.of(logged.getTerm()), entry.time());
       result = apply(entry);
+      if (entry.command() instanceof MembershipCatalogCommand.MigrateCluster) {
+        migrationIndex.set(OptionalLong.of(logged.getIndex()));
+      }
       requireSupportedVersion();
     } catch (RuntimeException unknown) {
       // Skipping the entry would leave this member with another state than the others.
@@ -234,6 +242,11 @@ final class RatisStateMachine extends BaseStateMachine {
       bytesSinceSnapshot = 0;
     }
     return snapshots.publishDraft().orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  /** The entry of a migration that has been applied since the last call. */
+  OptionalLong takeMigrationIndex() {
+    return migrationIndex.getAndSet(OptionalLong.empty());
   }
 
   /** Takes a step towards a snapshot with this applied entry, and tells whether there is one. */

@@ -10,6 +10,7 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 /**
  * Replaces applied log entries that can no longer be read by a snapshot. Ratis keeps only the
  * latest segments in memory, and would try for ever to send an older one that is damaged on disk.
+ * It also replaces those before a migration, which may have credentials in the clear.
  */
 final class UnreadableLogReplacer {
   private static final System.Logger LOGGER =
@@ -18,7 +19,6 @@ final class UnreadableLogReplacer {
   private final RatisStateMachine machine;
   private final AtomicBoolean inDoubt = new AtomicBoolean();
   private OptionalLong replaceUpTo = OptionalLong.empty();
-  private boolean wasAsked;
 
   UnreadableLogReplacer(RatisStateMachine machine) {
     this.machine = machine;
@@ -29,18 +29,12 @@ final class UnreadableLogReplacer {
     inDoubt.set(true);
   }
 
-  /** Replaces the applied entries although they can be read. Returns whether that is done. */
-  boolean replaceOnce() {
-    if (!wasAsked) {
-      wasAsked = true;
-      replaceUpTo = OptionalLong.of(machine.getLastAppliedTermIndex().getIndex());
-    }
-    return replaceUpTo.isEmpty();
-  }
-
   /** To be called a few times a second, by one thread. */
   void step(RaftLog log) {
     try {
+      if (replaceUpTo.isEmpty()) {
+        replaceUpTo = machine.takeMigrationIndex();
+      }
       if (replaceUpTo.isEmpty() && inDoubt.getAndSet(false)) {
         readAppliedEntries(log);
       }

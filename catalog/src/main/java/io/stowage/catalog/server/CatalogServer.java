@@ -215,11 +215,8 @@ public final class CatalogServer implements AutoCloseable {
     }
   }
 
-  /** The log and the snapshot of the earlier release go too, since they have plain credentials. */
   private void deleteUpgradeBackupOnceFinalized(RaftReplica replica) throws IOException {
-    if (folder.upgradeBackup().exists()
-        && replica.appliedState().isUpgradeFinalized()
-        && replica.replaceLogBySnapshot()) {
+    if (folder.upgradeBackup().exists() && replica.appliedState().isUpgradeFinalized()) {
       folder.upgradeBackup().delete();
     }
   }

@@ -12,6 +12,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.replay.RollingUpgrades;
 import io.stowage.catalog.replay.TrackingByName;
 import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
@@ -407,7 +408,7 @@ public final class CatalogState {
         yield version;
       }
       case MembershipCatalogCommand.RaiseClusterVersion(int version) -> {
-        nodes.requireSupportByLiveNodes(version);
+        RollingUpgrades.requireSupportByLiveNodes(nodes.topology(), version);
         yield migration().to(version);
       }
       case MembershipCatalogCommand.MigrateCluster(int version, List<Location> encrypted) -> {

@@ -24,7 +24,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,20 +134,6 @@ final class NodeRegistry {
     } else if (to > clusterVersion) {
       clusterVersion = to;
       version = sequence.next();
-    }
-  }
-
-  void requireSupportByLiveNodes(int to) {
-    Stream<SoftwareRelease> live =
-        Stream.concat(
-            coordinators.values().stream()
-                .filter(RegisteredCoordinator::alive)
-                .map(RegisteredCoordinator::release),
-            specs(node -> node.state() != WorkerState.DEAD).stream().map(WorkerSpec::release));
-    if (to > clusterVersion && !live.allMatch(release -> release.supports(to))) {
-      throw new StowageException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "version %d is not supported by every node".formatted(to));
     }
   }
 

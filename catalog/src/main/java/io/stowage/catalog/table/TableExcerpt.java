@@ -29,8 +29,8 @@ import java.util.stream.Stream;
  *   next version       a d e f          with its rows counted again
  * </pre>
  *
- * <p>The result must be exactly what the change makes of the whole manifest, since members of an
- * older release replay the same log in that way.
+ * <p>The result must be exactly what the change makes of the whole manifest, since the logs of
+ * earlier releases were applied in that way.
  */
 record TableExcerpt(TableVersion version, TableManifest manifest) {
   /** Those of these files that the version has, as its own or in a second layout. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the annotations are the file's keys, and must never change.
  *
  * @param workerCores null if it is to follow from the machine, and likewise each memory
- * @param layoutBudgetPercent null for the default, so that the previous release can read the file
+ * @param layoutBudgetPercent null for the default
  */
 record LocalClusterConfig(
     @JsonProperty("seats") List<NodeEntry> nodes,

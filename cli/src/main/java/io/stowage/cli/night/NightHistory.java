@@ -66,7 +66,7 @@ public final class NightHistory {
     if (keys.stream().anyMatch(key -> key.substring(name.length() + 1).matches("[0-9a-f]{32}"))) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "the night %s was begun by an earlier release's command; resume it with that command"
+          "the night %s was begun by an earlier release's command; run its remaining jobs under another --night"
               .formatted(name));
     }
   }

@@ -64,7 +64,7 @@ record ReplaceSubpartitionPlanner(
     if (target.subpartitionsMayBeStale()) {
       throw new StowageException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the subpartitions of table \"%s\" were declared before cluster version 5, which corrects a function of theirs; use DELETE, or declare them again at that version with ALTER TABLE ... SET SUBPARTITIONED BY"
+          "the subpartitions of table \"%s\" were declared by an earlier release, and a function of theirs has been corrected since; use DELETE, or declare them again with ALTER TABLE ... SET SUBPARTITIONED BY"
               .formatted(table.name()));
     }
     TableChange.TableContents written =

@@ -19,8 +19,7 @@ import java.util.Map;
  * @param sample the sampled keys that the stage asked for
  * @param files the files written, with the workers that have synced them
  * @param summaries statistics for each field written
- * @param work an entry for each operator that the task ran; none from a worker of a release before
- *     cluster version 4
+ * @param work an entry for each operator that the task ran
  * @param objects the files written outside the cluster
  * @param scales by position, for the columns of a materialized output whose types leave them open
  */

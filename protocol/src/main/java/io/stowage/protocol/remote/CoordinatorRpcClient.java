@@ -45,9 +45,7 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
       WorkerIncarnation member, FileIdRange range, List<FileId> files) {
     var page = MembershipMessageCodec.encode(member, range, files);
     return MembershipMessageCodec.decode(
-        range.equals(FileIdRange.ALL)
-            ? stub.call(CoordinatorRpcMethods.REPORT_INVENTORY, page.getFiles(), FROM_CATALOG)
-            : stub.call(CoordinatorRpcMethods.REPORT_INVENTORY_PAGE, page, FROM_CATALOG));
+        stub.call(CoordinatorRpcMethods.REPORT_INVENTORY, page, FROM_CATALOG));
   }
 
   /**

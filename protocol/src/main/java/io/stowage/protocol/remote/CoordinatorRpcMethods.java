@@ -15,18 +15,11 @@ final class CoordinatorRpcMethods {
               "register",
               MembershipProto.WorkerRegistration.parser(),
               MembershipProto.WorkerIncarnation.parser());
-  static final RpcMethod<MembershipProto.MemberFiles, MembershipProto.MembershipStatus>
+
+  static final RpcMethod<MembershipProto.InventoryPage, MembershipProto.MembershipStatus>
       REPORT_INVENTORY =
           RpcMethod.of(
               "report inventory",
-              MembershipProto.MemberFiles.parser(),
-              MembershipProto.MembershipStatus.parser());
-
-  /** It has a name of its own, so that no older coordinator takes a page for a whole inventory. */
-  static final RpcMethod<MembershipProto.InventoryPage, MembershipProto.MembershipStatus>
-      REPORT_INVENTORY_PAGE =
-          RpcMethod.of(
-              "report inventory page",
               MembershipProto.InventoryPage.parser(),
               MembershipProto.MembershipStatus.parser());
 

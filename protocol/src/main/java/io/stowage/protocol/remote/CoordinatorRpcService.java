@@ -1,7 +1,6 @@
 package io.stowage.protocol.remote;
 
 import io.stowage.model.table.FileId;
-import io.stowage.model.table.FileIdRange;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.NetworkLinkLoad;
@@ -25,11 +24,6 @@ public final class CoordinatorRpcService {
             it -> MembershipMessageCodec.encode(link.register(MembershipMessageCodec.decode(it))))
         .answers(
             CoordinatorRpcMethods.REPORT_INVENTORY,
-            it ->
-                MembershipMessageCodec.encode(
-                    link.reportInventory(member(it), FileIdRange.ALL, files(it))))
-        .answers(
-            CoordinatorRpcMethods.REPORT_INVENTORY_PAGE,
             it ->
                 MembershipMessageCodec.encode(
                     link.reportInventory(

@@ -42,7 +42,7 @@ class NodeConfigurationFileTest {
     StartNodeCommand worker = parse("--config", file);
     assertThat(worker.advertise)
         .isEqualTo(new NodeAddress(InetAddress.getLocalHost().getHostName(), 7200));
-    assertThat(worker.seeds).hasSize(3);
+    assertThat(worker.seeds).hasSize(5);
     assertThat(worker.rack).isEqualTo("a b");
   }
 

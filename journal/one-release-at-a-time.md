@@ -37,3 +37,6 @@ Views cannot be bound in the state machine, which has no binder and must give th
 ## The tests that were replaced
 `RollingUpgradeTest` and `bench faults --upgrade` needed the held-back build, which is gone. `UpgradeTest` kills all nodes at four moments of migrating the real recordings. It has no load, since CI has no old build.
 `bench faults --upgrade-from` and the promise check's `--upgrade-from` keep their load and their checkers.
+
+The first run from version 4 failed. Every job that was in flight at the stop got 40003 for ever, as if its key could not be compared. Version 4 stored a session's time zone with the job, but a key
+counted as comparable only without one, and JDBC always sends one, here `Etc/UTC`. The recordings had missed it, since their client sends none. The stored zone is now compared with the repeat's.

@@ -126,11 +126,14 @@ public final class JobSubmissionCodec {
     return dataDigest(List.of("=" + words), input).orElseThrow();
   }
 
-  /** Whether a job is known to have run in UTC, with all its names in public. */
-  static boolean hadDefaultContext(JobSubmission job) {
-    return job.settings().containsKey(PLANNER)
-        && !job.settings().containsKey(TIME_ZONE)
-        && !job.settings().containsKey(CURRENT_SCHEMA);
+  /** The digest of a job's context, if its settings show that all its names were in public. */
+  static Optional<String> contextBySettings(JobSubmission job) {
+    return Optional.of(job.settings())
+        .filter(settings -> settings.containsKey(PLANNER) && !settings.containsKey(CURRENT_SCHEMA))
+        .map(
+            settings ->
+                KeyContext.digestOf(
+                    SqlTimeZone.ofSetting(settings.getOrDefault(TIME_ZONE, "")), List.of()));
   }
 
   /** The form that a text has in a fingerprint. */

@@ -5,8 +5,10 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,15 @@ import java.util.Optional;
 public record KeyContext(String digest, Optional<String> arguments, List<PgType> describedTypes) {
   /** The catalog keeps a day of keys in memory, so this is all that one gets for types. */
   private static final int MOST_CHARS = 1000;
+
+  /** The {@link #digest} of a time zone, and of whatever else is not as in a new session. */
+  public static String digestOf(SqlTimeZone zone, List<Object> others) {
+    List<Object> parts = new ArrayList<>(others);
+    if (!zone.isUtc()) {
+      parts.addFirst(zone.name());
+    }
+    return parts.isEmpty() ? "" : JobSubmissionCodec.digestOf(parts.toString());
+  }
 
   /** The types that the parameters of this statement had when the holder's client sent it. */
   public static Optional<List<PgType>> describedTypesOf(KeyHolder holder, SqlStatement statement) {

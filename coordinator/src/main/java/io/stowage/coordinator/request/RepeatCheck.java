@@ -7,6 +7,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Decides whether what is sent under a used key repeats that key's job. A key of an earlier release
@@ -74,8 +75,8 @@ public record RepeatCheck(String key, KeyHolder holder) {
           && !later.statement().equals(TRANSACTION)
           && (!first.statement().equals(later.statement())
               || (first.data().equals(later.data())
-                  && later.context().orElse("").isEmpty()
-                  && JobSubmissionCodec.hadDefaultContext(holder.job().submission())));
+                  && JobSubmissionCodec.contextBySettings(holder.job().submission())
+                      .equals(Optional.of(later.context().orElse("")))));
     }
     // Version 5 counted the search path only where it was needed, and kept what names had meant.
     return !first.statement().equals(later.statement())

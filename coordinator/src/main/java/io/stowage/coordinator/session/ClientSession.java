@@ -4,7 +4,6 @@ import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.request.KeyContext;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RepeatedReply;
@@ -523,9 +522,7 @@ public final class ClientSession implements AutoCloseable {
   /** A write to a temporary table is tied to its session, but in a transaction a replay runs it. */
   private String contextOf(SessionNameResolver.ResolvedStatement resolved) {
     List<Object> parts = new ArrayList<>();
-    if (!timeZone().isUtc()) {
-      parts.add(timeZone().name());
-    }
+
     if (!settings.searchPath().equals(SessionNameResolver.ONLY_PUBLIC)) {
       parts.add(settings.searchPath());
     }
@@ -533,7 +530,7 @@ public final class ClientSession implements AutoCloseable {
         && resolved.statement().changes().stream().anyMatch(ObjectNames::isTemporary)) {
       parts.add(resolved.settings().scope().temporary());
     }
-    return parts.isEmpty() ? "" : JobSubmissionCodec.digestOf(parts.toString());
+    return KeyContext.digestOf(timeZone(), parts);
   }
 
   /**

@@ -6,7 +6,7 @@ import io.stowage.model.error.StowageException;
 /** A job's error, as a value that can be stored and reported again. */
 public record JobFailure(SqlState state, String message) {
   private static final int MAX_CHARS = 2000;
-  private static final String IN_DOUBT =
+  public static final String IN_DOUBT =
       "the job has ended, but its output may exist; before you send it under a new key, look for its file, its folder's _SUCCESS or its Iceberg snapshot.";
 
   /** What a keyed transaction ends with if it was rolled back through no fault of its own. */
@@ -31,9 +31,7 @@ public record JobFailure(SqlState state, String message) {
 
   /** What this failure means for a job that may have published outside the cluster before it. */
   public JobFailure withOutputInDoubt() {
-    return message.startsWith(IN_DOUBT)
-        ? this
-        : new JobFailure(
+    return new JobFailure(
             SqlState.STATEMENT_COMPLETION_UNKNOWN,
             "%s It ended with %s: %s".formatted(IN_DOUBT, state.code(), message));
   }

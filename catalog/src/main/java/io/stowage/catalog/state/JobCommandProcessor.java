@@ -25,6 +25,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.replay.UnrecordedPublications;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
@@ -834,7 +835,7 @@ final class JobCommandProcessor {
       JobRecord job, JobState state, JobFailure failure, JobMetrics metrics, CatalogTime now) {
     return hasBegunToWriteOutside(job) && !nodes.recordsPublicationsOf(job.id())
         ? end(
-            job, state.withOutputInDoubt(), Optional.of(failure.withOutputInDoubt()), metrics, now)
+            job, state.withOutputInDoubt(), Optional.of(UnrecordedPublications.inDoubt(failure)), metrics, now)
         : end(job, state, Optional.of(failure), metrics, now);
   }
 

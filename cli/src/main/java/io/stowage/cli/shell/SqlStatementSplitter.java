@@ -1,6 +1,7 @@
 package io.stowage.cli.shell;
 
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ final class SqlStatementSplitter {
       }
       return complete;
     } catch (StowageException e) {
-      return !String.valueOf(e.getMessage()).contains("unterminated");
+      return !(e instanceof SqlTextException.Unterminated);
     }
   }
 }

@@ -8,7 +8,6 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.FileColumnNames;
-import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.table.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,11 +79,10 @@ public final class ExternalFilesImport {
 
   /** Makes a table, and returns its number of rows. */
   public long create(String table, String layout) throws SQLException {
-    return howeverSlow(
-        call ->
-            local.isEmpty()
-                ? loadOnWorkers(call, "CREATE TABLE %s %s AS".formatted(table, layout))
-                : loadHere(call, importer -> importer.create(connection, table, layout)));
+    ExternalTableName call = callHoweverSlow();
+    return local.isEmpty()
+        ? loadOnWorkers(call, "CREATE TABLE %s %s AS".formatted(table, layout))
+        : loadHere(call, importer -> importer.create(connection, table, layout));
   }
 
   private long loadOnWorkers(ExternalTableName call, String write) throws SQLException {
@@ -137,7 +135,7 @@ public final class ExternalFilesImport {
    * files have no header. Those that the files lack get their defaults.
    */
   public long append(String table) throws SQLException {
-    return howeverSlow(call -> append(call, table));
+    return append(callHoweverSlow(), table);
   }
 
   private long append(ExternalTableName call, String table) throws SQLException {
@@ -206,23 +204,12 @@ public final class ExternalFilesImport {
     return names;
   }
 
-  private interface Load {
-    long from(ExternalTableName call) throws SQLException;
-  }
 
-  /** Planning is first given its usual time, and then all that it needs. */
-  private long howeverSlow(Load load) throws SQLException {
-    try {
-      return load.from(callForFormat(columnOptions));
-    } catch (SQLException e) {
-      if (!SqlState.PROGRAM_LIMIT_EXCEEDED.code().equals(e.getSQLState())
-          || !String.valueOf(e.getMessage()).contains(ListingLimit.OR_WAIT)) {
-        throw e;
-      }
-    }
+  /** An import gives planning all the time that it needs. */
+  private ExternalTableName callHoweverSlow() throws SQLException {
     Map<String, String> options = new TreeMap<>(columnOptions);
     options.put(ExternalTableName.SLOW_PLANNING, "true");
-    return load.from(callForFormat(options));
+    return callForFormat(options);
   }
 
   /** Files are CSV if they are neither Parquet nor called so. */

@@ -10,6 +10,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import java.io.EOFException;
+import io.stowage.storage.store.DiskErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -146,7 +147,7 @@ public final class SpillFile implements CloseableResource {
 
   private StowageException failure(String verb, IOException cause) {
     context.checkCancelled();
-    boolean full = String.valueOf(cause.getMessage()).contains("No space left");
+    boolean full = DiskErrors.isFull(cause);
     return new StowageException(
         full ? SqlState.DISK_FULL : SqlState.IO_ERROR,
         "could not %s a spill file in %s (%s); check that disk, or give the worker more memory"

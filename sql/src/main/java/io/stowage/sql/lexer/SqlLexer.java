@@ -211,7 +211,7 @@ final class SqlLexer {
     String quote = take(DOLLAR_QUOTE).orElseThrow(() -> error("stray \"$\"")).group();
     int close = source.indexOf(quote, next);
     if (close < 0) {
-      throw error("unterminated dollar-quoted string");
+      throw new SqlTextException.Unterminated("dollar-quoted string", source, start);
     }
     String text = source.substring(next, close);
     next = close + quote.length();
@@ -233,7 +233,7 @@ final class SqlLexer {
 
   private void requireMore(String construct) {
     if (next >= source.length()) {
-      throw error("unterminated " + construct);
+      throw new SqlTextException.Unterminated(construct, source, start);
     }
   }
 

@@ -4,7 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
 /** An error at a known position in SQL text. Its message ends with the line and column. */
-public final class SqlTextException extends StowageException {
+public sealed class SqlTextException extends StowageException {
   private static final long serialVersionUID = 1;
 
   private final int position;
@@ -12,6 +12,15 @@ public final class SqlTextException extends StowageException {
   SqlTextException(SqlState state, String message, String source, int offset) {
     super(state, message + " (" + lineAndColumn(source, offset) + ")");
     this.position = source.codePointCount(0, offset) + 1;
+  }
+
+  /** The text ends within a quote or a comment, so more of it may make it valid. */
+  public static final class Unterminated extends SqlTextException {
+    private static final long serialVersionUID = 1;
+
+    Unterminated(String construct, String source, int offset) {
+      super(SqlState.SYNTAX_ERROR, "unterminated " + construct, source, offset);
+    }
   }
 
   /** In characters from 1, as PostgreSQL's protocol reports it. */

@@ -17,7 +17,11 @@ public final class DiskErrors {
 
   private DiskErrors() {}
 
-  /** Whether the process or the machine has run out of something, which says nothing of a file. */
+  public static boolean isFull(IOException cause) {
+ return FULL.matcher(String.valueOf(cause.getMessage())).find();
+ }
+
+ /** Whether the process or the machine has run out of something, which says nothing of a file. */
   static boolean isLackOfResources(IOException cause) {
     return EXHAUSTED.matcher(String.valueOf(cause.getMessage())).find();
   }
@@ -28,7 +32,7 @@ public final class DiskErrors {
       return new StowageException(
           SqlState.QUERY_CANCELED, "could not %s: interrupted".formatted(action), cause);
     }
-    if (FULL.matcher(String.valueOf(cause.getMessage())).find()) {
+    if (isFull(cause)) {
       return new StowageException(
           SqlState.DISK_FULL,
           "could not %s: the disk is full; drop tables or add workers".formatted(action),

@@ -18,6 +18,9 @@ public final class SimulationRunner {
   private static final BiFunction<Long, Boolean, SimulationResult> STALE_LAYOUT =
       load("StaleLayoutScenario");
 
+  private static final BiFunction<Long, Boolean, SimulationResult> MOVES_AND_ERASURE =
+      load("MovesAndErasureScenario");
+
   /** No monitor: the caller carries the simulated threads, and one that parks would keep it. */
   private static final ReentrantLock RUNNING = new ReentrantLock();
 
@@ -25,6 +28,10 @@ public final class SimulationRunner {
 
   static SimulationResult runStaleLayout(long seed) {
     return runAlone(STALE_LAYOUT, seed, false);
+  }
+
+  static SimulationResult runMovesAndErasure(long seed) {
+    return runAlone(MOVES_AND_ERASURE, seed, false);
   }
 
   static SimulationResult runMaintenance(long seed) {

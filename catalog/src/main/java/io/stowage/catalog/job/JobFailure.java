@@ -32,8 +32,8 @@ public record JobFailure(SqlState state, String message) {
   /** What this failure means for a job that may have published outside the cluster before it. */
   public JobFailure withOutputInDoubt() {
     return new JobFailure(
-            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-            "%s It ended with %s: %s".formatted(IN_DOUBT, state.code(), message));
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "%s It ended with %s: %s".formatted(IN_DOUBT, state.code(), message));
   }
 
   public StowageException toException() {

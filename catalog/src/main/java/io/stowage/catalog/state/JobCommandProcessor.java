@@ -835,7 +835,11 @@ final class JobCommandProcessor {
       JobRecord job, JobState state, JobFailure failure, JobMetrics metrics, CatalogTime now) {
     return hasBegunToWriteOutside(job) && !nodes.recordsPublicationsOf(job.id())
         ? end(
-            job, state.withOutputInDoubt(), Optional.of(UnrecordedPublications.inDoubt(failure)), metrics, now)
+            job,
+            state.withOutputInDoubt(),
+            Optional.of(UnrecordedPublications.inDoubt(failure)),
+            metrics,
+            now)
         : end(job, state, Optional.of(failure), metrics, now);
   }
 

@@ -204,7 +204,6 @@ public final class ExternalFilesImport {
     return names;
   }
 
-
   /** An import gives planning all the time that it needs. */
   private ExternalTableName callHoweverSlow() throws SQLException {
     Map<String, String> options = new TreeMap<>(columnOptions);

@@ -18,10 +18,10 @@ public final class DiskErrors {
   private DiskErrors() {}
 
   public static boolean isFull(IOException cause) {
- return FULL.matcher(String.valueOf(cause.getMessage())).find();
- }
+    return FULL.matcher(String.valueOf(cause.getMessage())).find();
+  }
 
- /** Whether the process or the machine has run out of something, which says nothing of a file. */
+  /** Whether the process or the machine has run out of something, which says nothing of a file. */
   static boolean isLackOfResources(IOException cause) {
     return EXHAUSTED.matcher(String.valueOf(cause.getMessage())).find();
   }

@@ -107,9 +107,15 @@ final class SecondLayoutObserver {
 
   private void countChange(long job, String what) {
     Table before = Objects.requireNonNull(targets.get(job));
-    Table now = catalog.peek(new CatalogQuery.ReadManifest(before.name())).orElseThrow().table();
     simulation.count(what);
-    countIf(now.dataVersion() != before.dataVersion(), what + " while rows were inserted");
+    // A transaction may have changed its copy of a table that has been renamed since.
+    catalog
+        .peek(new CatalogQuery.ReadManifest(before.name()))
+        .ifPresent(
+            now ->
+                countIf(
+                    now.table().dataVersion() != before.dataVersion(),
+                    what + " while rows were inserted"));
   }
 
   private void countIf(boolean happened, String what) {

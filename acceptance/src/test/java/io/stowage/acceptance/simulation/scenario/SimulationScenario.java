@@ -186,7 +186,7 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     }
   }
 
-  private static void repeat(int steps, SimulatedSqlClient client, ClientTask task)
+  static void repeat(int steps, SimulatedSqlClient client, ClientTask task)
       throws InterruptedException {
     for (int step = 0; step < steps; step++) {
       client.pause();

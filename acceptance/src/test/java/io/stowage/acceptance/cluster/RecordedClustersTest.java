@@ -34,6 +34,10 @@ import org.postgresql.PGConnection;
  */
 final class RecordedClustersTest {
 
+  /** Each has the ids from 1 to 48, and a distinct key for all but the first. */
+  private static final List<String> NUMERIC_KEYS =
+      List.of("early.hash_narrow", "late.hash_whole", "early.hash_wide", "late.range_narrow");
+
   @ParameterizedTest
   @ValueSource(ints = {4, 5})
   void aStoppedClusterOpensWholeAndTakesWrites(int version) throws IOException {
@@ -45,6 +49,7 @@ final class RecordedClustersTest {
       try (var check = new RecordedAnswerCheck(cluster)) {
         recorded.keyedWrites().forEach((key, sql) -> repeatUnderKey(check, key, sql));
         loadUnderOldKey(cluster, version);
+        check.each(NUMERIC_KEYS, table -> meetNewNumericKeys(check, table));
         check.each(
             recorded.tables().entrySet(), table -> write(check, table.getKey(), table.getValue()));
         if (version == 4) {
@@ -113,6 +118,38 @@ final class RecordedClustersTest {
           .flatExtracting(usable -> List.copyOf(usable.location().options().values()))
           .contains("early-key-id", "early-secret-key", "late-key-id", "late-secret-key");
     }
+  }
+
+  /**
+   * An old table hashes its key's unscaled value, and a new one the number. Rows must meet although
+   * they lie on different workers, and must each return to their own partition. The old table ends
+   * as it began.
+   */
+  private static void meetNewNumericKeys(RecordedAnswerCheck check, String old) {
+    String mixed = old + "_mixed";
+    String create = "CREATE TABLE %s (id INTEGER, k %s) PARTITIONED BY HASH (k) PARTITIONS 3";
+    String join = "SELECT count(*) FROM %s a JOIN %s b ON a.k = b.k AND a.id = b.id";
+    check.execute(create.formatted(mixed, "NUMERIC"));
+    check.execute(
+        "INSERT INTO %s SELECT id, CASE id %% 3 WHEN 0 THEN trim_scale(k) WHEN 1 THEN k * 1.000 ELSE k END FROM %s"
+            .formatted(mixed, old));
+    check.execute("INSERT INTO %s VALUES (0, 0.123456789), (0, 1e60), (0, 'NaN')".formatted(mixed));
+    check.expectNumber(join.formatted(old, mixed), 47);
+    check.expectNumber(
+        "SELECT count(*) FROM (SELECT k FROM %s UNION SELECT k FROM %s) u".formatted(old, mixed),
+        51);
+    String merge =
+        """
+        MERGE INTO %s t USING (SELECT * FROM %s WHERE id > 1) s ON t.k = s.k
+        WHEN MATCHED THEN UPDATE SET id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.k)""";
+    check.execute("DELETE FROM %s WHERE id %% 2 = 0".formatted(old));
+    check.execute("INSERT INTO %s SELECT * FROM %s WHERE id IN (2, 4, 6)".formatted(old, mixed));
+    check.execute(merge.formatted(old, mixed));
+    check.execute("DELETE FROM %s WHERE id %% 5 = 2".formatted(mixed));
+    check.execute(merge.formatted(mixed, old));
+    check.expectNumber(join.formatted(old, mixed), 47);
+    check.expectNumber(join.formatted(old, old), 47);
+    check.expectNumber(join.formatted(mixed, mixed), 50);
   }
 
   /** Only a sending with the same settings can be shown to be the same. */

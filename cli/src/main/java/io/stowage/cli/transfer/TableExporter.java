@@ -27,9 +27,6 @@ import org.postgresql.copy.CopyOut;
  * Writes a table as one Parquet file, in the table's order. The file appears whole or not at all.
  */
 public final class TableExporter {
-  /** A column with a smaller scale has had it declared. */
-  private static final int FEWEST_SPARE_PLACES = 10;
-
   private TableExporter() {}
 
   /** Returns the number of rows. */
@@ -60,18 +57,16 @@ public final class TableExporter {
   }
 
   /**
-   * A NUMERIC without a scale has places to spare. The file gets only as many as the values show.
+   * A NUMERIC that is no DECIMAL of Parquet gets the most places that any of its values has.
    */
   private static List<Field> narrowed(Connection connection, String table, List<Field> fields)
       throws SQLException {
     List<Field> narrowed = new ArrayList<>();
     for (Field field : fields) {
       DataType type = field.type();
-      if (ScaleRange.isMeasuredFor(type)
-          || (type.precision() == DataType.MAX_PRECISION && type.scale() >= FEWEST_SPARE_PLACES)) {
+      if (ScaleRange.isMeasuredFor(type)) {
         String places =
-            "SELECT coalesce(max(length(split_part(%s::text, '.', 2))), %d) FROM %s"
-                .formatted(SqlQuoting.name(field.name()), Math.max(type.scale(), 0), table);
+            "SELECT coalesce(max(scale(%s)), 0) FROM %s".formatted(SqlQuoting.name(field.name()), table);
         try (Statement statement = connection.createStatement();
             ResultSet result = statement.executeQuery(places)) {
           result.next();

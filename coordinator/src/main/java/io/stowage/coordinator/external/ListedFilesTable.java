@@ -182,11 +182,7 @@ final class ListedFilesTable implements ExternalTable {
   private void addColumn(String name, String stored) {
     Optional<DataType> inFiles = inferred(stored).flatMap(schema::typeOf);
     boolean isInferred = options.csv().isPresent() && !options.types().containsKey(name);
-    boolean isExact = isInferred && inFiles.equals(Optional.of(CsvColumnTally.EXACT));
-    Optional<ParsedTypeName> declared =
-        isExact
-            ? Optional.of(ParsedTypeName.parse(TokenCursor.of("NUMERIC")))
-            : Optional.ofNullable(options.types().get(name));
+    Optional<ParsedTypeName> declared = Optional.ofNullable(options.types().get(name));
     Optional<DataType> inFolders =
         folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
     DataType type =
@@ -206,7 +202,7 @@ final class ListedFilesTable implements ExternalTable {
             type,
             OptionalInt.empty(),
             guessed,
-            isExact || options.unrounded().contains(name),
+            options.unrounded().contains(name),
             ExternalColumn.IcebergDetails.NONE));
   }
 

@@ -76,6 +76,20 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void aComputedColumnKeepsAllItsDigitsOrIsRefused() {
+    String query = "SELECT i, i * 1.25 AS d, 1.0 / (i * i * i) AS q FROM generate_series(1, 100) g(i)";
+    client.run("CREATE TABLE lake.db.t PARTITIONED BY BUCKET (i) PARTITIONS 4 AS " + query);
+
+    assertThat(lake.table("db.t").schema().findType("q")).hasToString("decimal(38, 24)");
+    assertThat(client.run("SELECT count(*) FROM lake.db.t NATURAL JOIN (%s) q".formatted(query)))
+        .isEqualTo("100");
+    assertThat(client.run("SELECT d FROM lake.db.t WHERE d = 2.5")).isEqualTo("2.50");
+    assertThat(client.error("CREATE TABLE lake.db.u AS SELECT 1e30 + 1e-30 AS x"))
+        .startsWith("22003")
+        .contains("CAST(\"x\" AS numeric(38,1))");
+  }
+
+  @Test
   void aColumnMayHaveTheUsualNameOfTheBuckets() {
     client.run(
         "CREATE TABLE lake.db.t PARTITIONED BY BUCKET (k) PARTITIONS 2 AS SELECT 1 AS k, 2 AS k_bucket");

@@ -6,6 +6,7 @@ import static io.stowage.model.external.ValueConvention.DECIMAL_POINT;
 import static io.stowage.model.external.ValueConvention.MONTH_FIRST;
 import static io.stowage.model.external.ValueConvention.UNDECIDED;
 
+import io.stowage.model.type.NumericType;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ValueConvention;
 import io.stowage.model.type.DataType;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 @SuppressWarnings("EnumOrdinal") // A count is raised for each cell, and is never stored.
 public final class CsvColumnTally {
   /** The type of numbers that a DOUBLE would change. They are read without rounding. */
-  public static final DataType EXACT = DataType.decimal(DataType.MAX_PRECISION, 16);
+  public static final DataType EXACT = NumericType.PLAIN;
 
   static final DataType WIDE = DataType.decimal(CsvNumberSpelling.MOST_DIGITS, 0);
 

@@ -94,7 +94,7 @@ public final class DuckDbTestOracle implements AutoCloseable {
 
   public JdbcResultRows answer(String query) {
     try (java.sql.Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery(query)) {
+        ResultSet result = statement.executeQuery(inDialect(query))) {
       return JdbcResultRows.read(result);
     } catch (SQLException e) {
       throw new IllegalStateException("DuckDB failed at " + query, e);
@@ -154,9 +154,14 @@ public final class DuckDbTestOracle implements AutoCloseable {
     };
   }
 
+  /** DuckDB has no NUMERIC without a scale. This type holds the same numbers, without their zeros. */
+  private static String inDialect(String sql) {
+    return sql.replaceAll("\\bDECIMAL\\b(?!\\()", "DECIMAL(38,2)");
+  }
+
   private void execute(String sql) {
     try (java.sql.Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      statement.execute(inDialect(sql));
     } catch (SQLException e) {
       throw new IllegalStateException("DuckDB failed at " + sql, e);
     }

@@ -92,7 +92,7 @@ public final class TableManifestVerifier {
                       by.over(
                           field -> new Literal(row.get(field), table.fields().get(field).type())))
               .map(constant -> ConstantFolder.compute(constant).value());
-      assertThat(own).as("the subpartition of a row").isEqualTo(file.subpartition());
+      assertThat(own.map(Value::canonical)).as("the subpartition of a row").isEqualTo(file.subpartition().map(Value::canonical));
     }
   }
 
@@ -116,7 +116,12 @@ public final class TableManifestVerifier {
       for (List<Value> row : rows) {
         Value value = row.get(field);
         nulls += value instanceof Value.Null ? 1 : 0;
-        bytes += value instanceof Value.Null ? 0 : table.fields().get(field).type().width();
+        DataType type = table.fields().get(field).type();
+        bytes += value instanceof Value.Null ? 0 : type.width();
+        if (type.equals(NumericType.PLAIN) && value instanceof Value.Exact(BigDecimal number)) {
+          int moreWords = Math.max(number.unscaledValue().bitLength() / 64, (number.scale() - 1) / 19);
+          bytes += 8L * moreWords;
+        }
         bytes +=
             value instanceof Value.Text(String text)
                 ? text.getBytes(StandardCharsets.UTF_8).length

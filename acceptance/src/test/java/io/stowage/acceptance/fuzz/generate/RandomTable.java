@@ -2,6 +2,7 @@ package io.stowage.acceptance.fuzz.generate;
 
 import static java.util.stream.Collectors.joining;
 
+import io.stowage.model.type.NumericType;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 public record RandomTable(List<Field> fields, List<String> loads, List<List<Integer>> uniqueKeys) {
   /** Equal to a small number in its low 32 bits. */
   private static final String WIDE_NUMBER = Long.toString((1L << 32) + 1);
+
+  /** 2^70, which needs 128 bits and is also exactly a DOUBLE. */
+  private static final String HUGE_NUMBER = "1180591620717411303424.0";
 
   /** A table with a column of the {@code common} family, which the others have too. */
   public static RandomTable draw(SeededRandom random, TypeFamily common) {
@@ -60,6 +64,8 @@ public record RandomTable(List<Field> fields, List<String> loads, List<List<Inte
     int nulls = random.oneOf(0, 0, 5, 5, 20, 20, 60, random.percent(20) ? 100 : 0);
     int hot = random.oneOf(0, 0, 0, 50, 85);
     int hotValue = random.between(0, 6);
+    int mostZeros = type.equals(NumericType.PLAIN) ? random.oneOf(0, 2, 2, 25, 45, 150) : 0;
+    boolean isWide = type.equals(NumericType.PLAIN) || type.precision() == 30;
     List<String> values = new ArrayList<>();
     for (int row = 0; row < rows; row++) {
       String text =
@@ -67,6 +73,12 @@ public record RandomTable(List<Field> fields, List<String> loads, List<List<Inte
               ? WIDE_NUMBER
               : TypeFamily.of(type)
                   .text(random.percent(hot) ? hotValue : random.between(0, distinct - 1));
+      if (isWide && random.percent(1)) {
+        text = HUGE_NUMBER;
+      }
+      if (mostZeros > 0 && random.percent(50)) {
+        text += "0".repeat(random.between(1, mostZeros));
+      }
       values.add(random.percent(nulls) ? "" : '"' + text.replace("\"", "\"\"") + '"');
     }
     return values;

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 public enum TypeFamily {
   WHOLE(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT),
-  DECIMAL(DataType.decimal(9, 1), DataType.decimal(12, 2), DataType.decimal(30, 2)),
+  DECIMAL(DataType.decimal(9, 1), NumericType.PLAIN, DataType.decimal(12, 2), NumericType.PLAIN, DataType.decimal(30, 2)),
   REAL(DataType.DOUBLE),
   TEXT(CharacterType.varchar(200), CharacterType.VARCHAR, DataType.TEXT),
   DATE(DataType.DATE),

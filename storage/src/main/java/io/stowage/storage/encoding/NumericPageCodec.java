@@ -1,5 +1,6 @@
 package io.stowage.storage.encoding;
 
+import io.stowage.model.layout.KeyHash;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
@@ -12,7 +13,10 @@ import java.util.Arrays;
  * Encodes a page of NUMERICs that Parquet's DECIMAL cannot hold, because their scales differ or one
  * is very long or NaN. The page has no NULLs, and at least one value.
  *
+ * <p>Averages of few rows are long and repeat often, so a page may list each distinct value once.
+ *
  * <pre>
+ * the number of distinct values, or zero if every row is listed; each row's position among them
  * whether there are high words; the high words; the low words
  * the distinct scales; if there are several, each row's position among them
  * the number of exceptional rows; the text of each
@@ -23,6 +27,66 @@ public final class NumericPageCodec {
 
   /** Takes the scratch array of {@link DeltaBinaryPacking#encode}. */
   public static void encode(NumericVector numbers, long[] deltas, ByteSink out) {
+    int start = out.size();
+    out.putVarint(0);
+    putValues(numbers, deltas, out);
+    long[] positions = new long[numbers.size()];
+    NumericVector distinct = distinct(numbers, positions);
+    int width = positionWidth(distinct.size());
+    long bitsSaved =
+        (long) Byte.SIZE * (out.size() - start) * (numbers.size() - distinct.size()) / numbers.size();
+    if (bitsSaved > (long) width * numbers.size()) {
+      out.truncate(start);
+      out.putVarint(distinct.size());
+      BitPacking.pack(positions, 0, positions.length, width, out);
+      putValues(distinct, deltas, out);
+    }
+  }
+
+  public static NumericVector decode(ByteSource in, int count) {
+    int distinct = in.takeCount();
+    if (distinct == 0) {
+      return takeValues(in, count);
+    }
+    int[] positions = new int[count];
+    BitPacking.unpack(in, positionWidth(distinct), positions, count);
+    return takeValues(in, distinct).gather(positions, count);
+  }
+
+  /** Finds the values that differ in digits or scale. Each exceptional row counts as one. */
+  private static NumericVector distinct(NumericVector numbers, long[] positions) {
+    long[] low = numbers.low();
+    int[] firstRows = new int[positions.length];
+    int[] slots = new int[4 * Integer.highestOneBit(positions.length)];
+    int mask = slots.length - 1;
+    int count = 0;
+    for (int row = 0; row < positions.length; row++) {
+      long salt = numbers.isExceptional(row) ? row : numbers.high(row);
+      int slot = (int) KeyHash.combine(salt, low[row]) & mask;
+      while (slots[slot] != 0 && !areSame(numbers, firstRows[slots[slot] - 1], row)) {
+        slot = (slot + 1) & mask;
+      }
+      if (slots[slot] == 0) {
+        firstRows[count++] = row;
+        slots[slot] = count;
+      }
+      positions[row] = slots[slot] - 1L;
+    }
+    return numbers.gather(firstRows, count);
+  }
+
+  private static boolean areSame(NumericVector numbers, int a, int b) {
+    return numbers.low()[a] == numbers.low()[b]
+        && numbers.high(a) == numbers.high(b)
+        && numbers.scale(a) == numbers.scale(b)
+        && !numbers.isExceptional(a);
+  }
+
+  private static int positionWidth(int entries) {
+    return Math.max(1, BitPacking.widthOf(entries - 1));
+  }
+
+  private static void putValues(NumericVector numbers, long[] deltas, ByteSink out) {
     long[] high = numbers.high();
     out.putByte(high == null ? 0 : 1);
     if (high != null) {
@@ -38,7 +102,7 @@ public final class NumericPageCodec {
     }
   }
 
-  public static NumericVector decode(ByteSource in, int count) {
+  private static NumericVector takeValues(ByteSource in, int count) {
     Vector unscaled =
         in.takeByte() == 0
             ? LongVector.of(takeWords(in, count))

@@ -23,6 +23,7 @@ import static io.stowage.model.expr.ScalarFunction.MULTIPLY;
 import static io.stowage.model.expr.ScalarFunction.SUBSTRING;
 import static io.stowage.model.expr.ScalarFunction.SUBTRACT;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.expression.CompiledFilter;
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
@@ -170,13 +171,13 @@ public class ExpressionBenchmark {
   /** Prices of up to 18 digits, whose products leave 64 bits. */
   private static Batch withHugePrices(Batch batch) {
     List<Vector> columns = new ArrayList<>(batch.columns());
-    long[] prices = ((LongVector) columns.get(PRICE.id())).values();
-    columns.set(PRICE.id(), LongVector.generate(ROWS, i -> prices[i] << 36));
+    long[] prices = ((NumericVector) columns.get(PRICE.id())).low();
+    columns.set(PRICE.id(), NumericVector.of(LongVector.generate(ROWS, i -> prices[i] << 36), 2));
     return Batch.of(ROWS, columns);
   }
 
   private static BigDecimal money(Batch batch, Column column, int row) {
-    return BigDecimal.valueOf(((LongVector) batch.column(column.id())).values()[row], 2);
+    return ((NumericVector) batch.column(column.id())).decimal(row);
   }
 
   private static CompiledFilter filter(Expr predicate) {

@@ -1,5 +1,6 @@
 package io.stowage.bench.kernels;
 
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVectorBuilder;
@@ -86,10 +87,10 @@ final class LineItemSampleBatches {
         ROWS,
         LongVector.generate(ROWS, i -> rows.get(i).orderKey()),
         LongVector.generate(ROWS, i -> rows.get(i).partKey()),
-        LongVector.generate(ROWS, i -> 100 * rows.get(i).quantity()),
-        LongVector.generate(ROWS, i -> rows.get(i).extendedPriceInCents()),
-        LongVector.generate(ROWS, i -> rows.get(i).discountPercent()),
-        LongVector.generate(ROWS, i -> rows.get(i).taxPercent()),
+        NumericVector.of(LongVector.generate(ROWS, i -> 100 * rows.get(i).quantity()), 2),
+        NumericVector.of(LongVector.generate(ROWS, i -> rows.get(i).extendedPriceInCents()), 2),
+        NumericVector.of(LongVector.generate(ROWS, i -> rows.get(i).discountPercent()), 2),
+        NumericVector.of(LongVector.generate(ROWS, i -> rows.get(i).taxPercent()), 2),
         LongVector.generate(ROWS, i -> rows.get(i).shipDate()),
         modes.gather(rows.stream().mapToInt(row -> MODES.indexOf(row.shipMode())).toArray(), ROWS),
         comments.build());

@@ -1,5 +1,12 @@
 package io.stowage.columns.route;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import io.stowage.columns.vector.LongVector;
+import java.util.Map;
+import io.stowage.columns.vector.NumericVector;
+import java.math.RoundingMode;
+import io.stowage.columns.vector.Vector;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.compare.SortKeyPrefixes;
@@ -11,6 +18,7 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +33,20 @@ final class RangePartitionRouter implements PartitionRouter {
   private final Batch bounds;
 
   private final int[] lengths;
-  private final long[] prefixes;
-  private final PartitionBoundIndex byPrefix;
+  private final BoundPrefixes ofAnyKey;
+
+  /** For NUMERICs of 64 bits and one scale, whose unscaled values are cheaper prefixes. */
+  private final Map<Integer, BoundPrefixes> byScale = new ConcurrentHashMap<>();
+
+  private static final class BoundPrefixes {
+    final long[] values;
+    final PartitionBoundIndex index;
+
+    BoundPrefixes(long[] values) {
+      this.values = values;
+      this.index = new PartitionBoundIndex(values);
+    }
+  }
 
   RangePartitionRouter(Routing.Range routing, List<RoutingPoint> points) {
     List<DataType> types = routing.keyTypes();
@@ -34,17 +54,46 @@ final class RangePartitionRouter implements PartitionRouter {
     firstKey = new SortKeyPrefixes(directions.getFirst());
     bounds = Batch.ofRows(types, points.stream().map(p -> padded(p, types.size())).toList());
     lengths = points.stream().mapToInt(point -> point.values().size()).toArray();
-    prefixes = firstKey.of(bounds.column(0));
+    ofAnyKey = prefixesOf(bounds.column(0));
+  }
+
+  private BoundPrefixes prefixesOf(Vector firstOfBounds) {
+    long[] prefixes = firstKey.of(firstOfBounds);
     if (lengths[0] == 0) {
       prefixes[0] = Long.MIN_VALUE;
     }
-    byPrefix = new PartitionBoundIndex(prefixes);
+    return new BoundPrefixes(prefixes);
+  }
+
+  /** A bound that has no unscaled value at the scale ties with its neighbour, which is harmless. */
+  private BoundPrefixes prefixesAt(int scale) {
+    NumericVector numbers = (NumericVector) bounds.column(0);
+    return prefixesOf(
+        LongVector.generate(numbers.size(), bound -> nearestUnscaled(numbers.number(bound), scale))
+            .withNulls(numbers.nulls()));
+  }
+
+  private static long nearestUnscaled(Value number, int scale) {
+    if (!(number instanceof Value.Exact(BigDecimal exact))) {
+      return ((Value.Real) number).value() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    BigInteger unscaled = exact.setScale(scale, RoundingMode.FLOOR).unscaledValue();
+    return unscaled.bitLength() < Long.SIZE
+        ? unscaled.longValue()
+        : unscaled.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
   }
 
   @Override
   public int[] partitions(Batch keys) {
-    long[] rowPrefixes = firstKey.of(keys.column(0));
-    int[] partitions = byPrefix.countUpTo(rowPrefixes);
+    Vector first = keys.column(0);
+    BoundPrefixes ofBounds = ofAnyKey;
+    if (first instanceof NumericVector numbers && numbers.isNarrow()) {
+      first = numbers.unscaled();
+      ofBounds = byScale.computeIfAbsent(numbers.scale(), this::prefixesAt);
+    }
+    long[] prefixes = ofBounds.values;
+    long[] rowPrefixes = firstKey.of(first);
+    int[] partitions = ofBounds.index.countUpTo(rowPrefixes);
     RowComparator[] byKey = new RowComparator[directions.size()];
     Arrays.setAll(
         byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));

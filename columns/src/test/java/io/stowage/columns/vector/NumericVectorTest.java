@@ -84,7 +84,7 @@ class NumericVectorTest {
   void theWordsAreFixed() {
     NumericVector numbers = numbers("1.5", "-7.00", "18446744073709551616");
     // Three halves, minus seven and 2^64, modulo 2^61 - 1.
-    assertThat(RowHashes.words(numbers)).containsExactly((1L << 60) + 1, -7, 8);
+    assertThat(RowHashes.words(numbers)).containsExactly((1L << 60) + 1, (1L << 61) - 8, 8);
     assertThat(RowHashes.words(numbers.slice(0, 2), DataType.decimal(38, 2)))
         .containsExactly(150, -700);
   }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * The word that a NUMERIC adds to a {@link KeyHash}. Stored tables depend on every bit of it.
  *
- * <p>The word is the number modulo the prime 2^61 - 1, with the number's sign. Ten has an inverse
+ * <p>The word is the number modulo the prime 2^61 - 1. Ten has an inverse
  * modulo a prime, so 15 / 10 and 150 / 100 come to the same word by one multiplication each.
  *
  * <p>A routing whose key type declares a scale hashes the unscaled value at that scale instead: see
@@ -23,37 +23,36 @@ public final class NumericHash {
   private static final long PRIME = (1L << BITS) - 1;
   private static final BigInteger BIG_PRIME = BigInteger.valueOf(PRIME);
 
-  private static final long[] INVERSES =
-      IntStream.rangeClosed(0, Byte.MAX_VALUE).mapToLong(NumericHash::computeInverse).toArray();
+  /** A factor is shifted so that a product's high word is its multiple of 2^61. */
+  private static final int SHIFT = Long.SIZE - BITS;
+
+  private static final long[] FACTORS =
+      IntStream.rangeClosed(0, Byte.MAX_VALUE).mapToLong(NumericHash::computeFactor).toArray();
 
   private NumericHash() {}
 
   /** What an unscaled value of this scale is multiplied by. */
   public static long factor(int scale) {
-    return 0 <= scale && scale < INVERSES.length ? INVERSES[scale] : computeInverse(scale);
+    return 0 <= scale && scale < FACTORS.length ? FACTORS[scale] : computeFactor(scale);
   }
 
   public static long word(long unscaled, long factor) {
-    long sign = unscaled >> 63;
-    return (multiply((unscaled ^ sign) - sign, factor) ^ sign) - sign;
+    // 2^61 is 1 modulo the prime, and three primes make the sum positive as an unsigned number.
+    long sum = Math.multiplyHigh(unscaled, factor) + ((unscaled * factor) >>> SHIFT) + 3 * PRIME;
+    long folded = (sum & PRIME) + (sum >>> BITS);
+    return (folded + ((folded + 1) >>> BITS)) & PRIME;
   }
 
   public static long word(long high, long low, long factor) {
-    long sign = high >> 63;
-    long magnitudeHigh = (high ^ sign) - (low == 0 ? sign : 0);
-    long magnitudeLow = (low ^ sign) - sign;
     // 2^64 is 8 modulo the prime.
-    long residue = multiply(magnitudeHigh, 8) + fold(magnitudeLow);
-    return (multiply(residue, factor) ^ sign) - sign;
+    return word(word(high, 8 << SHIFT) + (low & PRIME) + (low >>> BITS), factor);
   }
 
   /** The word of a {@link Value.Exact}, or of NaN or an infinity. */
   public static long word(Value number) {
-    if (!(number instanceof Value.Exact(BigDecimal exact))) {
-      return KeyHash.word(((Value.Real) number).value());
-    }
-    long residue = exact.unscaledValue().abs().mod(BIG_PRIME).longValue();
-    return exact.signum() * multiply(residue, factor(exact.scale()));
+    return number instanceof Value.Exact(BigDecimal exact)
+        ? word(exact.unscaledValue().mod(BIG_PRIME).longValue(), factor(exact.scale()))
+        : KeyHash.word(((Value.Real) number).value());
   }
 
   /** The word of a number under a routing's key type. */
@@ -77,19 +76,9 @@ public final class NumericHash {
     return scaled.compareTo(exact) == 0 ? Optional.of(scaled.unscaledValue()) : Optional.empty();
   }
 
-  /** The product of a number of at most 2^63, read as unsigned, and one below the prime. */
-  private static long multiply(long a, long b) {
-    long low = a * b;
-    long folded = fold((low & PRIME) + (Math.unsignedMultiplyHigh(a, b) << 3 | low >>> BITS));
-    return folded - (PRIME & (PRIME - 1 - folded) >> 63);
-  }
-
-  /** An unsigned number of the same residue that is less than twice the prime. */
-  private static long fold(long unsigned) {
-    return (unsigned & PRIME) + (unsigned >>> BITS);
-  }
-
-  private static long computeInverse(int scale) {
-    return BigInteger.TEN.modPow(BigInteger.valueOf(-scale), BIG_PRIME).longValue();
+  /** The inverse of the power of ten that is nearest to zero, so that it survives the shift. */
+  private static long computeFactor(int scale) {
+    long inverse = BigInteger.TEN.modPow(BigInteger.valueOf(-scale), BIG_PRIME).longValue();
+    return (inverse > PRIME / 2 ? inverse - PRIME : inverse) << SHIFT;
   }
 }

@@ -2,6 +2,9 @@ package io.stowage.acceptance.fuzz.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.acceptance.fuzz.testbed.FuzzClusterTestbed;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.expr.Literal;

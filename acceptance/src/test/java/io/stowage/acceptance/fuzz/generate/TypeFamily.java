@@ -1,5 +1,6 @@
 package io.stowage.acceptance.fuzz.generate;
 
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.RoundedTimeType;

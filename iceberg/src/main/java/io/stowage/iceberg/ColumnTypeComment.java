@@ -20,8 +20,10 @@ import org.apache.iceberg.types.Types;
  */
 final class ColumnTypeComment {
   private static final Pattern NUMERIC =
-      Pattern.compile("Stowage: NUMERIC, shown with (\\d\\d?) or more places(, exact|, rounded)?");
+      Pattern.compile(
+          "Stowage: NUMERIC, shown with (\\d\\d?) or more places(, exact|, rounded|, never rounded)?");
   private static final Pattern CHAR = Pattern.compile("Stowage: CHAR\\(([1-9]\\d{0,8})\\)");
+  private static final String NEVER_ROUNDED = ", never rounded";
   private static final String PREFIX = "Stowage: ";
 
   private ColumnTypeComment() {}
@@ -33,7 +35,10 @@ final class ColumnTypeComment {
     }
     FieldConstraints rules = field.rules();
     boolean isUsual = rules.rounded() == FieldConstraints.isUsuallyRounded(rules.fewestPlaces());
-    String origin = isUsual ? "" : rules.rounded() ? ", rounded" : ", exact";
+    String origin =
+        rules.neverRounds()
+            ? NEVER_ROUNDED
+            : isUsual ? "" : rules.rounded() ? ", rounded" : ", exact";
     return rules.fewestPlaces().stream()
         .mapToObj(places -> "Stowage: NUMERIC, shown with " + places + " or more places" + origin)
         .findAny();
@@ -72,6 +77,9 @@ final class ColumnTypeComment {
                     .filter(places -> places <= decimal.scale())
                     .findAny()
                 : OptionalInt.empty());
+    if (rules.fewestPlaces().isPresent() && comment.endsWith(NEVER_ROUNDED)) {
+      return FieldConstraints.ofExactValues(rules.fewestPlaces().getAsInt());
+    }
     return rules.fewestPlaces().isEmpty() || comment.endsWith("places")
         ? rules
         : rules.withRounded(comment.endsWith("rounded"));

@@ -8,12 +8,10 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ScaleRange;
-import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -28,8 +26,8 @@ import org.apache.iceberg.types.Types;
 /** Stages a new Iceberg table, which nobody sees until its transaction is committed. */
 record IcebergTableCreator(
     IcebergTableName name, Schema schema, PartitionSpec spec, SortOrder order) {
-  /** A NUMERIC that declares no scale gets at least this one, to leave room for later rows. */
-  private static final int FEWEST_STORED_PLACES = 16;
+  /** A plain NUMERIC gets at least this scale, which holds later quotients from 0.0001 up. */
+  private static final int FEWEST_STORED_PLACES = 20;
 
   /**
    * A table with the fields, buckets and order of a write.
@@ -91,10 +89,7 @@ record IcebergTableCreator(
     DataType type =
         scales.union(new ScaleRange(FEWEST_STORED_PLACES, FEWEST_STORED_PLACES)).decimal();
     int shown = scales.equals(ScaleRange.EMPTY) ? 0 : Math.min(scales.fewest(), type.scale());
-    return new Field(
-        field.name(),
-        type,
-        new FieldConstraints(false, Value.NULL, OptionalInt.of(shown)).withRounded(false));
+    return new Field(field.name(), type, FieldConstraints.ofExactValues(shown));
   }
 
   private static PartitionSpec specOf(LogicalWrite write, Schema schema) {

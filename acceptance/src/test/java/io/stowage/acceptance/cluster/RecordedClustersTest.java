@@ -127,9 +127,10 @@ final class RecordedClustersTest {
    */
   private static void meetNewNumericKeys(RecordedAnswerCheck check, String old) {
     String mixed = old + "_mixed";
-    String create = "CREATE TABLE %s (id INTEGER, k %s) PARTITIONED BY HASH (k) PARTITIONS 3";
     String join = "SELECT count(*) FROM %s a JOIN %s b ON a.k = b.k AND a.id = b.id";
-    check.execute(create.formatted(mixed, "NUMERIC"));
+    check.execute(
+        "CREATE TABLE %s (id INTEGER, k NUMERIC) PARTITIONED BY HASH (k) PARTITIONS 3"
+            .formatted(mixed));
     check.execute(
         "INSERT INTO %s SELECT id, CASE id %% 3 WHEN 0 THEN trim_scale(k) WHEN 1 THEN k * 1.000 ELSE k END FROM %s"
             .formatted(mixed, old));

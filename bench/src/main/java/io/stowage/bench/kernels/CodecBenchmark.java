@@ -1,7 +1,7 @@
 package io.stowage.bench.kernels;
 
-import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.model.type.DataType;
@@ -44,7 +44,9 @@ public class CodecBenchmark {
   @Benchmark
   public byte[] encodeNumbersWithLz4Alone() {
     for (int c = 0, batch = numbers.nextIndex(); c < NUMBERS; c++) {
-      long[] values = ((LongVector) NumericOrder.withoutCommonScale(numbers.batches.get(batch).column(c))).values();
+      long[] values =
+          ((LongVector) NumericOrder.withoutCommonScale(numbers.batches.get(batch).column(c)))
+              .values();
       plain.asLongBuffer().put(c * LineItemSampleBatches.ROWS, values);
     }
     return LZ4Factory.fastestInstance().fastCompressor().compress(plain.array());

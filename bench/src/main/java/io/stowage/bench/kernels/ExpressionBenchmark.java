@@ -23,11 +23,11 @@ import static io.stowage.model.expr.ScalarFunction.MULTIPLY;
 import static io.stowage.model.expr.ScalarFunction.SUBSTRING;
 import static io.stowage.model.expr.ScalarFunction.SUBTRACT;
 
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.expression.CompiledFilter;
 import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;

@@ -1,8 +1,8 @@
 package io.stowage.bench.kernels;
 
-import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;

@@ -56,9 +56,7 @@ public final class TableExporter {
     return copy.getHandledRowCount();
   }
 
-  /**
-   * A NUMERIC that is no DECIMAL of Parquet gets the most places that any of its values has.
-   */
+  /** A NUMERIC that is no DECIMAL of Parquet gets the most places that any of its values has. */
   private static List<Field> narrowed(Connection connection, String table, List<Field> fields)
       throws SQLException {
     List<Field> narrowed = new ArrayList<>();
@@ -66,7 +64,8 @@ public final class TableExporter {
       DataType type = field.type();
       if (ScaleRange.isMeasuredFor(type)) {
         String places =
-            "SELECT coalesce(max(scale(%s)), 0) FROM %s".formatted(SqlQuoting.name(field.name()), table);
+            "SELECT coalesce(max(scale(%s)), 0) FROM %s"
+                .formatted(SqlQuoting.name(field.name()), table);
         try (Statement statement = connection.createStatement();
             ResultSet result = statement.executeQuery(places)) {
           result.next();

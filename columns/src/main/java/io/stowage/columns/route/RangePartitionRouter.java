@@ -1,23 +1,23 @@
 package io.stowage.columns.route;
 
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import io.stowage.columns.vector.LongVector;
-import java.util.Map;
-import io.stowage.columns.vector.NumericVector;
-import java.math.RoundingMode;
-import io.stowage.columns.vector.Vector;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.compare.SortKeyPrefixes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 

@@ -23,8 +23,6 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.sql.lexer.ParsedTypeName;
-import io.stowage.sql.lexer.TokenCursor;
-import io.stowage.storage.external.CsvColumnTally;
 import io.stowage.storage.external.HivePartitionColumns;
 import java.util.ArrayList;
 import java.util.Collection;

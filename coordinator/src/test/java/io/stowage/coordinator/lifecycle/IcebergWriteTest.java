@@ -72,18 +72,21 @@ class IcebergWriteTest extends IcebergClusterTestBase {
             client.run(
                 "SELECT min(d)::text, max(d)::text, max(e), max(octet_length(c)), count(*) FROM lake.db.t WHERE c = 'A'"))
         .isEqualTo("0.0|0.25|0.3|3|2");
-    assertThat(client.error("INSERT INTO lake.db.t VALUES (1e-20)")).startsWith("22003");
+    assertThat(client.error("INSERT INTO lake.db.t VALUES (1e-21)")).startsWith("22003");
   }
 
   @Test
   void aComputedColumnKeepsAllItsDigitsOrIsRefused() {
-    String query = "SELECT i, i * 1.25 AS d, 1.0 / (i * i * i) AS q FROM generate_series(1, 100) g(i)";
+    String query =
+        "SELECT i, i * 1.25 AS d, 1.0 / (i * i * i) AS q FROM generate_series(1, 100) g(i)";
     client.run("CREATE TABLE lake.db.t PARTITIONED BY BUCKET (i) PARTITIONS 4 AS " + query);
 
     assertThat(lake.table("db.t").schema().findType("q")).hasToString("decimal(38, 24)");
     assertThat(client.run("SELECT count(*) FROM lake.db.t NATURAL JOIN (%s) q".formatted(query)))
         .isEqualTo("100");
     assertThat(client.run("SELECT d FROM lake.db.t WHERE d = 2.5")).isEqualTo("2.50");
+    client.run("INSERT INTO lake.db.t (d) SELECT 1 / 3.0");
+    assertThat(client.error("INSERT INTO lake.db.t (d) SELECT 1 / 30000.0")).startsWith("22003");
     assertThat(client.error("CREATE TABLE lake.db.u AS SELECT 1e30 + 1e-30 AS x"))
         .startsWith("22003")
         .contains("CAST(\"x\" AS numeric(38,1))");

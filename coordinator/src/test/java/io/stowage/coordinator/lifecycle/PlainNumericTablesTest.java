@@ -19,9 +19,9 @@ class PlainNumericTablesTest extends ExternalFilesTestBase {
 
   @Test
   void aKeyMadeByMaxJoinsInPlaceWithKeysOfAnyScale() {
-    run("CREATE TABLE dearest PARTITIONED BY HASH (p) AS SELECT max(price) AS p FROM sales GROUP BY k");
     run(
-        "CREATE TABLE fine PARTITIONED BY HASH (p) AS SELECT price::numeric(20,5) AS p FROM sales");
+        "CREATE TABLE dearest PARTITIONED BY HASH (p) AS SELECT max(price) AS p FROM sales GROUP BY k");
+    run("CREATE TABLE fine PARTITIONED BY HASH (p) AS SELECT price::numeric(20,5) AS p FROM sales");
 
     assertThat(run("SELECT * FROM dearest JOIN fine USING (p)").lines()).hasSize(1000);
     assertThat(client.lastJob("shuffled_bytes")).isEqualTo("0");
@@ -57,7 +57,8 @@ class PlainNumericTablesTest extends ExternalFilesTestBase {
     run("COPY (%s) TO '@/out' (FORMAT parquet)".formatted(query));
     run("COPY (%s ORDER BY k) TO '@/one.parquet'".formatted(query));
 
-    assertThat(duckDb("SELECT DISTINCT scale FROM parquet_schema('@/out/*.parquet') WHERE name = 'x'"))
+    assertThat(
+            duckDb("SELECT DISTINCT scale FROM parquet_schema('@/out/*.parquet') WHERE name = 'x'"))
         .isEqualTo("5");
     for (String files : new String[] {"out/*.parquet", "one.parquet"}) {
       assertThat(duckDb("SELECT sum(x) FROM '@/%s'".formatted(files))).isEqualTo("950.00625");

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 /**
  * The word that a NUMERIC adds to a {@link KeyHash}. Stored tables depend on every bit of it.
  *
- * <p>The word is the number modulo the prime 2^61 - 1. Ten has an inverse
- * modulo a prime, so 15 / 10 and 150 / 100 come to the same word by one multiplication each.
+ * <p>The word is the number modulo the prime 2^61 - 1. Ten has an inverse modulo a prime, so 15 /
+ * 10 and 150 / 100 come to the same word by one multiplication each.
  *
  * <p>A routing whose key type declares a scale hashes the unscaled value at that scale instead: see
  * {@link Routing.Hash}.

@@ -16,13 +16,15 @@ import java.util.OptionalInt;
  *     that in its own zone, and {@code fallback} is the result in the zone that declared it.
  * @param rounded whether such a DECIMAL was made of a quotient or a root, so that what is computed
  *     from it may be rounded too. A DOUBLE with it is a NUMERIC in PostgreSQL, such as a variance.
+ * @param neverRounds whether such a DECIMAL refuses even a quotient that it would have to round
  */
 public record FieldConstraints(
     boolean required,
     Value fallback,
     OptionalInt fewestPlaces,
     Optional<ZonedDefault> zonedDefault,
-    boolean rounded) {
+    boolean rounded,
+    boolean neverRounds) {
   /** A DEFAULT as it was written, in another type than its column's. */
   public record ZonedDefault(Value value, DataType type) {}
 
@@ -33,23 +35,30 @@ public record FieldConstraints(
   }
 
   public FieldConstraints(boolean required, Value fallback, OptionalInt fewestPlaces) {
-    this(required, fallback, fewestPlaces, Optional.empty(), isUsuallyRounded(fewestPlaces));
+    this(required, fallback, fewestPlaces, Optional.empty(), isUsuallyRounded(fewestPlaces), false);
+  }
+
+  /** Those of a DECIMAL that stands in for a plain NUMERIC in another system. */
+  public static FieldConstraints ofExactValues(int fewestPlaces) {
+    return new FieldConstraints(
+        false, Value.NULL, OptionalInt.of(fewestPlaces), Optional.empty(), false, true);
   }
 
   public FieldConstraints withRequired(boolean other) {
-    return new FieldConstraints(other, fallback, fewestPlaces, zonedDefault, rounded);
+    return new FieldConstraints(other, fallback, fewestPlaces, zonedDefault, rounded, neverRounds);
   }
 
   public FieldConstraints withFallback(Value other) {
-    return new FieldConstraints(required, other, fewestPlaces, Optional.empty(), rounded);
+    return new FieldConstraints(
+        required, other, fewestPlaces, Optional.empty(), rounded, neverRounds);
   }
 
   public FieldConstraints withZonedDefault(Optional<ZonedDefault> other) {
-    return new FieldConstraints(required, fallback, fewestPlaces, other, rounded);
+    return new FieldConstraints(required, fallback, fewestPlaces, other, rounded, neverRounds);
   }
 
   public FieldConstraints withRounded(boolean other) {
-    return new FieldConstraints(required, fallback, fewestPlaces, zonedDefault, other);
+    return new FieldConstraints(required, fallback, fewestPlaces, zonedDefault, other, neverRounds);
   }
 
   /**

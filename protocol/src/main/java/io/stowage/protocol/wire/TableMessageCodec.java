@@ -44,6 +44,7 @@ public final class TableMessageCodec {
                     .setValue(ValueMessageCodec.encode(written.value()))
                     .setType(ValueMessageCodec.encode(written.type())));
 
+    message.setNeverRounds(field.rules().neverRounds());
     field.rules().fewestPlaces().ifPresent(message::setFewestPlaces);
     if (field.rules().rounded()
         != FieldConstraints.isUsuallyRounded(field.rules().fewestPlaces())) {
@@ -76,7 +77,8 @@ public final class TableMessageCodec {
                 : Optional.empty(),
             message.hasRounded()
                 ? message.getRounded()
-                : FieldConstraints.isUsuallyRounded(fewestPlaces));
+                : FieldConstraints.isUsuallyRounded(fewestPlaces),
+            message.getNeverRounds());
     Optional<FieldIdentity> identity =
         message.hasIdentity()
             ? Optional.of(

@@ -15,7 +15,9 @@ import java.util.Set;
  * Reads and writes the plain NUMERIC columns that cluster version 5 made. Such a column holds all
  * its values at one scale, usually 16, and shows trailing zeros only up to its {@link
  * FieldConstraints#fewestPlaces}. A write rounds what was rounded already, such as a quotient, and
- * fails for any other value that has more places than the column.
+ * fails for any other value that has more places than the column. An Iceberg column that was made
+ * of a plain NUMERIC is held in the same way, but {@linkplain FieldConstraints#neverRounds never
+ * rounds}.
  */
 public final class FixedScaleColumns {
   /** A column with fewer places takes no quotient that it would have to round. */
@@ -43,13 +45,16 @@ public final class FixedScaleColumns {
   }
 
   /** Converts a number to the type of such a column. */
-  static Expr write(BoundExpression term, DataType type) {
+  static Expr write(BoundExpression term, Field field) {
+    DataType type = field.type();
     Expr number = TypeCoercion.to(term, NumericType.PLAIN);
     if (stored(number).type().equals(type)) {
       return stored(number);
     }
     Expr result = TypeCoercion.exactly(number, type);
-    if (term.detail() == TypeDetail.ROUNDED && type.scale() >= FEWEST_ROUNDED_PLACES) {
+    if (term.detail() == TypeDetail.ROUNDED
+        && type.scale() >= FEWEST_ROUNDED_PLACES
+        && !field.rules().neverRounds()) {
       Expr wouldVanish =
           FunctionCall.predicate(
               ScalarFunction.LESS,

@@ -55,7 +55,7 @@ public final class TypeCoercion {
               .formatted(field.name(), field.type(), expr.type()));
     }
     return field.rules().fewestPlaces().isPresent()
-        ? FixedScaleColumns.write(term, field.type())
+        ? FixedScaleColumns.write(term, field)
         : to(term, field.type());
   }
 

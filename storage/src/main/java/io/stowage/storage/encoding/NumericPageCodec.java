@@ -1,12 +1,12 @@
 package io.stowage.storage.encoding;
 
-import io.stowage.model.layout.KeyHash;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.layout.KeyHash;
 import java.util.Arrays;
 
 /**
@@ -34,7 +34,10 @@ public final class NumericPageCodec {
     NumericVector distinct = distinct(numbers, positions);
     int width = positionWidth(distinct.size());
     long bitsSaved =
-        (long) Byte.SIZE * (out.size() - start) * (numbers.size() - distinct.size()) / numbers.size();
+        (long) Byte.SIZE
+            * (out.size() - start)
+            * (numbers.size() - distinct.size())
+            / numbers.size();
     if (bitsSaved > (long) width * numbers.size()) {
       out.truncate(start);
       out.putVarint(distinct.size());

@@ -6,10 +6,10 @@ import static io.stowage.model.external.ValueConvention.DECIMAL_POINT;
 import static io.stowage.model.external.ValueConvention.MONTH_FIRST;
 import static io.stowage.model.external.ValueConvention.UNDECIDED;
 
-import io.stowage.model.type.NumericType;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ValueConvention;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.storage.external.CsvSpelling.Kind;
 import java.util.Arrays;
 import java.util.Collection;

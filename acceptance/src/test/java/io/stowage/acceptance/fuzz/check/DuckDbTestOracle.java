@@ -154,7 +154,9 @@ public final class DuckDbTestOracle implements AutoCloseable {
     };
   }
 
-  /** DuckDB has no NUMERIC without a scale. This type holds the same numbers, without their zeros. */
+  /**
+   * DuckDB has no NUMERIC without a scale. This type holds the same numbers, without their zeros.
+   */
   private static String inDialect(String sql) {
     return sql.replaceAll("\\bDECIMAL\\b(?!\\()", "DECIMAL(38,2)");
   }

@@ -2,9 +2,6 @@ package io.stowage.acceptance.fuzz.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigDecimal;
-import io.stowage.model.type.DataType;
-import io.stowage.model.type.NumericType;
 import io.stowage.acceptance.fuzz.testbed.FuzzClusterTestbed;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.expr.Literal;
@@ -16,9 +13,12 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -95,7 +95,9 @@ public final class TableManifestVerifier {
                       by.over(
                           field -> new Literal(row.get(field), table.fields().get(field).type())))
               .map(constant -> ConstantFolder.compute(constant).value());
-      assertThat(own.map(Value::canonical)).as("the subpartition of a row").isEqualTo(file.subpartition().map(Value::canonical));
+      assertThat(own.map(Value::canonical))
+          .as("the subpartition of a row")
+          .isEqualTo(file.subpartition().map(Value::canonical));
     }
   }
 
@@ -122,7 +124,8 @@ public final class TableManifestVerifier {
         DataType type = table.fields().get(field).type();
         bytes += value instanceof Value.Null ? 0 : type.width();
         if (type.equals(NumericType.PLAIN) && value instanceof Value.Exact(BigDecimal number)) {
-          int moreWords = Math.max(number.unscaledValue().bitLength() / 64, (number.scale() - 1) / 19);
+          int moreWords =
+              Math.max(number.unscaledValue().bitLength() / 64, (number.scale() - 1) / 19);
           bytes += 8L * moreWords;
         }
         bytes +=

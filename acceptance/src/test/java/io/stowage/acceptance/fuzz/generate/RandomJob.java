@@ -3,10 +3,10 @@ package io.stowage.acceptance.fuzz.generate;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.concat;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
-import io.stowage.model.type.NumericType;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +87,9 @@ public record RandomJob(String statement, String query, boolean ordered, Optiona
           family == TypeFamily.DECIMAL
               || (family == TypeFamily.WHOLE && !field.type().equals(DataType.BIGINT));
       boolean fits =
-          family != TypeFamily.DECIMAL || field.type().equals(NumericType.PLAIN) || field.type().precision() - field.type().scale() >= 4;
+          family != TypeFamily.DECIMAL
+              || field.type().equals(NumericType.PLAIN)
+              || field.type().precision() - field.type().scale() >= 4;
       values.add(
           "CAST(%s AS %s)"
               .formatted(

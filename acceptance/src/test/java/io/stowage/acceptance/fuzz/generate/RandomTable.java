@@ -2,9 +2,9 @@ package io.stowage.acceptance.fuzz.generate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.stowage.model.type.NumericType;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -87,7 +87,12 @@ final class ScalarExpressionGenerator {
               case DECIMAL ->
                   List.of(
                       new TypedExpression(
-                          random.oneOf("abs($)", "CAST($ AS DECIMAL(38,2))", "CAST($ AS DECIMAL)", "($ + 0.50)"), family),
+                          random.oneOf(
+                              "abs($)",
+                              "CAST($ AS DECIMAL(38,2))",
+                              "CAST($ AS DECIMAL)",
+                              "($ + 0.50)"),
+                          family),
                       new TypedExpression("CAST($ AS DOUBLE)", TypeFamily.REAL));
               case REAL ->
                   List.of(

@@ -1,8 +1,8 @@
 package io.stowage.acceptance.fuzz.generate;
 
-import io.stowage.model.type.NumericType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.RoundedTimeType;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -16,7 +16,12 @@ import java.util.stream.Stream;
  */
 public enum TypeFamily {
   WHOLE(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT),
-  DECIMAL(DataType.decimal(9, 1), NumericType.PLAIN, DataType.decimal(12, 2), NumericType.PLAIN, DataType.decimal(30, 2)),
+  DECIMAL(
+      DataType.decimal(9, 1),
+      NumericType.PLAIN,
+      DataType.decimal(12, 2),
+      NumericType.PLAIN,
+      DataType.decimal(30, 2)),
   REAL(DataType.DOUBLE),
   TEXT(CharacterType.varchar(200), CharacterType.VARCHAR, DataType.TEXT),
   DATE(DataType.DATE),

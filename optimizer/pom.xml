@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.stowage</groupId>
-      <artifactId>stowage-model</artifactId>
+      <artifactId>stowage-columns</artifactId>
     </dependency>
     <dependency>
       <groupId>io.stowage</groupId>

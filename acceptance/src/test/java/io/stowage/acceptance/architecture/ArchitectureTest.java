@@ -34,7 +34,7 @@ final class ArchitectureTest {
       Map.ofEntries(
           entry("model", List.of()),
           entry("sql", List.of("columns")),
-          entry("optimizer", List.of("model")),
+          entry("optimizer", List.of("columns")),
           entry("columns", List.of("model")),
           entry("storage", List.of("columns")),
           entry("execution", List.of("storage")),

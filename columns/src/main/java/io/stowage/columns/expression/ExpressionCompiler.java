@@ -5,7 +5,7 @@ import static io.stowage.columns.expression.ComparisonEvaluator.GREATER;
 import static io.stowage.columns.expression.ComparisonEvaluator.LESS;
 
 import io.stowage.columns.function.DecimalKernels;
-import io.stowage.columns.function.ScalarKernelRegistry;
+import io.stowage.columns.function.FunctionDefinitions;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -171,7 +171,7 @@ final class ExpressionCompiler {
 
   private ExpressionEvaluator strict(FunctionCall call) {
     return new StrictFunctionEvaluator(
-        ScalarKernelRegistry.of(call),
+        FunctionDefinitions.of(call.function()).kernelFor(call),
         arguments(call),
         call.type(),
         isCheap(call) && !call.function().mayFindNothing());

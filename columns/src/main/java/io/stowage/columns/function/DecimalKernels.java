@@ -34,24 +34,19 @@ import java.util.function.ToDoubleBiFunction;
 public final class DecimalKernels {
   private DecimalKernels() {}
 
-  /** Empty for a call that has nothing to do with NUMERICs, or treats them as any other type. */
-  static Optional<ScalarKernel> find(FunctionCall call) {
-    DataType from = call.argument(0).type();
-    DataType to = call.type();
-    if (call.function() == ScalarFunction.CAST) {
-      boolean applies =
-          (isNumeric(from) || isNumeric(to)) && isNumber(from) && isNumber(to) && !from.equals(to);
-      return applies
-          ? Optional.of(in -> NumericCasts.cast(in.vector(0), from, to))
-          : Optional.empty();
-    }
-    if (call.function() == ScalarFunction.EXACT_CAST) {
-      return Optional.of(in -> exactly(in.vector(0), from, to));
-    }
-    if (!isNumeric(from)) {
-      return Optional.empty();
-    }
-    return to.precision() > 0 || to.isFloatingPoint() ? former(call) : current(call);
+  /** Empty unless the cast is between a NUMERIC and a number of another type. */
+  static Optional<ScalarKernel> cast(DataType from, DataType to) {
+    boolean applies =
+        (isNumeric(from) || isNumeric(to)) && isNumber(from) && isNumber(to) && !from.equals(to);
+    return applies
+        ? Optional.of(in -> NumericCasts.cast(in.vector(0), from, to))
+        : Optional.empty();
+  }
+
+  /** The kernel of a call whose first argument is a NUMERIC, given that of its function. */
+  static ScalarKernel of(FunctionCall call, ScalarKernel current) {
+    DataType type = call.type();
+    return type.precision() > 0 || type.isFloatingPoint() ? former(call, current) : current;
   }
 
   /**
@@ -82,67 +77,34 @@ public final class DecimalKernels {
         : Optional.empty();
   }
 
-  private static Optional<ScalarKernel> current(FunctionCall call) {
-    return Optional.ofNullable(
-        switch (call.function()) {
-          case ADD -> binary(NumericArithmetic::add);
-          case SUBTRACT -> binary(NumericArithmetic::subtract);
-          case MULTIPLY, ROUNDED_MULTIPLY -> binary(NumericArithmetic::multiply);
-          case DIVIDE -> binary(NumericArithmetic::divide);
-          case DIV -> binary(NumericArithmetic::wholeQuotient);
-          case MODULO -> binary(NumericArithmetic::modulo);
-          case NEGATE -> in -> NumericArithmetic.negate(numbers(in, 0));
-          case ABS -> in -> NumericArithmetic.abs(numbers(in, 0));
-          case SIGN -> in -> NumericArithmetic.sign(numbers(in, 0));
-          case CEIL -> rounding(RoundingRule.CEILING);
-          case FLOOR -> rounding(RoundingRule.FLOOR);
-          case ROUND -> rounding(RoundingRule.HALF_AWAY);
-          case TRUNC -> rounding(RoundingRule.TOWARD_ZERO);
-          case SCALE -> in -> scales(numbers(in, 0));
-          case TRIM_SCALE -> DecimalKernels::trimmed;
-          case SQRT -> in -> NumericArithmetic.sqrt(numbers(in, 0));
-          case EXP -> in -> NumericArithmetic.map(numbers(in, 0), NumericPowers::exp);
-          case LN -> in -> NumericArithmetic.ln(numbers(in, 0));
-          case LOG -> binary((a, b) -> NumericArithmetic.combine(a, b, NumericPowers::log));
-          case POWER -> binary(NumericArithmetic::power);
-          case VARIANCE -> DecimalKernels::variances;
-          case STDDEV -> in -> NumericArithmetic.map(variances(in), NumericMath::deviation);
-          default -> null;
-        });
-  }
-
   /** A call of a subpartitioning from before cluster version 6, whose type chose its scale. */
-  private static Optional<ScalarKernel> former(FunctionCall call) {
+  private static ScalarKernel former(FunctionCall call, ScalarKernel current) {
     DataType type = call.type();
     if (type.isFloatingPoint()) {
       ToDoubleBiFunction<BigDecimal, BigDecimal> function =
           call.function() == ScalarFunction.LOG ? FormerNumericMath::log : FormerNumericMath::power;
-      return Optional.of(
-          binary(
-              (a, b) ->
-                  DoubleVector.generate(
-                      a.size(), i -> function.applyAsDouble(finite(a, i), finite(b, i)))));
+      return binary(
+          (a, b) ->
+              DoubleVector.generate(
+                  a.size(), i -> function.applyAsDouble(finite(a, i), finite(b, i))));
     }
-    Optional<ScalarKernel> unrounded =
+    ScalarKernel unrounded =
         switch (call.function()) {
           case DIVIDE, ROUNDED_DIVIDE ->
-              Optional.of(
-                  binary(
-                      (a, b) ->
-                          NumericArithmetic.combine(
-                              a, b, (x, y) -> FormerNumericMath.divide(x, y, type.scale()))));
-          case SQRT -> Optional.of(in -> NumericArithmetic.sqrt(trimmed(in)));
-          case LN -> Optional.of(in -> NumericArithmetic.ln(trimmed(in)));
+              binary(
+                  (a, b) ->
+                      NumericArithmetic.combine(
+                          a, b, (x, y) -> FormerNumericMath.divide(x, y, type.scale())));
+          case SQRT -> in -> NumericArithmetic.sqrt(trimmed(in));
+          case LN -> in -> NumericArithmetic.ln(trimmed(in));
           case LOG ->
-              Optional.of(
-                  binary(
-                      (a, b) ->
-                          NumericArithmetic.combine(
-                              a, NumericArithmetic.trimScale(b, 0), NumericPowers::log)));
-          default -> current(call);
+              binary(
+                  (a, b) ->
+                      NumericArithmetic.combine(
+                          a, NumericArithmetic.trimScale(b, 0), NumericPowers::log));
+          default -> current;
         };
-    return unrounded.map(
-        kernel -> in -> NumericCasts.coerce((NumericVector) kernel.apply(in), type));
+    return in -> NumericCasts.coerce((NumericVector) unrounded.apply(in), type);
   }
 
   /** The kernel of WIDTH_BUCKET, for NUMERICs or DOUBLEs. */
@@ -160,7 +122,7 @@ public final class DecimalKernels {
             DataType.INTEGER);
   }
 
-  private static Vector exactly(Vector values, DataType from, DataType to) {
+  static Vector exactly(Vector values, DataType from, DataType to) {
     if (values instanceof TextVector texts) {
       return NumericArithmetic.generate(
           texts.size(), row -> ValueTextFormat.parseExactly(to, texts.string(row)));
@@ -171,18 +133,18 @@ public final class DecimalKernels {
         : NumericArithmetic.map(numbers, number -> NumericLimits.coerceExactly(number, to));
   }
 
-  private static ScalarKernel rounding(RoundingRule rule) {
+  static ScalarKernel rounding(RoundingRule rule) {
     return in ->
         in.count() == 1
             ? NumericArithmetic.round(numbers(in, 0), 0, rule)
             : NumericArithmetic.round(numbers(in, 0), in.longs(1), rule);
   }
 
-  private static NumericVector trimmed(KernelArguments in) {
+  static NumericVector trimmed(KernelArguments in) {
     return NumericArithmetic.trimScale(numbers(in, 0), in.count() == 1 ? 0 : (int) in.longs(1)[0]);
   }
 
-  private static Vector scales(NumericVector numbers) {
+  static Vector scales(NumericVector numbers) {
     VectorBuilder out = VectorBuilder.of(DataType.INTEGER, numbers.size());
     for (int row = 0; row < numbers.size(); row++) {
       out.append(
@@ -191,7 +153,7 @@ public final class DecimalKernels {
     return out.build();
   }
 
-  private static NumericVector variances(KernelArguments in) {
+  static NumericVector variances(KernelArguments in) {
     return NumericArithmetic.generate(
         in.rows(),
         i ->
@@ -210,11 +172,11 @@ public final class DecimalKernels {
     return numbers.decimal(row);
   }
 
-  private static ScalarKernel binary(BiFunction<NumericVector, NumericVector, Vector> function) {
+  static ScalarKernel binary(BiFunction<NumericVector, NumericVector, Vector> function) {
     return in -> function.apply(numbers(in, 0), numbers(in, 1));
   }
 
-  private static NumericVector numbers(KernelArguments in, int argument) {
+  static NumericVector numbers(KernelArguments in, int argument) {
     return (NumericVector) in.vector(argument);
   }
 

@@ -16,7 +16,6 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.OrderedSetAggregatePlanner;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.AggregateFunctionResolver;
@@ -287,7 +286,7 @@ final class AggregationAnalyzer {
 
   /** An argument is not computed for the rows that a FILTER leaves out. */
   private Expr guarded(Expr value, Optional<Expr> filter) {
-    boolean mayFail = filter.isPresent() && subqueries.risk(value) != RuntimeErrorRisk.NONE;
+    boolean mayFail = filter.isPresent() && subqueries.risk(value).matters();
     return mayFail ? ConditionalFunctionResolver.when(filter.get(), value) : value;
   }
 

@@ -15,7 +15,6 @@ import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.WindowPlanner;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.syntax.RowChangeSyntax.Action;
 import io.stowage.sql.syntax.RowChangeSyntax.Verb;
@@ -239,7 +238,7 @@ final class RowChangeBinder {
   /** A value that all clauses store needs no CASE, and so keeps its partitioning and order. */
   private Expr choice(List<Expr> tests, List<Expr> values, DataType type) {
     return values.stream().distinct().count() == 1
-            && context.subqueries.risk(values.getFirst()) == RuntimeErrorRisk.NONE
+            && !context.subqueries.risk(values.getFirst()).matters()
         ? values.getFirst()
         : caseOf(tests, values, type);
   }

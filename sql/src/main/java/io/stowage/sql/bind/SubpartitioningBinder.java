@@ -1,5 +1,6 @@
 package io.stowage.sql.bind;
 
+import io.stowage.columns.function.LosslessCasts;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -26,7 +27,6 @@ import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
-import io.stowage.sql.rewrite.scalar.LosslessCasts;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;

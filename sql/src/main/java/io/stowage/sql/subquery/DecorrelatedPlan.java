@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -8,7 +9,6 @@ import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,7 +113,7 @@ final class DecorrelatedPlan {
     RuntimeErrorRisk tolerated =
         wanted.isEmpty() && !outer.isConditional()
             ? RuntimeErrorRisk.OVERFLOW
-            : RuntimeErrorRisk.NONE;
+            : RuntimeErrorRisk.NEGLIGIBLE;
     if ((risk.compareTo(tolerated) > 0 && hasUnwantedRows())
         || !equivalents().keySet().containsAll(wanted)) {
       joinDomain(wanted);
@@ -166,7 +166,7 @@ final class DecorrelatedPlan {
     List<Expr> between = new ArrayList<>();
     for (Expr condition : right.conditions) {
       Expr local = toLeft.expr(condition);
-      if (readsOuter(local) || RuntimeErrorRisk.of(local) != RuntimeErrorRisk.NONE) {
+      if (readsOuter(local) || RuntimeErrorRisk.of(local).matters()) {
         exact &= right.exact && conditions.stream().allMatch(right.conditions::contains);
         conditions.add(condition);
       } else {

@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -16,7 +17,6 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.HashMap;

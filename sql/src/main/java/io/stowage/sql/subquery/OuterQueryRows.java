@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -14,7 +15,6 @@ import io.stowage.model.plan.Project;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,8 +115,7 @@ final class OuterQueryRows {
   /** Joins a subquery's rows to the outer rows. A condition that can fail comes after the guard. */
   void join(JoinKind kind, SubqueryCandidateRows candidates) {
     List<Expr> conditions = candidates.conditions();
-    if (!guard.isEmpty()
-        && conditions.stream().anyMatch(c -> RuntimeErrorRisk.of(c) != RuntimeErrorRisk.NONE)) {
+    if (!guard.isEmpty() && conditions.stream().anyMatch(c -> RuntimeErrorRisk.of(c).matters())) {
       conditions =
           Stream.concat(guardConditions().stream(), conditions.stream().map(this::withGuardedKeys))
               .toList();

@@ -1,9 +1,9 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.List;
 
 /** A subquery as a function of its parameters. Two are the same only if they are one object. */

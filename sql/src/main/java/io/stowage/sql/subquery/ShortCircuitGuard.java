@@ -1,8 +1,8 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ final class ShortCircuitGuard {
 
   /** An expression that is NULL, and so cannot fail, for the rows that the guard excludes. */
   Expr protect(Expr value) {
-    return isEmpty() || RuntimeErrorRisk.of(value) == RuntimeErrorRisk.NONE
+    return isEmpty() || !RuntimeErrorRisk.of(value).matters()
         ? value
         : ConditionalFunctionResolver.when(Expr.and(conditions()), value);
   }

@@ -1,8 +1,8 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +16,7 @@ record SubqueryCandidateRows(LogicalPlan plan, List<Expr> conditions) {
   SubqueryCandidateRows {
     conditions =
         conditions.stream()
-            .sorted(Comparator.comparing(c -> RuntimeErrorRisk.of(c) != RuntimeErrorRisk.NONE))
+            .sorted(Comparator.comparing(c -> RuntimeErrorRisk.of(c).matters()))
             .toList();
   }
 

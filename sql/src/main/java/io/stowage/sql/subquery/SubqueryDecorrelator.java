@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -25,7 +26,6 @@ import io.stowage.model.plan.Window;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.WindowPlanner;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +75,7 @@ public final class SubqueryDecorrelator {
   boolean dependsOn(LogicalPlan plan, OuterQueryRows outer) {
     return !outer.equals(noOuterRows)
         && (!calls.freeColumns(plan).isEmpty()
-            || (outer.isConditional() && calls.risk(plan) != RuntimeErrorRisk.NONE));
+            || (outer.isConditional() && calls.risk(plan).matters()));
   }
 
   SubqueryToJoinRewriter rewriter(DecorrelatedPlan rows) {
@@ -222,7 +222,8 @@ public final class SubqueryDecorrelator {
     for (DecorrelatedPlan branch : branches) {
       List<Column> own = union.sources().get(sources.size());
       sources.add(
-          Stream.concat(own.stream(), branch.keyBy(outerColumns, RuntimeErrorRisk.NONE).stream())
+          Stream.concat(
+                  own.stream(), branch.keyBy(outerColumns, RuntimeErrorRisk.NEGLIGIBLE).stream())
               .toList());
     }
     List<Column> keys = outerColumns.stream().map(ids::like).toList();

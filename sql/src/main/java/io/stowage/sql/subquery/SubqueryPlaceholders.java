@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -16,7 +17,6 @@ import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.rewrite.draft.OperatorExpressions;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.subquery.ParameterizedSubquery.Answer;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.HashMap;

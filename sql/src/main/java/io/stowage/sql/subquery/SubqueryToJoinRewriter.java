@@ -1,5 +1,6 @@
 package io.stowage.sql.subquery;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -7,7 +8,6 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.subquery.ParameterizedSubquery.Answer;
 import io.stowage.sql.subquery.SubqueryPlaceholders.SubqueryCall;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
@@ -150,7 +150,7 @@ final class SubqueryToJoinRewriter {
   }
 
   private boolean needsGuard(SubqueryCall call) {
-    return calls.riskBeforeAnswer(call) != RuntimeErrorRisk.NONE;
+    return calls.riskBeforeAnswer(call).matters();
   }
 
   private Expr scalar(SubqueryCall call, Expr field, ShortCircuitGuard guard) {

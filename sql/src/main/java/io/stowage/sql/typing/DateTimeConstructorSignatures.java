@@ -43,7 +43,6 @@ final class DateTimeConstructorSignatures {
   private DateTimeConstructorSignatures() {}
 
   static void define(FunctionRegistry table) {
-    table.plain(ScalarFunction.MAKE_DATE, "III", DataType.DATE);
     table.expr("make_timestamp", 6, 6, DateTimeConstructorSignatures::fromFields);
     table.expr(
         "to_timestamp",

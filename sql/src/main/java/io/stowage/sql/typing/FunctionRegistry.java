@@ -1,5 +1,6 @@
 package io.stowage.sql.typing;
 
+import io.stowage.columns.function.Signature;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
@@ -9,7 +10,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** A table of scalar functions and operators, by their names in SQL. */
@@ -30,27 +30,27 @@ final class FunctionRegistry {
     term(name, fewest, most, body.andThen(BoundExpression::of));
   }
 
-  /**
-   * A function that SQL knows by its own name, and whose arguments only need their types checked.
-   *
-   * @param signature a letter for each argument: Text, Integer or Double
-   */
-  void plain(ScalarFunction function, String signature, DataType result) {
+  /** Declares a function by the signature in its definition. */
+  void declare(ScalarFunction function, Signature signature) {
+    int count = signature.parameters().size();
     expr(
         nameOf(function),
-        signature.length(),
-        signature.length(),
-        a -> {
-          IntFunction<Expr> argument =
-              i ->
-                  switch (signature.charAt(i)) {
-                    case 'T' -> a.text(i);
-                    case 'I' -> a.integer(i);
-                    default -> a.real(i);
-                  };
-          return new FunctionCall(
-              function, IntStream.range(0, a.size()).mapToObj(argument).toList(), result);
-        });
+        signature.lastDefault().isPresent() ? count - 1 : count,
+        count,
+        a ->
+            new FunctionCall(
+                function,
+                IntStream.range(0, count).mapToObj(i -> argument(a, i, signature)).toList(),
+                signature.result()));
+    signature.aliases().forEach(name -> alias(name, nameOf(function)));
+  }
+
+  private static Expr argument(FunctionArguments given, int position, Signature signature) {
+    DataType parameter = signature.parameters().get(position);
+    if (parameter.equals(DataType.TEXT)) {
+      return given.textOr(position, signature.lastDefault().orElse(""));
+    }
+    return parameter.isInteger() ? given.integer(position) : given.real(position);
   }
 
   void alias(String name, String original) {

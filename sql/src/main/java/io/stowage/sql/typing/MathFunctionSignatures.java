@@ -9,7 +9,6 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,10 +21,6 @@ public final class MathFunctionSignatures {
   private MathFunctionSignatures() {}
 
   static void define(FunctionRegistry table) {
-    EnumSet.range(ScalarFunction.SIN, ScalarFunction.ATAN)
-        .forEach(f -> table.plain(f, "D", DOUBLE));
-    table.plain(ScalarFunction.CBRT, "D", DOUBLE);
-    table.plain(ScalarFunction.ATAN2, "DD", DOUBLE);
     table.expr("pi", 0, 0, _ -> LiteralTyping.real(Math.PI));
     table.expr("radians", 1, 1, a -> perDegree(ScalarFunction.MULTIPLY, a));
     table.expr("degrees", 1, 1, a -> perDegree(ScalarFunction.DIVIDE, a));

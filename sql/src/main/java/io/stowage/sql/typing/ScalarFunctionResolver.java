@@ -1,5 +1,7 @@
 package io.stowage.sql.typing;
 
+import io.stowage.columns.function.FunctionDefinition;
+import io.stowage.columns.function.FunctionDefinitions;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -33,6 +35,11 @@ public final class ScalarFunctionResolver {
   private static final FunctionRegistry TABLE = new FunctionRegistry();
 
   static {
+    for (FunctionDefinition definition : FunctionDefinitions.all()) {
+      definition
+          .signature()
+          .ifPresent(signature -> TABLE.declare(definition.function(), signature));
+    }
     ConditionalFunctionResolver.define(TABLE);
     ComparisonOperatorResolver.define(TABLE);
     ArithmeticOperatorResolver.define(TABLE);

@@ -1,6 +1,5 @@
 package io.stowage.sql.typing;
 
-import static io.stowage.model.type.DataType.BOOLEAN;
 import static io.stowage.model.type.DataType.INTEGER;
 import static io.stowage.model.type.DataType.TEXT;
 
@@ -14,7 +13,6 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -36,7 +34,6 @@ final class TextFunctionSignatures {
         FunctionRegistry.MANY,
         a -> concat(a.terms().stream().map(TextFunctionSignatures::asText)));
     table.expr("concat_ws", 2, FunctionRegistry.MANY, TextFunctionSignatures::separated);
-    table.alias("position", "strpos");
     table.expr("substring", 2, 3, TextFunctionSignatures::substring);
     table.alias("substr", "substring");
     table.expr("format", 1, FunctionRegistry.MANY, TextFunctionSignatures::format);
@@ -52,47 +49,15 @@ final class TextFunctionSignatures {
                     "octet_length",
                     PaddedText.isPadded(a.get(0)) ? BoundExpression.of(a.text(0)) : a.get(0)),
                 BoundExpression.of(LiteralTyping.integer(8))));
-    for (ScalarFunction trim : EnumSet.range(ScalarFunction.LTRIM, ScalarFunction.BTRIM)) {
-      table.expr(
-          FunctionRegistry.nameOf(trim),
-          1,
-          2,
-          a -> FunctionCall.of(trim, TEXT, a.text(0), a.textOr(1, " ")));
-    }
-    for (ScalarFunction pad : List.of(ScalarFunction.LPAD, ScalarFunction.RPAD)) {
-      table.expr(
-          FunctionRegistry.nameOf(pad),
-          2,
-          3,
-          a -> FunctionCall.of(pad, TEXT, a.text(0), a.integer(1), a.textOr(2, " ")));
-    }
     definePatterns(table);
   }
 
   private static void definePlain(FunctionRegistry table) {
-    table.plain(ScalarFunction.LENGTH, "T", INTEGER);
-    table.alias("char_length", "length");
-    table.alias("character_length", "length");
     table.expr(
         "octet_length",
         1,
         1,
         a -> FunctionCall.of(ScalarFunction.OCTET_LENGTH, INTEGER, a.paddedText(0)));
-    table.plain(ScalarFunction.ASCII, "T", INTEGER);
-    table.plain(ScalarFunction.STRPOS, "TT", INTEGER);
-    table.plain(ScalarFunction.STARTS_WITH, "TT", BOOLEAN);
-    table.plain(ScalarFunction.LOWER, "T", TEXT);
-    table.plain(ScalarFunction.UPPER, "T", TEXT);
-    table.plain(ScalarFunction.INITCAP, "T", TEXT);
-    table.plain(ScalarFunction.REVERSE, "T", TEXT);
-    table.plain(ScalarFunction.MD5, "T", TEXT);
-    table.plain(ScalarFunction.CHR, "I", TEXT);
-    table.plain(ScalarFunction.LEFT, "TI", TEXT);
-    table.plain(ScalarFunction.RIGHT, "TI", TEXT);
-    table.plain(ScalarFunction.REPEAT, "TI", TEXT);
-    table.plain(ScalarFunction.REPLACE, "TTT", TEXT);
-    table.plain(ScalarFunction.TRANSLATE, "TTT", TEXT);
-    table.plain(ScalarFunction.SPLIT_PART, "TTI", TEXT);
     table.expr("version", 0, 0, _ -> Literal.text("PostgreSQL 16.0 (Stowage)"));
 
     table.expr("current_database", 0, 0, _ -> Literal.text("stowage"));
@@ -105,7 +70,6 @@ final class TextFunctionSignatures {
     table.expr("regexp_like", 2, 3, a -> matches(a, ""));
     table.alias("~~", "like");
     table.alias("~~*", "ilike");
-    table.alias("^@", "starts_with");
     table.term(
         "!~~",
         2,
@@ -125,18 +89,6 @@ final class TextFunctionSignatures {
     table.expr("!~", 2, 2, a -> ConditionalFunctionResolver.not(matches(a, "")));
     table.expr("!~*", 2, 2, a -> ConditionalFunctionResolver.not(matches(a, "i")));
     table.expr("regexp_substr", 2, 2, a -> firstMatch(a, 0));
-    table.expr(
-        "regexp_replace",
-        3,
-        4,
-        a ->
-            FunctionCall.of(
-                ScalarFunction.REGEXP_REPLACE,
-                TEXT,
-                a.text(0),
-                a.text(1),
-                a.text(2),
-                a.textOr(3, "")));
   }
 
   private static Expr join(FunctionArguments a) {

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.transform.rules;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -106,7 +107,7 @@ final class ComputeBeforeExchange implements TransformationRule {
     if (!(expr instanceof FunctionCall call)) {
       expr.columns().forEach(stillRead::add);
     } else if (call.columns().allMatch(available::contains)
-        && InfallibleExpressions.cannotFail(call)) {
+        && RuntimeErrorRisk.of(call) == RuntimeErrorRisk.NONE) {
       movable.add(call);
     } else {
       call.arguments().forEach(argument -> divide(argument, available, movable, stillRead));

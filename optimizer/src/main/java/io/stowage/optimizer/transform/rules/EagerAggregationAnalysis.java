@@ -1,5 +1,6 @@
 package io.stowage.optimizer.transform.rules;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -50,7 +51,7 @@ final class EagerAggregationAnalysis {
       boolean movable =
           !padded
               && assignment.value().columns().allMatch(available::contains)
-              && InfallibleExpressions.cannotFail(assignment.value());
+              && RuntimeErrorRisk.of(assignment.value()) == RuntimeErrorRisk.NONE;
       (movable ? computedBelow : computedAbove).add(assignment);
     }
     computedBelow.forEach(assignment -> available.add(assignment.column()));

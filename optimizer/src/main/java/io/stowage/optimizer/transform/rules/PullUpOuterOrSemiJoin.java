@@ -1,5 +1,6 @@
 package io.stowage.optimizer.transform.rules;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Join;
@@ -74,7 +75,7 @@ final class PullUpOuterOrSemiJoin implements TransformationRule {
   }
 
   private static boolean canFail(Expr condition) {
-    return !InfallibleExpressions.cannotFail(condition);
+    return RuntimeErrorRisk.of(condition) != RuntimeErrorRisk.NONE;
   }
 
   private static boolean isPromising(

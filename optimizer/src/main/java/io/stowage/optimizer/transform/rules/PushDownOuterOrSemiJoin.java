@@ -1,5 +1,6 @@
 package io.stowage.optimizer.transform.rules;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
@@ -36,7 +37,7 @@ final class PushDownOuterOrSemiJoin implements TransformationRule {
   public List<LogicalPlan> apply(LogicalPlan plan, TransformationContext context) {
     if (!(plan.operator() instanceof Join join)
         || !(join.kind() == JoinKind.LEFT || join.kind().isFilter())
-        || !InfallibleExpressions.cannotFail(join.residual())) {
+        || RuntimeErrorRisk.of(join.residual()) != RuntimeErrorRisk.NONE) {
       return List.of();
     }
     LogicalPlan left = plan.input();

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.transform.rules;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
@@ -139,7 +140,9 @@ final class ReduceBySemiJoin implements TransformationRule {
     Scan scan = (Scan) source.node().operator();
     Expr filter =
         Expr.and(
-            scan.filter().conjuncts().stream().filter(InfallibleExpressions::cannotFail).toList());
+            scan.filter().conjuncts().stream()
+                .filter(expr -> RuntimeErrorRisk.of(expr) == RuntimeErrorRisk.NONE)
+                .toList());
     List<Column> read =
         Stream.concat(Stream.of(source.key()), filter.columns()).distinct().toList();
     List<Column> copies = read.stream().map(c -> context.newColumn(c.name(), c.type())).toList();

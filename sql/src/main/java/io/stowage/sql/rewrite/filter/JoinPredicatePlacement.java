@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
@@ -10,7 +11,6 @@ import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.scalar.ImpliedPredicates;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +60,8 @@ final class JoinPredicatePlacement {
   }
 
   private void placeInner(Expr conjunct) {
-    RuntimeErrorRisk tolerated = pairsDomains ? RuntimeErrorRisk.NONE : RuntimeErrorRisk.OVERFLOW;
+    RuntimeErrorRisk tolerated =
+        pairsDomains ? RuntimeErrorRisk.NEGLIGIBLE : RuntimeErrorRisk.OVERFLOW;
     boolean safe = RuntimeErrorRisk.of(conjunct).compareTo(tolerated) <= 0;
     place(conjunct, safe, _ -> true, safe ? residual : above);
   }
@@ -83,7 +84,7 @@ final class JoinPredicatePlacement {
     return conjunct instanceof FunctionCall call
         && call.function() == ScalarFunction.NOT_DISTINCT
         && Stream.of(JoinSide.values()).noneMatch(side -> node.input(side).visible().covers(call))
-        && RuntimeErrorRisk.of(call) == RuntimeErrorRisk.NONE;
+        && !RuntimeErrorRisk.of(call).matters();
   }
 
   private void placeOwn(Expr conjunct) {

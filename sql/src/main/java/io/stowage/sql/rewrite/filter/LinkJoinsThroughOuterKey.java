@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
@@ -7,7 +8,6 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.sql.rewrite.draft.DraftPlan;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class LinkJoinsThroughOuterKey {
           Expr outer = call.argument(1 - position);
           if (input.visible().covers(own)
               && !input.visible().touches(outer)
-              && RuntimeErrorRisk.of(own) == RuntimeErrorRisk.NONE) {
+              && !RuntimeErrorRisk.of(own).matters()) {
             Expr first = firstEqualTo.computeIfAbsent(outer, _ -> own);
             if (first.type().keyType().equals(own.type().keyType())
                 && meetInInnerJoin(input, List.of(first, own))) {

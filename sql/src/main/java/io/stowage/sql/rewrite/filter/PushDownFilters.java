@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -25,7 +26,6 @@ import io.stowage.sql.rewrite.scalar.ColumnIdSet;
 import io.stowage.sql.rewrite.scalar.ComparisonSimplifier;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import io.stowage.sql.rewrite.scalar.ProjectionInliner;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -69,7 +69,7 @@ public final class PushDownFilters {
     Set<Expr> all = new LinkedHashSet<>(first.conjuncts());
     all.addAll(pending);
     return all.stream()
-        .sorted(Comparator.comparing(one -> RuntimeErrorRisk.of(one) != RuntimeErrorRisk.NONE))
+        .sorted(Comparator.comparing(one -> RuntimeErrorRisk.of(one).matters()))
         .toList();
   }
 
@@ -91,7 +91,7 @@ public final class PushDownFilters {
     Set<Expr> sinking = new LinkedHashSet<>();
     List<Expr> staying = new ArrayList<>();
     for (Expr conjunct : pending) {
-      boolean free = staying.isEmpty() || RuntimeErrorRisk.of(conjunct) == RuntimeErrorRisk.NONE;
+      boolean free = staying.isEmpty() || !RuntimeErrorRisk.of(conjunct).matters();
       Optional<Expr> lowered = free ? below.apply(conjunct) : Optional.empty();
       lowered.ifPresentOrElse(
           one ->

@@ -4,6 +4,7 @@ import static io.stowage.model.expr.ScalarFunction.CASE;
 import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -16,7 +17,6 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -105,10 +105,9 @@ public final class ExtractJoinKeys {
         residual.conjuncts().stream()
             .filter(
                 conjunct ->
-                    input.visible().covers(conjunct)
-                        && RuntimeErrorRisk.of(conjunct) == RuntimeErrorRisk.NONE)
+                    input.visible().covers(conjunct) && !RuntimeErrorRisk.of(conjunct).matters())
             .toList();
-    return guards.isEmpty() || RuntimeErrorRisk.of(key) == RuntimeErrorRisk.NONE
+    return guards.isEmpty() || !RuntimeErrorRisk.of(key).matters()
         ? key
         : FunctionCall.of(CASE, key.type(), Expr.and(guards), key, Literal.nullOf(key.type()));
   }

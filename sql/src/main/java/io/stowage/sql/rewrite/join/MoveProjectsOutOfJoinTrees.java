@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite.join;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
@@ -9,7 +10,6 @@ import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.draft.OperatorExpressions;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
 import io.stowage.sql.rewrite.scalar.ProjectionInliner;
-import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -8,6 +8,7 @@ import static io.stowage.model.expr.ScalarFunction.IS_NULL;
 import static io.stowage.model.expr.ScalarFunction.NOT;
 import static io.stowage.model.expr.ScalarFunction.OR;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -89,7 +90,7 @@ final class BooleanSimplifier {
       common.removeIf(
           factor ->
               !conjuncts.contains(factor)
-                  || (RuntimeErrorRisk.of(factor) != RuntimeErrorRisk.NONE
+                  || (RuntimeErrorRisk.of(factor).matters()
                       && !factor.equals(conjuncts.getFirst())));
       if (common.isEmpty()) {
         return Optional.empty();

@@ -9,6 +9,7 @@ import static io.stowage.model.expr.ScalarFunction.LESS;
 import static io.stowage.model.expr.ScalarFunction.LESS_OR_EQUAL;
 import static io.stowage.model.expr.ScalarFunction.NOT_EQUAL;
 
+import io.stowage.columns.function.LosslessCasts;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;

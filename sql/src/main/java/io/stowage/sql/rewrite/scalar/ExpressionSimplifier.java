@@ -8,6 +8,7 @@ import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
 import static io.stowage.model.expr.ScalarFunction.OR;
 import static java.util.stream.Collectors.toSet;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -185,9 +186,7 @@ public final class ExpressionSimplifier {
     Expr last = arguments.getLast();
     return switch (call.function()) {
       case AND ->
-          RuntimeErrorRisk.of(call) == RuntimeErrorRisk.NONE || anyIsNull(arguments)
-              ? allTrue(arguments)
-              : call;
+          !RuntimeErrorRisk.of(call).matters() || anyIsNull(arguments) ? allTrue(arguments) : call;
       case OR ->
           nullSafe(
               BooleanSimplifier.or(
@@ -196,7 +195,7 @@ public final class ExpressionSimplifier {
       case CASE ->
           arguments.size() == 3
                   && whenTrue(last).equals(Literal.FALSE)
-                  && RuntimeErrorRisk.of(arguments.get(1)) == RuntimeErrorRisk.NONE
+                  && !RuntimeErrorRisk.of(arguments.get(1)).matters()
               ? BooleanSimplifier.and(List.of(first, whenTrue(arguments.get(1))))
               : call;
       case NOT_DISTINCT ->

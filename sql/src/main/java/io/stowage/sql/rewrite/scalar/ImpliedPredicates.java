@@ -3,6 +3,7 @@ package io.stowage.sql.rewrite.scalar;
 import static io.stowage.model.expr.ScalarFunction.AND;
 import static io.stowage.model.expr.ScalarFunction.OR;
 
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
@@ -19,7 +20,7 @@ public final class ImpliedPredicates {
    * that guarded its parts.
    */
   public static Expr on(ColumnIdSet columns, Expr condition) {
-    if (columns.covers(condition) && RuntimeErrorRisk.of(condition) == RuntimeErrorRisk.NONE) {
+    if (columns.covers(condition) && !RuntimeErrorRisk.of(condition).matters()) {
       return condition;
     }
     if (condition instanceof FunctionCall call

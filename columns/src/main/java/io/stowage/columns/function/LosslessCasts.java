@@ -1,4 +1,4 @@
-package io.stowage.sql.rewrite.scalar;
+package io.stowage.columns.function;
 
 import static io.stowage.model.expr.ScalarFunction.CAST;
 
@@ -12,7 +12,7 @@ import io.stowage.model.type.NumericType;
 public final class LosslessCasts {
   private LosslessCasts() {}
 
-  static boolean isLossless(DataType from, DataType to) {
+  public static boolean isLossless(DataType from, DataType to) {
     return switch (to.kind()) {
       case SMALLINT, INTEGER, BIGINT -> from.isInteger() && from.width() <= to.width();
       case DECIMAL ->
@@ -39,7 +39,7 @@ public final class LosslessCasts {
     };
   }
 
-  static boolean isExact(DataType type) {
+  public static boolean isExact(DataType type) {
     return type.isInteger() || type.kind() == DataType.Kind.DECIMAL;
   }
 
@@ -52,7 +52,7 @@ public final class LosslessCasts {
         : expr;
   }
 
-  private static int wholeDigits(DataType type) {
+  static int wholeDigits(DataType type) {
     if (!type.isInteger()) {
       return type.precision() - type.scale();
     }

@@ -54,15 +54,16 @@ public final class AccessControl {
   final NavigableSet<TableGrant> grants = new TreeSet<>();
   private final SequencedSet<String> expectedNames = new LinkedHashSet<>();
   private final ObjectDirectory directory;
- private final Predicate<String> tableExists;
+  private final Predicate<String> tableExists;
 
   public AccessControl(
       List<CatalogUser> users,
       List<TableOwnership> owners,
       List<TableGrant> grants,
       List<String> expectedNames,
-      ObjectDirectory directory, Predicate<String> tableExists) {
- this.directory = directory;
+      ObjectDirectory directory,
+      Predicate<String> tableExists) {
+    this.directory = directory;
     this.users.put(BuiltInUsers.ADMIN, CatalogUser.ADMIN);
     users.forEach(user -> this.users.put(user.name(), user));
     owners.forEach(each -> this.owners.put(each.table(), each));
@@ -434,10 +435,10 @@ public final class AccessControl {
   }
 
   String nameOf(String key) {
- return directory.nameOf(key);
- }
+    return directory.nameOf(key);
+  }
 
- boolean exists(String table) {
+  boolean exists(String table) {
     return tableExists.test(table);
   }
 
@@ -449,7 +450,8 @@ public final class AccessControl {
 
   boolean has(CatalogUser user, Privilege privilege, String table) {
     return owns(user, table)
-        || (TableGrant.isAmongAllTables(nameOf(table)) && isGranted(user, privilege, TableGrant.ALL_TABLES))
+        || (TableGrant.isAmongAllTables(nameOf(table))
+            && isGranted(user, privilege, TableGrant.ALL_TABLES))
         || isGranted(user, privilege, table);
   }
 
@@ -468,13 +470,14 @@ public final class AccessControl {
   }
 
   /**
-   * The key of the object's schema, if the user may not use it. A schema that is not published yet was created
-   * by the user's own transaction.
+   * The key of the object's schema, if the user may not use it. A schema that is not published yet
+   * was created by the user's own transaction.
    */
   private Optional<String> closedSchema(CatalogUser user, RequiredPrivilege required) {
     return ObjectNames.requiredSchema(nameOf(required.table()))
         .filter(_ -> required.right() != RequiredPrivilege.Right.NONE)
-        .map(directory::keyOf).filter(schema -> exists(schema) && !has(user, Privilege.USAGE, schema));
+        .map(directory::keyOf)
+        .filter(schema -> exists(schema) && !has(user, Privilege.USAGE, schema));
   }
 
   private boolean mayCreateIn(CatalogUser user, String openByDefault) {

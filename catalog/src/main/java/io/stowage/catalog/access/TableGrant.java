@@ -21,7 +21,7 @@ public record TableGrant(String table, String grantee, Privilege privilege)
           .thenComparing(TableGrant::privilege);
 
   /** Whether a grant on {@link #ALL_TABLES} applies to the object with this scoped name. */
- static boolean isAmongAllTables(String scopedName) {
+  static boolean isAmongAllTables(String scopedName) {
     return ObjectNames.schemaOf(StorageKeys.nameOf(scopedName)).equals(ObjectNames.PUBLIC_SCHEMA);
   }
 

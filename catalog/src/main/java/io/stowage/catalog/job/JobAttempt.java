@@ -10,7 +10,8 @@ import java.util.Optional;
  *
  * @param number catalog-wide, rising and never reused; it names the attempt's files
  * @param turn how many earlier attempts the owning coordinator has made at this job
- * @param target by its {@linkplain StorageKeys scoped name}, since a write goes to what that means when it is committed
+ * @param target by its {@linkplain StorageKeys scoped name}, since a write goes to what that means
+ *     when it is committed
  * @param inputs the table versions that it pinned
  */
 public record JobAttempt(

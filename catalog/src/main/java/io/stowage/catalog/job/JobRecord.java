@@ -87,7 +87,8 @@ public record JobRecord(
 
   /** The same job, with another description of the same attempt. */
   public JobRecord withAttempt(JobAttempt same) {
-    return new JobRecord(id, submission, submittedAt, owner, Optional.of(same), outcome, crashHistory, publication);
+    return new JobRecord(
+        id, submission, submittedAt, owner, Optional.of(same), outcome, crashHistory, publication);
   }
 
   public JobRecord running(JobAttempt next) {

@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * What is wanted of a table's files, beside its rows. A statement only states a goal. The
- * catalog lists the work that is left, and maintenance does it.
+ * What is wanted of a table's files, beside its rows. A statement only states a goal. The catalog
+ * lists the work that is left, and maintenance does it.
  *
  * <pre>
  * version 5   DROP COLUMN c    files 1 and 2 have values of c
@@ -66,9 +66,6 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
   public TableGoals replacing(TableGoals published) {
     return published.erasedThrough > erasedThrough ? erasingThrough(published.erasedThrough) : this;
   }
-
-
-
 
   /** A second layout never has deleted rows, and records ids once it has lost a column. */
   public boolean isDue(long attempt, boolean hasDeletedRows, Optional<SecondLayout> layout) {

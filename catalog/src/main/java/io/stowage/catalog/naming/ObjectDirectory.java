@@ -48,7 +48,8 @@ public final class ObjectDirectory {
   public long nextId() {
     do {
       lastId++;
-    } while (LongStream.iterate(lastId - ObjectIds.OID_PERIOD, id -> id > 0, id -> id - ObjectIds.OID_PERIOD)
+    } while (LongStream.iterate(
+            lastId - ObjectIds.OID_PERIOD, id -> id > 0, id -> id - ObjectIds.OID_PERIOD)
         .anyMatch(id -> hasKey(StorageKeys.of(0, id))));
     return lastId;
   }
@@ -84,7 +85,9 @@ public final class ObjectDirectory {
   }
 
   public List<String> scopedNamesStartingWith(String prefix) {
-    return ids.tailMap(prefix).keySet().stream().takeWhile(name -> name.startsWith(prefix)).toList();
+    return ids.tailMap(prefix).keySet().stream()
+        .takeWhile(name -> name.startsWith(prefix))
+        .toList();
   }
 
   /** Makes a name mean the object with this id, and returns that object's key. */

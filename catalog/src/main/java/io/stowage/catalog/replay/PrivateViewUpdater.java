@@ -38,7 +38,7 @@ record PrivateViewUpdater(Namespace changer) {
 
   private void changeInputs(Set<String> relations, UnaryOperator<View.Input> change) {
     CatalogObjects objects = changer.objects();
- if (!objects.findsAllConflicts()) {
+    if (!objects.findsAllConflicts()) {
       return;
     }
     Set<String> published = Sets.filter(relations, name -> !ObjectNames.isTemporary(name));
@@ -56,7 +56,9 @@ record PrivateViewUpdater(Namespace changer) {
       }
       // A name that the view's own transaction has taken over means that transaction's copy.
       Set<String> own = changer.workspaces().find(number).orElseThrow().drafts().keySet();
-      TrackingByName.putFollowingView(objects, key,
+      TrackingByName.putFollowingView(
+          objects,
+          key,
           objects
               .view(key)
               .orElseThrow()

@@ -47,7 +47,8 @@ public final class TrackingByName implements ObjectTracking {
     }
   }
 
-  private static Optional<Ancestor> likelyAncestorOf(Draft draft, Workspace workspace, CatalogObjects objects) {
+  private static Optional<Ancestor> likelyAncestorOf(
+      Draft draft, Workspace workspace, CatalogObjects objects) {
     String name = draft.name();
     if (draft.origin().isPresent()) {
       Ancestor origin = Ancestor.unchanged(draft.origin().get().name());
@@ -84,15 +85,22 @@ public final class TrackingByName implements ObjectTracking {
             own -> own.workspace().put(own.draftOf(to).withAncestor(reshapedAncestorOf(own, from))),
             () -> new PrivateViewUpdater(names).follow(Map.of(to, Ancestor.unchanged(from))));
     for (View view : names.viewsReading(from)) {
-      putFollowingView(objects, names.keyForChange(view.name()), view.withInputs(input -> input.relation().equals(from) ? input.followed(to, Optional::of) : input));
+      putFollowingView(
+          objects,
+          names.keyForChange(view.name()),
+          view.withInputs(
+              input -> input.relation().equals(from) ? input.followed(to, Optional::of) : input));
     }
   }
 
   @Override
   public void renameColumns(Namespace names, String table, Map<String, Optional<String>> changes) {
-    Function<String, Optional<String>> newName = column -> changes.getOrDefault(column, Optional.of(column));
+    Function<String, Optional<String>> newName =
+        column -> changes.getOrDefault(column, Optional.of(column));
     for (View view : names.viewsReading(table)) {
-      View changed = view.withInputs(input -> input.relation().equals(table) ? input.followed(table, newName) : input);
+      View changed =
+          view.withInputs(
+              input -> input.relation().equals(table) ? input.followed(table, newName) : input);
       if (!changed.equals(view)) {
         putFollowingView(names.objects(), names.keyForChange(view.name()), changed);
       }
@@ -100,8 +108,16 @@ public final class TrackingByName implements ObjectTracking {
     names
         .transaction()
         .ifPresentOrElse(
-            own -> own.workspace().put(own.draftOf(table).withAncestor(reshapedAncestorOf(own, table).map(old -> old.withColumnsRenamed(changes)))),
-            () -> new PrivateViewUpdater(names).follow(Map.of(table, Ancestor.unchanged(table).withColumnsRenamed(changes))));
+            own ->
+                own.workspace()
+                    .put(
+                        own.draftOf(table)
+                            .withAncestor(
+                                reshapedAncestorOf(own, table)
+                                    .map(old -> old.withColumnsRenamed(changes)))),
+            () ->
+                new PrivateViewUpdater(names)
+                    .follow(Map.of(table, Ancestor.unchanged(table).withColumnsRenamed(changes))));
   }
 
   @Override
@@ -137,10 +153,17 @@ public final class TrackingByName implements ObjectTracking {
   public Runnable prepareToPublish(Namespace names, List<String> changed) {
     CatalogTransaction transaction = names.transaction().orElseThrow();
     Map<String, Ancestor> reshaped = reshapedObjects(transaction);
-    reshaped.values().forEach(old -> requireNoView(names, old.name(), view -> view.definedAt() > old.reshapedAt()));
+    reshaped
+        .values()
+        .forEach(
+            old -> requireNoView(names, old.name(), view -> view.definedAt() > old.reshapedAt()));
     List<String> dropped = droppedObjects(transaction);
     for (String name : dropped) {
-      requireNoView(names, name, view -> !dropped.contains(view.key()) && view.definedAt() > transaction.workspace().number());
+      requireNoView(
+          names,
+          name,
+          view ->
+              !dropped.contains(view.key()) && view.definedAt() > transaction.workspace().number());
     }
     return () -> {
       changed.forEach(name -> publishCopy(transaction, name));
@@ -164,7 +187,9 @@ public final class TrackingByName implements ObjectTracking {
     }
   }
 
-  /** From version 5, transactions have no conflict with such a change, since their copies follow. */
+  /**
+   * From version 5, transactions have no conflict with such a change, since their copies follow.
+   */
   static void putFollowingView(CatalogObjects objects, String key, View view) {
     ObjectDefinition old = objects.definitions().of(key);
     objects.putView(key, view, List.of());
@@ -181,7 +206,10 @@ public final class TrackingByName implements ObjectTracking {
   private static Map<String, Ancestor> reshapedObjects(CatalogTransaction transaction) {
     Map<String, Ancestor> reshaped = new TreeMap<>();
     for (Draft draft : transaction.workspace().drafts().values()) {
-      draft.ancestor().filter(old -> old.reshapedAt() != 0).ifPresent(old -> reshaped.put(draft.name(), old));
+      draft
+          .ancestor()
+          .filter(old -> old.reshapedAt() != 0)
+          .ifPresent(old -> reshaped.put(draft.name(), old));
     }
     return reshaped;
   }
@@ -189,7 +217,11 @@ public final class TrackingByName implements ObjectTracking {
   /** The names of the published objects that it has dropped, whatever has those names now. */
   private static List<String> droppedObjects(CatalogTransaction transaction) {
     Collection<Draft> drafts = transaction.workspace().drafts().values();
-    Set<String> kept = drafts.stream().flatMap(draft -> draft.ancestor().stream()).map(Ancestor::name).collect(Collectors.toSet());
+    Set<String> kept =
+        drafts.stream()
+            .flatMap(draft -> draft.ancestor().stream())
+            .map(Ancestor::name)
+            .collect(Collectors.toSet());
     return drafts.stream()
         .filter(draft -> transaction.objects().findsAllConflicts() && draft.replaced().isPresent())
         .map(Draft::name)
@@ -198,7 +230,8 @@ public final class TrackingByName implements ObjectTracking {
   }
 
   /** Such a view was published too late to follow the changes of names, or to stop a DROP. */
-  private static void requireNoView(Namespace names, String name, Predicate<ObjectDefinition> isLater) {
+  private static void requireNoView(
+      Namespace names, String name, Predicate<ObjectDefinition> isLater) {
     ObjectDefinitionStore definitions = names.objects().definitions();
     Optional<String> later =
         definitions

@@ -13,7 +13,13 @@ import java.util.List;
  * @param index that file's position among the attempt's
  */
 public record ManifestPosition(
-    String key, String table, long version, List<String> layouts, int part, long attempt, int index) {
+    String key,
+    String table,
+    long version,
+    List<String> layouts,
+    int part,
+    long attempt,
+    int index) {
   /** Another place in the same version. */
   public ManifestPosition at(int otherPart, long otherAttempt, int otherIndex) {
     return new ManifestPosition(key, table, version, layouts, otherPart, otherAttempt, otherIndex);

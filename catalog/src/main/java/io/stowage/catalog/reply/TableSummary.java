@@ -10,4 +10,5 @@ import io.stowage.model.table.Table;
  *     many as a new file would get
  * @param pendingCopyBytes what must still be copied to have every file on three machines
  */
-public record TableSummary(long id, Table table, String owner, long bytes, int minCopies, long pendingCopyBytes) {}
+public record TableSummary(
+    long id, Table table, String owner, long bytes, int minCopies, long pendingCopyBytes) {}

@@ -159,7 +159,9 @@ public final class CatalogMemoryLimit {
     return access
         .ownedBy(access.ownerOf(key))
         .filter(
-            own -> StorageKeys.isPrivate(own) && !ObjectNames.isTemporary(objects.directory().nameOf(own)))
+            own ->
+                StorageKeys.isPrivate(own)
+                    && !ObjectNames.isTemporary(objects.directory().nameOf(own)))
         .mapToLong(this::bytesOf)
         .sum();
   }
@@ -193,14 +195,16 @@ public final class CatalogMemoryLimit {
   }
 
   public long usedBytes() {
-    return objects.directory().heapBytes() + objects.tables().heapBytes()
+    return objects.directory().heapBytes()
+        + objects.tables().heapBytes()
         + objects.definitions().heapBytes()
         + (long) MetadataSize.ENTRY * objects.accessControl().countGrants()
         + draftBytes.getAsLong();
   }
 
   private long bytesOf(String key) {
-    return objects.directory().heapBytesOf(objects.directory().scopedNameOf(key)) + objects.tables().versionsOf(key).heapBytes()
+    return objects.directory().heapBytesOf(objects.directory().scopedNameOf(key))
+        + objects.tables().versionsOf(key).heapBytes()
         + objects.definitions().heapBytesOf(key)
         + (long) MetadataSize.ENTRY * objects.accessControl().countGrantsOn(key);
   }

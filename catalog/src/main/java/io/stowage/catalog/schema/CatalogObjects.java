@@ -16,16 +16,20 @@ import java.util.function.LongSupplier;
 
 /**
  * Treats a table, a view or a schema as one thing, together with its owner, grants and comments.
- * The directory gives the {@linkplain StorageKeys key} of each scoped name, and all else is found by that.
+ * The directory gives the {@linkplain StorageKeys key} of each scoped name, and all else is found
+ * by that.
  *
  * @param sequence gives out numbers that nothing else has
  * @param trackingWithoutIds for the logs of cluster versions whose objects had no ids
  */
-public record CatalogObjects(ObjectDirectory directory, TableMetadataStore tables,
+public record CatalogObjects(
+    ObjectDirectory directory,
+    TableMetadataStore tables,
     ObjectDefinitionStore definitions,
     AccessControl accessControl,
     LongSupplier sequence,
-    IntSupplier clusterVersion, ObjectTracking trackingWithoutIds) {
+    IntSupplier clusterVersion,
+    ObjectTracking trackingWithoutIds) {
   /** Commands that were logged before this held must keep the outcome that they had. */
   boolean hasStrictRights() {
     return clusterVersion.getAsInt() >= SoftwareRelease.STRICT_RIGHTS_VERSION;
@@ -74,17 +78,20 @@ public record CatalogObjects(ObjectDirectory directory, TableMetadataStore table
   }
 
   /** Stores a view at a new version, so that the plans made from the old one are stale. */
-  public void putView(String key, View view, List<ObjectDefinition.InputIds> inputs) { definitions.put(definitions.of(key).withView(view.atVersion(sequence.getAsLong()), inputs));
+  public void putView(String key, View view, List<ObjectDefinition.InputIds> inputs) {
+    definitions.put(definitions.of(key).withView(view.atVersion(sequence.getAsLong()), inputs));
   }
-
 
   Optional<ObjectState> stateOf(String key) {
     return kindOf(key)
         .map(
             _ ->
-                ObjectState.of(directory.idOf(directory.scopedNameOf(key)), tables.table(key), definitions.of(key), accessControl.describeRights(key)));
+                ObjectState.of(
+                    directory.idOf(directory.scopedNameOf(key)),
+                    tables.table(key),
+                    definitions.of(key),
+                    accessControl.describeRights(key)));
   }
-
 
   /**
    * Makes one scoped name mean a copy of what another does, which may be nothing. The copy has the
@@ -142,6 +149,6 @@ public record CatalogObjects(ObjectDirectory directory, TableMetadataStore table
     }
     definitions.remove(key);
     accessControl.forget(key);
- directory.remove(directory.scopedNameOf(key));
- }
+    directory.remove(directory.scopedNameOf(key));
+  }
 }

@@ -176,15 +176,9 @@ public record CatalogTransaction(
   }
 
   void noteRename(String from, String to) {
-    workspace.put(
-        draftOf(to).withOrigin(draftOf(from).origin()));
+    workspace.put(draftOf(to).withOrigin(draftOf(from).origin()));
     noteDrop(from);
   }
-
-
-
-
-
 
   /** The error to raise if what this name stands for can no longer be published. */
   Optional<StowageException> conflictOver(String name) {
@@ -240,8 +234,7 @@ public record CatalogTransaction(
             origin ->
                 objects
                     .accessControl()
-                    .haveSameKeeperOfBounds(
-                        committedKeyOf(origin.name()), privateKeyOf(name)))
+                    .haveSameKeeperOfBounds(committedKeyOf(origin.name()), privateKeyOf(name)))
         .flatMap(
             origin ->
                 versionOf(origin.name())
@@ -273,8 +266,6 @@ public record CatalogTransaction(
         .filter(file -> tables.tablesOf(file.id()).allMatch(this::isOwnKey));
   }
 
-
-
   private boolean hasLostRights(String name) {
     HeldRights held = workspace.heldRights.get(name);
     return held != null && !held.areKept(objects);
@@ -299,11 +290,7 @@ public record CatalogTransaction(
   }
 
   private Optional<Long> versionOf(String name) {
-    return objects
-        .tables()
-        .versionsOf(committedKeyOf(name))
-        .current()
-        .map(TableVersion::number);
+    return objects.tables().versionsOf(committedKeyOf(name)).current().map(TableVersion::number);
   }
 
   public Draft draftOf(String name) {

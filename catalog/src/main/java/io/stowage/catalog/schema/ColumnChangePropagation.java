@@ -71,8 +71,8 @@ final class ColumnChangePropagation {
                 newNames, each -> !each.getValue().equals(Optional.of(each.getKey()))));
     if (!changes.isEmpty()) {
       objects.tracking().renameColumns(names, table, changes);
-}
-String key = names.keyOf(table);
+    }
+    String key = names.keyOf(table);
     if (objects.definitions().has(key)) {
       objects.definitions().put(objects.definitions().of(key).withColumnsRenamed(this::newName));
     }

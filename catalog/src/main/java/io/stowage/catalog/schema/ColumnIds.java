@@ -9,9 +9,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The ids by which views know a table's columns. An id follows RENAME COLUMN, ends with DROP COLUMN,
- * and passes by name through CREATE OR REPLACE TABLE, which is why the ids in files do not serve. It
- * is the name that the column first had, and the number of such changes that the table had seen.
+ * The ids by which views know a table's columns. An id follows RENAME COLUMN, ends with DROP
+ * COLUMN, and passes by name through CREATE OR REPLACE TABLE, which is why the ids in files do not
+ * serve. It is the name that the column first had, and the number of such changes that the table
+ * had seen.
  *
  * <pre>
  * CREATE TABLE t (a, b)      a is a@0, b is b@0    nothing is stored yet
@@ -42,7 +43,8 @@ public record ColumnIds(long changes, List<NamedId> older) {
   Function<ColumnId, Optional<String>> presentNames() {
     Map<ColumnId, String> names = new HashMap<>();
     older.forEach(each -> names.put(each.id(), each.name()));
-    return id -> id.since() == changes ? Optional.of(id.firstName()) : Optional.ofNullable(names.get(id));
+    return id ->
+        id.since() == changes ? Optional.of(id.firstName()) : Optional.ofNullable(names.get(id));
   }
 
   /** {@code newNames} has the columns that change, and is empty for one that is dropped. */
@@ -52,13 +54,23 @@ public record ColumnIds(long changes, List<NamedId> older) {
         changes + 1,
         inUse
             .distinct()
-            .flatMap(id -> before.apply(id).flatMap(name -> newNames.getOrDefault(name, Optional.of(name))).map(name -> new NamedId(id, name)).stream())
+            .flatMap(
+                id ->
+                    before
+                        .apply(id)
+                        .flatMap(name -> newNames.getOrDefault(name, Optional.of(name)))
+                        .map(name -> new NamedId(id, name))
+                        .stream())
             .toList());
   }
 
   long heapBytes() {
     return older.stream()
-        .mapToLong(each -> MetadataSize.ENTRY + MetadataSize.of(each.name()) + MetadataSize.of(each.id().firstName()))
+        .mapToLong(
+            each ->
+                MetadataSize.ENTRY
+                    + MetadataSize.of(each.name())
+                    + MetadataSize.of(each.id().firstName()))
         .sum();
   }
 }

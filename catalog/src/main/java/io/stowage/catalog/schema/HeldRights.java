@@ -45,6 +45,8 @@ record HeldRights(String name, UserIdentity user, List<RequiredPrivilege> rights
   }
 
   private static boolean has(UserIdentity user, RequiredPrivilege onName, CatalogObjects objects) {
-    return objects.accessControl().allows(user, new RequiredPrivilege(objects.keyOf(onName.table()), onName.right()));
+    return objects
+        .accessControl()
+        .allows(user, new RequiredPrivilege(objects.keyOf(onName.table()), onName.right()));
   }
 }

@@ -25,7 +25,8 @@ public final class IdMigration {
     ids.forEach(objects::giveId);
     var views = new ViewResolver(workspaces.namespaceOf(SessionScope.NONE));
     for (ObjectDefinition old : List.copyOf(objects.definitions().all().values())) {
-      old.view().ifPresent(view -> objects.definitions().put(old.withView(view, views.idsOf(view))));
+      old.view()
+          .ifPresent(view -> objects.definitions().put(old.withView(view, views.idsOf(view))));
     }
     return ids;
   }

@@ -236,7 +236,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     noteTakenAway(name);
     names.objects().remove(names.keyForChange(name));
     names.transaction().ifPresent(own -> own.noteDrop(name));
- names.objects().tracking().noteDropped(names, name);
+    names.objects().tracking().noteDropped(names, name);
   }
 
   /** Throws unless the catalog has room for the longer names, and for a transaction's copies. */
@@ -246,7 +246,8 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       renamed.addAll(names.membersOf(from));
     }
     List<String> changed = new ArrayList<>(renamed);
-    renamed.forEach(name -> changed.addAll(names.objects().tracking().viewsRewrittenWith(names, name)));
+    renamed.forEach(
+        name -> changed.addAll(names.objects().tracking().viewsRewrittenWith(names, name)));
     names
         .memory()
         .requireRoom(user.name(), (MetadataSize.of(to) - MetadataSize.of(from)) * changed.size());

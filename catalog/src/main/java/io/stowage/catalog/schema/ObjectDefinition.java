@@ -25,7 +25,12 @@ import java.util.stream.Stream;
  *     rewritten to follow renames, or else 0
  */
 public record ObjectDefinition(
-    String key, Optional<View> view, Map<String, String> comments, List<InputIds> inputIds, ColumnIds columnIds, long firstVersion) {
+    String key,
+    Optional<View> view,
+    Map<String, String> comments,
+    List<InputIds> inputIds,
+    ColumnIds columnIds,
+    long firstVersion) {
 
   /** The id of a view's input, or none if the system provides it, and those of its columns. */
   public record InputIds(long object, List<ColumnIds.ColumnId> columns) {}
@@ -38,7 +43,8 @@ public record ObjectDefinition(
     return new ObjectDefinition(key, Optional.empty(), Map.of(), List.of(), ColumnIds.NONE, 0);
   }
 
-  ObjectDefinition withView(View other, List<InputIds> ids) { return new ObjectDefinition(key, Optional.of(other), comments, ids, columnIds, 0);
+  ObjectDefinition withView(View other, List<InputIds> ids) {
+    return new ObjectDefinition(key, Optional.of(other), comments, ids, columnIds, 0);
   }
 
   public ObjectDefinition firstDefinedAt(long version) {
@@ -53,7 +59,11 @@ public record ObjectDefinition(
   Stream<String> references() {
     List<View.Input> inputs = view.map(View::inputs).orElse(List.of());
     return IntStream.range(0, inputs.size())
-        .mapToObj(i -> StorageKeys.referenceTo(inputs.get(i).relation(), inputIds.isEmpty() ? ObjectIds.NONE : inputIds.get(i).object()));
+        .mapToObj(
+            i ->
+                StorageKeys.referenceTo(
+                    inputs.get(i).relation(),
+                    inputIds.isEmpty() ? ObjectIds.NONE : inputIds.get(i).object()));
   }
 
   /** The version with which its view was created or replaced, or 0 if it has none. */
@@ -84,7 +94,9 @@ public record ObjectDefinition(
   long heapBytes() {
     return MetadataSize.OBJECT
         + MetadataSize.of(key)
-        + view.map(ObjectDefinition::heapBytes).orElse(0L) + inputIds.stream().mapToLong(ids -> MetadataSize.ENTRY * (1L + ids.columns().size())).sum() + columnIds.heapBytes()
+        + view.map(ObjectDefinition::heapBytes).orElse(0L)
+        + inputIds.stream().mapToLong(ids -> MetadataSize.ENTRY * (1L + ids.columns().size())).sum()
+        + columnIds.heapBytes()
         + comments.entrySet().stream()
             .mapToLong(each -> entryBytes(each.getKey(), each.getValue()))
             .sum();

@@ -59,7 +59,10 @@ public final class ObjectDefinitionStore {
     return Objects.requireNonNullElseGet(definitions.get(key), () -> ObjectDefinition.empty(key));
   }
 
-  /** The keys of the views that have this {@linkplain StorageKeys#referenceTo reference}, in any session and in no order. */
+  /**
+   * The keys of the views that have this {@linkplain StorageKeys#referenceTo reference}, in any
+   * session and in no order.
+   */
   public Stream<String> readersOf(String reference) {
     return readers.get(reference).stream();
   }
@@ -106,5 +109,4 @@ public final class ObjectDefinitionStore {
       old.references().forEach(input -> readers.remove(input, key));
     }
   }
-
 }

@@ -16,8 +16,14 @@ import java.util.Optional;
  * @param declaredLayouts the second layouts that users have added
  * @param attributes a digest of the owner, the grants and the comments
  */
-public record ObjectState(long id, long definitionVersion, long dataVersion, List<String> declaredLayouts, String attributes) {
-  static ObjectState of(long id, Optional<Table> table, ObjectDefinition definition, String rights) {
+public record ObjectState(
+    long id,
+    long definitionVersion,
+    long dataVersion,
+    List<String> declaredLayouts,
+    String attributes) {
+  static ObjectState of(
+      long id, Optional<Table> table, ObjectDefinition definition, String rights) {
     Hasher attributes = Hashing.sha256().newHasher().putUnencodedChars(rights);
     definition
         .comments()
@@ -25,7 +31,8 @@ public record ObjectState(long id, long definitionVersion, long dataVersion, Lis
             (column, text) ->
                 attributes.putUnencodedChars(
                     " " + SqlIdentifiers.quote(column) + " " + SqlIdentifiers.quote(text)));
-    return new ObjectState(id, 
+    return new ObjectState(
+        id,
         table.map(Table::layoutVersion).orElseGet(definition::definedAt),
         table.map(Table::dataVersion).orElse(0L),
         table.stream()
@@ -47,6 +54,8 @@ public record ObjectState(long id, long definitionVersion, long dataVersion, Lis
 
   /** Whether the two are the same table, with at most other rows and second layouts. */
   boolean differsOnlyInRowsFrom(ObjectState other) {
-    return id == other.id && definitionVersion == other.definitionVersion && attributes.equals(other.attributes);
+    return id == other.id
+        && definitionVersion == other.definitionVersion
+        && attributes.equals(other.attributes);
   }
 }

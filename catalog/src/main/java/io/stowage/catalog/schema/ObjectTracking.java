@@ -26,7 +26,9 @@ public interface ObjectTracking {
 
   void rename(Namespace names, String from, String to);
 
-  /** {@code changes} has the new name of each column that has one, and empty for one that is gone. */
+  /**
+   * {@code changes} has the new name of each column that has one, and empty for one that is gone.
+   */
   void renameColumns(Namespace names, String table, Map<String, Optional<String>> changes);
 
   /** How the views with these keys read an object, in this session's names. */

@@ -95,7 +95,12 @@ public final class SchemaCommandExecutor {
       }
     }
     var inputIds = new ViewResolver(names).idsOf(view);
- names.memory().requireRoomFor(actor.name(), objects.definitions().of(names.keyOf(name)).withView(view, inputIds)); String key = names.keyForStoring(name); objects.putView(key, view, inputIds);
+    names
+        .memory()
+        .requireRoomFor(
+            actor.name(), objects.definitions().of(names.keyOf(name)).withView(view, inputIds));
+    String key = names.keyForStoring(name);
+    objects.putView(key, view, inputIds);
     if (!replaces) {
       objects.accessControl().setOwner(key, actor.name());
       editor.noteNamed(name);

@@ -60,7 +60,8 @@ final class TrackingById implements ObjectTracking {
     CatalogTransaction transaction = names.transaction().orElseThrow();
     CatalogObjects objects = names.objects();
     ObjectDirectory directory = objects.directory();
-    List<String> replaced = changed.stream().map(transaction.committedNameOf()).filter(directory::has).toList();
+    List<String> replaced =
+        changed.stream().map(transaction.committedNameOf()).filter(directory::has).toList();
     replaced.forEach(old -> requireNoNewDependent(names, old));
     return () -> {
       // All names are freed first, since two objects may have swapped theirs.
@@ -71,7 +72,10 @@ final class TrackingById implements ObjectTracking {
           objects.remove(directory.keyOf(old));
         }
       }
-      changed.forEach(name -> objects.copy(transaction.privateNameOf(name), transaction.committedNameOf().apply(name)));
+      changed.forEach(
+          name ->
+              objects.copy(
+                  transaction.privateNameOf(name), transaction.committedNameOf().apply(name)));
     };
   }
 
@@ -80,9 +84,13 @@ final class TrackingById implements ObjectTracking {
     CatalogTransaction transaction = names.transaction().orElseThrow();
     long id = names.objects().directory().idOf(scopedName);
     for (View view : names.viewsReferringTo(StorageKeys.of(0, id))) {
-      boolean isNew = view.version() > transaction.workspace().number() && !transaction.names().contains(view.name());
-      if (!ObjectNames.isTemporary(view.name()) && (!transaction.hasCopyOf(id) || (isNew && view.lacksUsedColumn()))) {
-        throw CatalogTransaction.conflict(CatalogTransaction.newDependency(view.name(), StorageKeys.nameOf(scopedName)));
+      boolean isNew =
+          view.version() > transaction.workspace().number()
+              && !transaction.names().contains(view.name());
+      if (!ObjectNames.isTemporary(view.name())
+          && (!transaction.hasCopyOf(id) || (isNew && view.lacksUsedColumn()))) {
+        throw CatalogTransaction.conflict(
+            CatalogTransaction.newDependency(view.name(), StorageKeys.nameOf(scopedName)));
       }
     }
   }

@@ -99,7 +99,7 @@ public record TransactionCommitter(Namespace names) {
       return Optional.empty();
     }
     if (view.get().lacksUsedColumn()) {
-return Optional.of("\"%s\" needs a column that another session dropped".formatted(name));
+      return Optional.of("\"%s\" needs a column that another session dropped".formatted(name));
     }
     return readsItself(view.get())
         ? Optional.of("another session made \"%s\" read itself".formatted(name))

@@ -22,14 +22,25 @@ record ViewResolver(Namespace names) {
     Function<String, ColumnIds.ColumnId> idOf = columnIdsOf(input.relation()).ids();
     return new ObjectDefinition.InputIds(
         names.idOf(input.relation()),
-        input.columns().stream().map(column -> idOf.apply(column.presentName().orElse(""))).toList());
+        input.columns().stream()
+            .map(column -> idOf.apply(column.presentName().orElse("")))
+            .toList());
   }
 
   /** The view of a definition, with the names that its inputs and their columns have now. */
   Optional<View> resolve(ObjectDefinition definition) {
     return definition.inputIds().isEmpty()
         ? definition.view()
-        : definition.view().map(view -> view.withInputs(Streams.zip(view.inputs().stream(), definition.inputIds().stream(), this::resolve).toList()));
+        : definition
+            .view()
+            .map(
+                view ->
+                    view.withInputs(
+                        Streams.zip(
+                                view.inputs().stream(),
+                                definition.inputIds().stream(),
+                                this::resolve)
+                            .toList()));
   }
 
   private View.Input resolve(View.Input bound, ObjectDefinition.InputIds ids) {
@@ -51,7 +62,11 @@ record ViewResolver(Namespace names) {
         Streams.zip(
                 bound.columns().stream(),
                 ids.columns().stream(),
-                (column, id) -> new View.InputColumn(column.field(), column.presentName().flatMap(_ -> presentName.apply(id)), column.used()))
+                (column, id) ->
+                    new View.InputColumn(
+                        column.field(),
+                        column.presentName().flatMap(_ -> presentName.apply(id)),
+                        column.used()))
             .toList());
   }
 

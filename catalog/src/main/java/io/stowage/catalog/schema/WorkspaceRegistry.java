@@ -91,7 +91,6 @@ public final class WorkspaceRegistry {
     return List.copyOf(byNumber.values());
   }
 
-
   /** Whether an open transaction has changed the object of this name. */
   public boolean isDrafted(String name) {
     return byNumber.values().stream().anyMatch(workspace -> workspace.drafts.containsKey(name));
@@ -186,7 +185,10 @@ public final class WorkspaceRegistry {
     byToken.remove(workspace.token);
     onClose.accept(workspace.number);
     workspace.heldFailure.ifPresent(abandonedFailures::add);
-    objects.directory().scopedNamesStartingWith(StorageKeys.inWorkspace(workspace.number, "")).forEach(name -> objects.remove(objects.keyOf(name)));
+    objects
+        .directory()
+        .scopedNamesStartingWith(StorageKeys.inWorkspace(workspace.number, ""))
+        .forEach(name -> objects.remove(objects.keyOf(name)));
     return workspace.number;
   }
 

@@ -99,7 +99,10 @@ public final class CatalogImage {
   }
 
   /** The names of all objects, the schemas, views and comments, and the sessions' workspaces. */
-  record SchemaImage(ObjectDirectory.Image directory, List<ObjectDefinition> definitions, List<Workspace.WorkspaceImage> workspaces) {}
+  record SchemaImage(
+      ObjectDirectory.Image directory,
+      List<ObjectDefinition> definitions,
+      List<Workspace.WorkspaceImage> workspaces) {}
 
   final ImageHeader head;
   final List<JobRecord> unfinished;

@@ -51,7 +51,7 @@ final class CatalogImageFormat {
       new ProtoCodec<>(TableGrant.class, RecordsProto.TableGrant.getDefaultInstance());
 
   private static final int NAMES_PER_PART = 1000;
- private static final int BUFFER_BYTES = 1 << 16;
+  private static final int BUFFER_BYTES = 1 << 16;
 
   private CatalogImageFormat() {}
 
@@ -74,10 +74,10 @@ final class CatalogImageFormat {
     var tables = new TableVersionSetFormat.Encoder();
     for (var table : image.lineages.entrySet()) {
       var message = tables.encode(table.getValue()).toBuilder().setKey(table.getKey());
-out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
+      out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
     }
     writeDirectory(image.schemas.directory(), out);
- for (ObjectDefinition definition : image.schemas.definitions()) {
+    for (ObjectDefinition definition : image.schemas.definitions()) {
       out.writeMessageNoTag(
           ImagePart.newBuilder().setDefinition(DEFINITION.toMessage(definition)).build());
     }
@@ -101,11 +101,13 @@ out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
     }
   }
 
-  private static void writeDirectory(ObjectDirectory.Image directory, CodedOutputStream out) throws IOException {
+  private static void writeDirectory(ObjectDirectory.Image directory, CodedOutputStream out)
+      throws IOException {
     Iterator<Map.Entry<String, Long>> names = directory.ids().entrySet().iterator();
     do {
       var message = ImageProto.ObjectDirectory.newBuilder().setLastId(directory.lastId());
-      Iterators.limit(names, NAMES_PER_PART).forEachRemaining(name -> message.putIds(name.getKey(), name.getValue()));
+      Iterators.limit(names, NAMES_PER_PART)
+          .forEachRemaining(name -> message.putIds(name.getKey(), name.getValue()));
       out.writeMessageNoTag(ImagePart.newBuilder().setDirectory(message).build());
     } while (names.hasNext());
   }
@@ -121,9 +123,9 @@ out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
     Map<String, TableVersionSet> versionSets = new TreeMap<>();
     var tables = new TableVersionSetFormat.Decoder();
     long lastId = 0;
- Map<String, Long> ids = new TreeMap<>();
- List<ObjectDefinition> definitions = new ArrayList<>();
- List<Workspace.WorkspaceImage> workspaces = new ArrayList<>();
+    Map<String, Long> ids = new TreeMap<>();
+    List<ObjectDefinition> definitions = new ArrayList<>();
+    List<Workspace.WorkspaceImage> workspaces = new ArrayList<>();
     while (!in.isAtEnd()) {
       ImagePart part = nextPart(in);
       switch (part.getKindCase()) {
@@ -146,16 +148,18 @@ out.writeMessageNoTag(ImagePart.newBuilder().setVersionSet(message).build());
               versionSet);
         }
         case DIRECTORY -> {
- lastId = part.getDirectory().getLastId();
- ids.putAll(part.getDirectory().getIdsMap());
- }
- case DEFINITION -> definitions.add(DEFINITION.fromMessage(part.getDefinition()));
+          lastId = part.getDirectory().getLastId();
+          ids.putAll(part.getDirectory().getIdsMap());
+        }
+        case DEFINITION -> definitions.add(DEFINITION.fromMessage(part.getDefinition()));
         case WORKSPACE -> workspaces.add(WORKSPACE.fromMessage(part.getWorkspace()));
         case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
       }
     }
-    var schemas = new CatalogImage.SchemaImage(new ObjectDirectory.Image(lastId, ids), definitions, workspaces);
- return new CatalogImage(
+    var schemas =
+        new CatalogImage.SchemaImage(
+            new ObjectDirectory.Image(lastId, ids), definitions, workspaces);
+    return new CatalogImage(
         head.withGrants(grants), jobs, staged, history.image(), versionSets, schemas);
   }
 

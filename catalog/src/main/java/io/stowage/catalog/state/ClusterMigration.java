@@ -39,6 +39,6 @@ record ClusterMigration(
     replicas.keepFilesForUpgrade();
     nodes.setUnboundViews(true);
     objects.tables().assumeGoals();
- jobs.pinByIds(IdMigration.apply(objects, workspaces));
+    jobs.pinByIds(IdMigration.apply(objects, workspaces));
   }
 }

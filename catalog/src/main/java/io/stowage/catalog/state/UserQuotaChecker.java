@@ -24,7 +24,9 @@ import java.util.function.IntSupplier;
 /**
  * Enforces the users' limits on what the catalog itself counts: idempotency keys and stored bytes.
  */
-record UserQuotaChecker(ObjectDirectory directory, AccessControl accessControl,
+record UserQuotaChecker(
+    ObjectDirectory directory,
+    AccessControl accessControl,
     TableMetadataStore tables,
     JobRecordStore jobStore,
     IntSupplier clusterVersion) {
@@ -134,7 +136,9 @@ record UserQuotaChecker(ObjectDirectory directory, AccessControl accessControl,
             .mapToLong(DataFile::size)
             .sum();
     String published = directory.keyOf(name);
- boolean replaces = tables.table(published)
+    boolean replaces =
+        tables
+            .table(published)
             .filter(old -> old.layoutVersion() != copy.get().layoutVersion())
             .isPresent();
     return replaces ? Math.clamp(tables.bytes(key) - tables.bytes(published), 0, written) : written;

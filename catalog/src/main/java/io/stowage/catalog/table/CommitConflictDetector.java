@@ -25,7 +25,8 @@ public final class CommitConflictDetector {
   private final String key;
 
   /** The attempt must have a target, and {@code key} is that of what its name means now. */
-  public CommitConflictDetector(TableMetadataStore tables, JobAttempt attempt, String key) { this.tables = tables;
+  public CommitConflictDetector(TableMetadataStore tables, JobAttempt attempt, String key) {
+    this.tables = tables;
     this.attempt = attempt;
     this.key = key;
   }
@@ -47,12 +48,14 @@ public final class CommitConflictDetector {
     return applies
         ? Optional.empty()
         : Optional.of(
-            "table \"%s\" was %s by another job".formatted(StorageKeys.nameOf(attempt.target().orElseThrow()), event));
+            "table \"%s\" was %s by another job"
+                .formatted(StorageKeys.nameOf(attempt.target().orElseThrow()), event));
   }
 
   /** Whether the target's name has passed to another table since the attempt read it. */
   private boolean hasPinnedAnother() {
-    return attempt.readsTarget() && attempt.inputs().stream().noneMatch(input -> input.key().equals(key));
+    return attempt.readsTarget()
+        && attempt.inputs().stream().noneMatch(input -> input.key().equals(key));
   }
 
   private boolean appliesTo(Table table, TableChange change) {

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * Finds the tables that have a file, and keeps its holders the same in all of them.
  *
  * <p>A file usually belongs to one table. It belongs to two while a transaction works on a private
- * copy of the table. Each of the two
- * has its own {@link AttemptFileGroup}, in which only the files that it needs have holders.
+ * copy of the table. Each of the two has its own {@link AttemptFileGroup}, in which only the files
+ * that it needs have holders.
  */
 final class LiveFileIndex {
   private final NavigableMap<Long, List<String>> keysOfAttempt = new TreeMap<>();

@@ -46,7 +46,10 @@ public final class ManifestPager {
       String key, TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
     List<String> layouts =
         version.table().secondLayouts().stream().map(SecondLayout::name).filter(wanted).toList();
-    return page(versionSet, version, new ManifestPosition(key, version.table().name(), version.number(), layouts, 0, 0, 0));
+    return page(
+        versionSet,
+        version,
+        new ManifestPosition(key, version.table().name(), version.number(), layouts, 0, 0, 0));
   }
 
   /** Empty if the version is no longer current or pinned. */

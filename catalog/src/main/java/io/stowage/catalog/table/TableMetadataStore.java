@@ -59,14 +59,17 @@ public final class TableMetadataStore {
   private final Map<String, Long> sizes = new HashMap<>();
 
   private final UnaryOperator<String> nameOf;
- private final LongConsumer onLoss;
+  private final LongConsumer onLoss;
   private final IntSupplier clusterVersion;
   private long heapBytes;
 
   /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
   public TableMetadataStore(
-      Map<String, TableVersionSet> stored, UnaryOperator<String> nameOf, LongConsumer onLoss, IntSupplier clusterVersion) {
- this.nameOf = nameOf;
+      Map<String, TableVersionSet> stored,
+      UnaryOperator<String> nameOf,
+      LongConsumer onLoss,
+      IntSupplier clusterVersion) {
+    this.nameOf = nameOf;
     this.onLoss = onLoss;
     this.clusterVersion = clusterVersion;
     stored.forEach(this::store);
@@ -136,9 +139,13 @@ public final class TableMetadataStore {
     return versionsOf(name).manifest(versionsOf(name).pinnedBy(attempt));
   }
 
-  /** Its first page, under the name that it had then, with only the second layouts whose names are {@code wanted}. */
+  /**
+   * Its first page, under the name that it had then, with only the second layouts whose names are
+   * {@code wanted}.
+   */
   public ManifestPage pinnedPage(
-      String key, String name, long attempt, Predicate<String> wanted, ManifestPager pager) { return pager.first(key, versionsOf(key), versionsOf(key).pinnedBy(attempt).named(name), wanted);
+      String key, String name, long attempt, Predicate<String> wanted, ManifestPager pager) {
+    return pager.first(key, versionsOf(key), versionsOf(key).pinnedBy(attempt).named(name), wanted);
   }
 
   /** Keeps the version that was current when the attempt began, with its second layouts. */
@@ -352,7 +359,7 @@ public final class TableMetadataStore {
    */
   public void emptyLostLayouts(Predicate<WorkerId> mayServe, LongSupplier sequence) {
     for (String key : keysWithSecondLayouts()) {
- TableVersionSet versionSet = versionsOf(key);
+      TableVersionSet versionSet = versionsOf(key);
       TableVersion version = versionSet.current().orElseThrow();
       for (SecondLayout layout : version.table().secondLayouts()) {
         if (!versionSet.isHeld(version, layout, mayServe)) {

@@ -53,7 +53,7 @@ public final class TableSummaryBuilder {
   }
 
   private static TableSummary table(OwnedTable table, ClusterTopology topology) {
- TableVersionSet versionSet = table.versions();
+    TableVersionSet versionSet = table.versions();
     TableVersion version = versionSet.current().orElseThrow();
     int wanted = topology.spares(List.of(), Copyset.COPIES).size();
     Map<List<WorkerId>, Long> bytesByHolders =

@@ -194,7 +194,8 @@ public final class TableVersionSet {
 
   /** The same, with those of these goals that the current version does not meet. */
   TableVersionSet with(TableGoals wanted) {
-    TableGoals left = current.map(version -> UnmetGoalFinder.leftIn(wanted, version)).orElse(TableGoals.NONE);
+    TableGoals left =
+        current.map(version -> UnmetGoalFinder.leftIn(wanted, version)).orElse(TableGoals.NONE);
     return left.equals(goals) ? this : new TableVersionSet(current, retired, groups, left);
   }
 

@@ -83,8 +83,10 @@ public final class UnmetGoalFinder {
             .map(layout -> Optional.of(layout.name())));
   }
 
-  private static boolean hasDue(TableGoals goals, StoredFileSet files, Optional<SecondLayout> layout) {
-    return files.positions().keySet().stream().anyMatch(attempt -> goals.isDue(attempt, false, layout));
+  private static boolean hasDue(
+      TableGoals goals, StoredFileSet files, Optional<SecondLayout> layout) {
+    return files.positions().keySet().stream()
+        .anyMatch(attempt -> goals.isDue(attempt, false, layout));
   }
 
   private static Stream<Long> layoutVersionOf(TableVersionSet table) {

@@ -40,7 +40,8 @@ class TableExcerptTest {
   private final Random random = new Random(1);
   private final List<Long> losses = new ArrayList<>();
   private final List<Long> expectedLosses = new ArrayList<>();
-  private TableMetadataStore tables = new TableMetadataStore(Map.of(), name -> name, losses::add, NEWEST);
+  private TableMetadataStore tables =
+      new TableMetadataStore(Map.of(), name -> name, losses::add, NEWEST);
   private final TableMetadataStore expected =
       new TableMetadataStore(Map.of(), name -> name, expectedLosses::add, NEWEST);
   private long attempt = 1;
@@ -79,7 +80,8 @@ class TableExcerptTest {
           tables =
               new TableMetadataStore(
                   Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)),
-                  name -> name, losses::add,
+                  name -> name,
+                  losses::add,
                   NEWEST);
         }
       }

@@ -90,11 +90,16 @@ record RecurringJob(List<JobRecord> runs) {
 
   /** The runs that read all of these tables with the rows that they have now. */
   long runsThatReadTheseRows(List<Table> tables) {
-    return runs.stream().filter(job -> tables.stream().allMatch(table -> hasRead(job, table))).count();
+    return runs.stream()
+        .filter(job -> tables.stream().allMatch(table -> hasRead(job, table)))
+        .count();
   }
 
   private static boolean hasRead(JobRecord job, Table table) {
-    return job.inputs().stream().anyMatch(input -> input.table().equals(table.name()) && input.dataVersion() == table.dataVersion());
+    return job.inputs().stream()
+        .anyMatch(
+            input ->
+                input.table().equals(table.name()) && input.dataVersion() == table.dataVersion());
   }
 
   /** A measure of its size that does not depend on the layouts that it ran with. */

@@ -61,7 +61,10 @@ public final class CatalogDatabaseListing implements DatabaseListing {
             SystemTableScanInliner.all()
                 .map(
                     table ->
-                        relation(ObjectIds.NONE, table.name(), BuiltInUsers.ADMIN,
+                        relation(
+                            ObjectIds.NONE,
+                            table.name(),
+                            BuiltInUsers.ADMIN,
                             table.fields(),
                             ListedRelation.Computed.BUILT_IN)),
             catalog
@@ -81,7 +84,9 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     var _ = visibility.get();
     return Stream.concat(
             objects.get().schemas().stream()
-                .map(schema -> schema(schema.id(), ObjectNames.schemaOf(schema.name()), schema.owner())),
+                .map(
+                    schema ->
+                        schema(schema.id(), ObjectNames.schemaOf(schema.name()), schema.owner())),
             Stream.of(ObjectNames.PUBLIC_SCHEMA, ObjectNames.TEMPORARY_SCHEMA, SYSTEM_SCHEMA)
                 .map(name -> schema(ObjectIds.NONE, name, BuiltInUsers.ADMIN)))
         .toList();
@@ -93,7 +98,8 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     return catalog.call(new CatalogQuery.ListUsers()).stream()
         .map(
             user ->
-                new ListedUser(user.since(), 
+                new ListedUser(
+                    user.since(),
                     user.name(),
                     user.superuser(),
                     AccessSystemTables.canLogIn(user),
@@ -128,8 +134,9 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     reservation.accept(bytes);
   }
 
-  private ListedSchema schema(long id, String name, String owner) { return new ListedSchema(id, 
-        name, owner, objects.get().comment(ObjectNames.ofSchema(name), Optional.empty()));
+  private ListedSchema schema(long id, String name, String owner) {
+    return new ListedSchema(
+        id, name, owner, objects.get().comment(ObjectNames.ofSchema(name), Optional.empty()));
   }
 
   private ListedRelation table(TableSummary summary) {
@@ -143,7 +150,9 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     PlanningMemory.holdAtLeast(tableBytes);
     var row =
         new ClusterSystemTables.TableRow(summary, visibility.get().seesBoundsOf(table.name()));
-    return relation(summary.id(), table.name(),
+    return relation(
+        summary.id(),
+        table.name(),
         summary.owner(),
         table.fields(),
         new ListedRelation.Stored(table.statistics().rows(), summary.bytes(), row::layout));
@@ -153,14 +162,19 @@ public final class CatalogDatabaseListing implements DatabaseListing {
     View view = object.view().orElseThrow();
     List<String> inputs =
         view.inputs().stream().map(input -> qualified(input.relation())).distinct().toList();
-    return relation(object.id(), view.name(),
+    return relation(
+        object.id(),
+        view.name(),
         object.owner(),
         view.fields(),
         new ListedRelation.Computed(Optional.of(view.query()), inputs));
   }
 
-  private ListedRelation relation(long id, String name, String owner, List<Field> fields, ListedRelation.Contents contents) {
-    return new ListedRelation(id, ObjectNames.schemaOf(name),
+  private ListedRelation relation(
+      long id, String name, String owner, List<Field> fields, ListedRelation.Contents contents) {
+    return new ListedRelation(
+        id,
+        ObjectNames.schemaOf(name),
         ObjectNames.localName(name),
         owner,
         ListedRelation.ListedColumn.of(fields),

@@ -50,7 +50,8 @@ final class SchemaSystemTables {
   private SchemaSystemTables() {}
 
   private static SchemaObject publicSchema() {
-    return new SchemaObject(ObjectIds.NONE, 
+    return new SchemaObject(
+        ObjectIds.NONE,
         ObjectNames.ofSchema(ObjectNames.PUBLIC_SCHEMA),
         BuiltInUsers.ADMIN,
         Optional.empty(),

@@ -67,7 +67,8 @@ class ErasureTest extends InMemoryClusterTestBase {
         "UPDATE people SET depot = 9 WHERE id = 1",
         "ALTER TABLE people ADD COLUMN age INTEGER",
         "INSERT INTO people VALUES (101, 1, 'y')",
- "UPDATE people SET depot = 9 WHERE id = 1; ALTER TABLE people RENAME TO persons" })
+        "UPDATE people SET depot = 9 WHERE id = 1; ALTER TABLE people RENAME TO persons"
+      })
   void whatACommitBringsBackIsErasedAgain(String write) throws IOException {
     client.run(PEOPLE.formatted("UNPARTITIONED PARTITIONS 1"));
     client.run("DELETE FROM people WHERE id = 7");

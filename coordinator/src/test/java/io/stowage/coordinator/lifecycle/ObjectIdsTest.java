@@ -30,14 +30,17 @@ class ObjectIdsTest extends InMemoryClusterTestBase {
   @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
   void anOidLastsThroughRenamesAndReplacements(String form) {
     client.run("CREATE SCHEMA s; CREATE VIEW v AS TABLE t");
-    String oids = client.run("SELECT 't'::regclass::oid, 'v'::regclass::oid, 's'::regnamespace::oid");
+    String oids =
+        client.run("SELECT 't'::regclass::oid, 'v'::regclass::oid, 's'::regnamespace::oid");
 
-    client.run(form.formatted(
-        """
+    client.run(
+        form.formatted(
+            """
         ALTER TABLE t RENAME TO x; ALTER TABLE x SET SCHEMA s; ALTER VIEW v RENAME TO w; ALTER SCHEMA s RENAME TO r;
         CREATE OR REPLACE TABLE r.x AS SELECT 5 AS a, 6 AS b; CREATE OR REPLACE VIEW w AS TABLE r.x"""));
 
-    assertThat(other.run("SELECT 'r.x'::regclass::oid, 'w'::regclass::oid, 'r'::regnamespace::oid")).isEqualTo(oids);
+    assertThat(other.run("SELECT 'r.x'::regclass::oid, 'w'::regclass::oid, 'r'::regnamespace::oid"))
+        .isEqualTo(oids);
   }
 
   @Test
@@ -62,7 +65,8 @@ class ObjectIdsTest extends InMemoryClusterTestBase {
 
   @Test
   void viewsThatAreMadeDuringATransactionFollowItsRenames() {
-    client.run("BEGIN; ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t");
+    client.run(
+        "BEGIN; ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t");
     other.run("CREATE VIEW v AS SELECT a FROM t; CREATE TEMPORARY VIEW w AS SELECT a FROM u");
     assertThat(client.run("TABLE v")).isEqualTo("1");
 
@@ -88,22 +92,32 @@ class ObjectIdsTest extends InMemoryClusterTestBase {
 
   @Test
   void aRunningJobKeepsTheTableThatItPinnedUnderAnyName() {
+    CompletableFuture<String> job;
     try (InMemoryTestCluster.PausePoint hold = cluster.holdTasks()) {
-      CompletableFuture<String> job = client.start("CREATE TABLE copied AS SELECT a FROM t");
+      job = client.start("CREATE TABLE copied AS SELECT a FROM t");
       hold.awaitArrival();
       other.run("ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; DROP TABLE x");
-      hold.close();
-      job.join();
     }
+    job.join();
 
     assertThat(client.run("TABLE copied")).isEqualTo("1");
     assertThat(cluster.catalog().call(new CatalogQuery.ListLiveFiles(Optional.empty()))).hasSize(2);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO t VALUES (0, 0)", "UPDATE t SET a = 0", "ALTER TABLE t SET REPLICATED", "ALTER TABLE t COMPACT"})
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (0, 0)",
+        "UPDATE t SET a = 0",
+        "ALTER TABLE t SET REPLICATED",
+        "ALTER TABLE t COMPACT"
+      })
   void aWriteGoesToWhatItsNameMeansWhenItIsCommitted(String write) {
-    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run("ALTER TABLE t RENAME TO archived; ALTER TABLE u RENAME TO t"));
+    cluster
+        .first()
+        .before(
+            JobCatalogCommand.Commit.class,
+            () -> other.run("ALTER TABLE t RENAME TO archived; ALTER TABLE u RENAME TO t"));
 
     client.run(write);
 
@@ -123,7 +137,12 @@ class ObjectIdsTest extends InMemoryClusterTestBase {
 
   private List<Long> versionsOf(String table) {
     Table own = cluster.manifest(table).table();
-    var read = new CatalogQuery.ReadTables(UserIdentity.ADMIN, List.of(RequiredPrivilege.of("v", Privilege.SELECT)));
-    return List.of(own.layoutVersion(), own.dataVersion(), cluster.catalog().call(read).views().getFirst().version());
+    var read =
+        new CatalogQuery.ReadTables(
+            UserIdentity.ADMIN, List.of(RequiredPrivilege.of("v", Privilege.SELECT)));
+    return List.of(
+        own.layoutVersion(),
+        own.dataVersion(),
+        cluster.catalog().call(read).views().getFirst().version());
   }
 }

@@ -79,7 +79,8 @@ class ViewRacesTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {RECREATE, "ALTER TABLE t DROP gross"}) void aDropIsNotPublishedUnderAViewThatMissedIt(String change) {
+  @ValueSource(strings = {RECREATE, "ALTER TABLE t DROP gross"})
+  void aDropIsNotPublishedUnderAViewThatMissedIt(String change) {
     other.run("BEGIN; CREATE " + VIEW);
     client.run("BEGIN; " + change);
     other.run("COMMIT");
@@ -134,8 +135,8 @@ class ViewRacesTest extends InMemoryClusterTestBase {
     client.run("CREATE TABLE u AS TABLE t; CREATE VIEW v AS SELECT t.gross FROM t, u");
     client.run("BEGIN; " + SWAP);
     other.run(change);
- assertThat(client.run("COMMIT; TABLE v")).isEqualTo("100");
- }
+    assertThat(client.run("COMMIT; TABLE v")).isEqualTo("100");
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {SWAP, REUSE})

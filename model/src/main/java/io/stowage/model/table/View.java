@@ -77,7 +77,9 @@ public record View(
 
   /** Whether its rows depend on a column, or on an input, that has been dropped. */
   public boolean lacksUsedColumn() {
-    return inputs.stream().flatMap(input -> input.columns().stream()).anyMatch(column -> column.used() && column.presentName().isEmpty());
+    return inputs.stream()
+        .flatMap(input -> input.columns().stream())
+        .anyMatch(column -> column.used() && column.presentName().isEmpty());
   }
 
   public View named(String other) {
@@ -91,8 +93,6 @@ public record View(
   public View atVersion(long other) {
     return new View(name, query, timeZone, fields, inputs, other);
   }
-
-
 
   /** The present names of the columns of an input that the view's rows depend on. */
   public Stream<String> usedColumnsOf(String relation) {
@@ -110,5 +110,4 @@ public record View(
   public View withInputs(List<Input> others) {
     return new View(name, query, timeZone, fields, others, version);
   }
-
 }

@@ -45,7 +45,9 @@ final class CatalogDefinitions {
       String schema = tokens.name().value();
       tokens.expect(".");
       ListedRelation relation =
-          new ListedRelation(ObjectIds.NONE, schema,
+          new ListedRelation(
+              ObjectIds.NONE,
+              schema,
               tokens.name().value(),
               BuiltInUsers.ADMIN,
               tokens.list(

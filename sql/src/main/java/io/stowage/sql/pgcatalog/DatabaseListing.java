@@ -24,7 +24,13 @@ public interface DatabaseListing {
   record ListedSchema(long id, String name, String owner, Optional<String> comment) {}
 
   /** A user, whose {@code maxSessions} is -1 if there is no limit. */
-  record ListedUser(long id, String name, boolean superuser, boolean canLogin, long maxSessions, boolean hasOwnSchema) {}
+  record ListedUser(
+      long id,
+      String name,
+      boolean superuser,
+      boolean canLogin,
+      long maxSessions,
+      boolean hasOwnSchema) {}
 
   /**
    * A privilege of a user, or of {@code public}.

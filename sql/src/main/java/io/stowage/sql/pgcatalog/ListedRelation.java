@@ -17,7 +17,8 @@ import java.util.function.Supplier;
  * @param id as in {@link io.stowage.model.schema.ObjectIds}
  * @param comments by column, and under "" that on the relation itself
  */
-public record ListedRelation(long id, 
+public record ListedRelation(
+    long id,
     String schema,
     String name,
     String owner,

@@ -60,8 +60,14 @@ final class PgObjectDirectory {
     users =
         Suppliers.memoize(
             () ->
-                new ListedObjects<>(listing.users().stream(), ListedUser::name, user -> user.name().equals(BuiltInUsers.ADMIN) ? ADMIN_OID : ObjectIds.oidOf(user.id())));
-privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
+                new ListedObjects<>(
+                    listing.users().stream(),
+                    ListedUser::name,
+                    user ->
+                        user.name().equals(BuiltInUsers.ADMIN)
+                            ? ADMIN_OID
+                            : ObjectIds.oidOf(user.id())));
+    privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
   }
 
   CatalogSession session() {
@@ -184,8 +190,13 @@ privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
   private static ListedObjects<ListedSchema> schemasOf(DatabaseListing listing) {
     Stream<ListedSchema> builtIn =
         Stream.of(CatalogDefinitions.PG_CATALOG, CatalogDefinitions.INFORMATION_SCHEMA)
-            .map(name -> new ListedSchema(ObjectIds.NONE, name, BuiltInUsers.ADMIN, Optional.empty()));
-    return numbered(Stream.concat(builtIn, listing.schemas().stream()).toList(), ListedSchema::name, ListedSchema::id,
+            .map(
+                name ->
+                    new ListedSchema(ObjectIds.NONE, name, BuiltInUsers.ADMIN, Optional.empty()));
+    return numbered(
+        Stream.concat(builtIn, listing.schemas().stream()).toList(),
+        ListedSchema::name,
+        ListedSchema::id,
         Map.of(CatalogDefinitions.PG_CATALOG, PG_CATALOG_OID, ObjectNames.PUBLIC_SCHEMA, 2200));
   }
 
@@ -193,7 +204,11 @@ privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
    * A stored object's OID comes from its id. What the system provides is listed for every user, and
    * is numbered in the order of its names, unless its OID is the same in every PostgreSQL.
    */
-  private static <T> ListedObjects<T> numbered(List<T> all, Function<T, String> nameOf, ToLongFunction<T> idOf, Map<String, Integer> wellKnown) {
+  private static <T> ListedObjects<T> numbered(
+      List<T> all,
+      Function<T, String> nameOf,
+      ToLongFunction<T> idOf,
+      Map<String, Integer> wellKnown) {
     Map<String, Integer> builtIn = new HashMap<>(wellKnown);
     all.stream()
         .filter(object -> idOf.applyAsLong(object) == ObjectIds.NONE)
@@ -203,6 +218,9 @@ privileges = Suppliers.memoize(() -> new CatalogPrivileges(listing.grants()));
     return new ListedObjects<>(
         all.stream(),
         nameOf,
-        object -> idOf.applyAsLong(object) == ObjectIds.NONE ? builtIn.getOrDefault(nameOf.apply(object), 0) : ObjectIds.oidOf(idOf.applyAsLong(object)));
+        object ->
+            idOf.applyAsLong(object) == ObjectIds.NONE
+                ? builtIn.getOrDefault(nameOf.apply(object), 0)
+                : ObjectIds.oidOf(idOf.applyAsLong(object)));
   }
 }

@@ -24,7 +24,8 @@ public record Ancestor(String name, long reshapedAt, Map<String, String> columns
   /** No column has this name. */
   private static final String DROPPED = "";
 
-  public Ancestor { columns = Collections.unmodifiableMap(new TreeMap<>(columns));
+  public Ancestor {
+    columns = Collections.unmodifiableMap(new TreeMap<>(columns));
   }
 
   public static Ancestor unchanged(String name) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param carriedShareDuringJobs of the links' capacity, by the kernel's count
  * @param coreShare of the workers' cores, until the last job ended
  * @param cpuSeconds of all nodes, until all copies existed
+ * @param compilerSeconds the part of those that just-in-time compilers used
  */
 public record ClusterUsage(
     int workers,
@@ -50,7 +51,8 @@ public record ClusterUsage(
     @Nullable Long carriedPackets,
     @Nullable Long droppedPackets,
     @Nullable Double coreShare,
-    @Nullable Double cpuSeconds) {
+    @Nullable Double cpuSeconds,
+    @Nullable Double compilerSeconds) {
 
   /** One line of names and values, for people and scripts alike. */
   public String summary() {
@@ -77,6 +79,7 @@ public record ClusterUsage(
         .add("core_pct=" + percent(coreShare))
         .add("carried_packets=" + (carriedPackets == null ? "-" : carriedPackets))
         .add("cpu_s=" + scaled(cpuSeconds, 1))
+        .add("of_which_compilers_s=" + scaled(compilerSeconds, 1))
         .toString();
   }
 

@@ -68,6 +68,7 @@ public record ClusterUsageMeter(
     private boolean copied;
     private final FinishedJobPoller history;
     private long backgroundBytes;
+    private double compilerSeconds;
 
     private Measurement(WorkloadRunner.TimingListener inner) throws SQLException {
       history = new FinishedJobPoller(cluster);
@@ -81,6 +82,7 @@ public record ClusterUsageMeter(
       inner.starting();
       links.cap();
       startEpochSecond = Instant.now().getEpochSecond();
+      compilerSeconds = -ProcessCpuTime.compilerSeconds(nodes);
       start = sample();
     }
 
@@ -91,6 +93,7 @@ public record ClusterUsageMeter(
       copied = copies.tryAwait();
       copiesEnded = sample();
       inner.ended();
+      compilerSeconds += ProcessCpuTime.compilerSeconds(nodes);
       backgroundBytes = ReportedJobCosts.sum(history.next().backgroundJobs()).networkBytes();
       Map<String, Worker> now = workersUp();
       workersLost =
@@ -141,7 +144,8 @@ public record ClusterUsageMeter(
               ? null
               : (jobsEnded.cpuSeconds().orElseThrow() - start.cpuSeconds().orElseThrow())
                   / (cores * jobsSeconds),
-          nodes.isEmpty() ? null : copiesEnded.nodesCpuSeconds() - start.nodesCpuSeconds());
+          nodes.isEmpty() ? null : copiesEnded.nodesCpuSeconds() - start.nodesCpuSeconds(),
+          nodes.isEmpty() ? null : Math.max(0, compilerSeconds));
     }
 
     private @Nullable Double linkShare(double bytes, Sample until) {

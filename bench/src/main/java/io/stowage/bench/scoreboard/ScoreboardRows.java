@@ -58,6 +58,7 @@ final class ScoreboardRows {
         .add("cpu_ratio", perJob(many, "cpu_seconds") / perJob(few, "cpu_seconds"))
         .add("cpu_ms_per_job", 1e3 * perJob(many, "cpu_seconds"))
         .add("mb_per_job", perJob(many, "carried_bytes") / 1e6)
+        .add("cpu_ratio_without_compilers", withoutCompilers(many) / withoutCompilers(few))
         .add("packets_ratio", perJob(many, "carried_packets") / perJob(few, "carried_packets"))
         .add("packets_per_job", perJob(many, "carried_packets"))
         .add("jobs_per_hour", number(many, "/jobs_per_hour"));
@@ -74,7 +75,14 @@ final class ScoreboardRows {
     return new NamedFigures()
         .add("jobs_per_hour", number(report, "/jobs_per_hour"))
         .add("cpu_ms_per_job", 1e3 * perJob(report, "cpu_seconds"))
-        .add("mb_per_job", perJob(report, "total_bytes") / 1e6);
+        .add("mb_per_job", perJob(report, "total_bytes") / 1e6)
+        .add(
+            "compilers_pct",
+            100 * perJob(report, "compiler_seconds") / perJob(report, "cpu_seconds"));
+  }
+
+  private static double withoutCompilers(JsonNode report) {
+    return perJob(report, "cpu_seconds") - perJob(report, "compiler_seconds");
   }
 
   private static double perJob(JsonNode report, String clusterFigure) {

@@ -142,6 +142,7 @@ final class WorkloadRunnerTest {
         null,
         null,
         null,
+        null,
         null);
   }
 

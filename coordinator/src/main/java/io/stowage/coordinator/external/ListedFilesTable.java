@@ -229,7 +229,8 @@ final class ListedFilesTable implements ExternalTable {
                   .remarkOnText()
                   .filter(_ -> type.equals(DataType.TEXT) && !options.types().containsKey(name));
         };
-    note.ifPresent(it -> notes.add("The column %s %s.".formatted(SqlIdentifiers.quote(name), it)));
+    note.filter(_ -> type.equals(DataType.TEXT) || column.tally().dependsOnConvention())
+        .ifPresent(it -> notes.add("The column %s %s.".formatted(SqlIdentifiers.quote(name), it)));
   }
 
   @Override

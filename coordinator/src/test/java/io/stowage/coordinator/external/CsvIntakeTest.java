@@ -135,6 +135,17 @@ class CsvIntakeTest {
   }
 
   @Test
+  void itSaysWhatItDecided() throws IOException {
+    write("a.csv", "id;zip;kg\n1;01067;12,5\n");
+    assertThat(open(folder).notes())
+        .containsExactly(
+            "In a.csv, the delimiter is ';'.",
+            "The columns are \"id\" BIGINT, \"zip\" TEXT, \"kg\" DOUBLE.",
+            "The column \"zip\" is TEXT, because of values such as \"01067\".",
+            "The column \"kg\" has decimal commas.");
+  }
+
+  @Test
   void aHeaderIsToldFromARow() throws IOException {
     assertThat(read(CLEAN.substring(CLEAN.indexOf('\n') + 1)))
         .isEqualTo("column1 BIGINT|column2 TEXT|column3 DOUBLE|column4 DATE\n" + ROWS);

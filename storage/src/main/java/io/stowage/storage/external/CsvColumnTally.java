@@ -246,6 +246,11 @@ public final class CsvColumnTally {
             || (instants == 0 && count(Kind.MOMENTS) == filled()));
   }
 
+  /** Whether another convention would have read one of its values otherwise, or not at all. */
+  public boolean dependsOnConvention() {
+    return !evidence.isEmpty() || !fractionsUnder.isEmpty() || (!isPlain && isMoments());
+  }
+
   /** For a column of TEXT, what a user might not expect. */
   public Optional<String> remarkOnText() {
     return firstText

@@ -45,6 +45,7 @@ The entries also use these terms:
 ### Execution
 - [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
 - [Real types](real-types.md). A type may be held as another, and the binder adds a key where equal values differ in their bytes.
+- [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.
 - [Operators and memory](operators-and-memory.md). Operators pull batches, and spill when a reservation would exceed twice the memory that it leaves free.
 - [Bounded memory](bounded-memory.md). Batches, expressions and rows are limited in bytes, so that no statement can exhaust a worker.
 - [The hash table](hash-table.md). Keys of any types are packed into a few words, so one table serves all joins and aggregates without generated code.
@@ -178,6 +179,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 
 ### Open, and partly fixed or without a known fix
 - [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, such a CHAR(n) is a VARCHAR(n), and such a jsonb, or one in an Iceberg table, is a TEXT.
+- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Nothing could change the type of a column that version 4 had made.
 - [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
 - [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). A user who may only INSERT into a range table can find its bounds. It has no fix, and the manual states it as a limit.
 - [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.

@@ -1,6 +1,6 @@
 # Columns of Iceberg tables, and those from before cluster version 5, round to a scale that nobody wrote
 
-**Scripts.** `sql-old-and-iceberg-columns-round`, which stays open for the old columns.
+**Scripts.** `sql-old-and-iceberg-columns-round`, which checks that [ALTER COLUMN TYPE](../column-types.md) mends an old column. That such a column keeps its type until then is a stated limit, since version 4 never stored what was declared.
 
 **Found by.** [A review of the fixes to SQL](sql-review.md). Until then it had only been listed as a difference.
 

@@ -25,6 +25,7 @@ import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -146,7 +147,7 @@ final class SecondLayoutFuzzScenario {
     List<SecondLayout> layouts = ordinaryLayoutsOf(name);
     String layout = layouts.isEmpty() ? "" : " LAYOUT " + random.among(layouts).name();
     String alter = "ALTER TABLE " + name;
-    switch (random.between(0, 29)) {
+    switch (random.between(0, 31)) {
       case 0, 1, 2, 3, 4, 5 -> load(name, random.oneOf(1, 1, 2, 5, 30));
       case 6, 7, 8 -> addLayout(name);
       case 9, 10, 11 -> writeIf(!layouts.isEmpty(), name, alter + " REFRESH" + layout);
@@ -161,6 +162,7 @@ final class SecondLayoutFuzzScenario {
       }
       case 20, 21 -> dropAndAddColumn(name);
       case 22 -> renameColumn(name);
+      case 30, 31 -> convertColumn(name);
       case 24, 25, 26, 27, 28, 29 -> changeRows(name);
       case 17, 23 -> split(name);
       case 18 ->
@@ -209,6 +211,21 @@ final class SecondLayoutFuzzScenario {
     oracle.alter(name, drop);
     oracle.alter(name, add);
     write(name, "ALTER TABLE %s %s, %s".formatted(name, drop, add));
+  }
+
+  /** The new type still holds all that later loads bring. */
+  private void convertColumn(String name) {
+    Field field = anyButId(name);
+    TypeFamily family = TypeFamily.of(field.type());
+    DataType type = family == TypeFamily.DECIMAL ? field.type() : field.type().keyType();
+    String using =
+        random.percent(50)
+            ? ""
+            : " USING coalesce(%s, '%s')"
+                .formatted(field.name(), family.text(random.between(0, 5)));
+    String action = "ALTER COLUMN %s TYPE %s%s".formatted(field.name(), type, using);
+    oracle.alter(name, action);
+    write(name, "ALTER TABLE %s %s".formatted(name, action));
   }
 
   private void renameColumn(String name) {

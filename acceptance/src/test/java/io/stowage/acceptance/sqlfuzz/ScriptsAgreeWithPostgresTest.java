@@ -88,6 +88,7 @@ class ScriptsAgreeWithPostgresTest {
     "times.sql, false",
     "patterns.sql, false",
     "subquery-order.sql, false",
+    "column-types.sql, false",
     "columns.sql, false"
   })
   void everyStatementHasTheSameOutcome(String script, boolean alsoInBinary) throws Exception {

@@ -37,6 +37,7 @@ public record RequiredPrivilege(String table, Right right) {
           case TableChange.Append _ -> Right.INSERT;
           case TableChange.Replace _,
               TableChange.Rewrite _,
+              TableChange.ConvertFields _,
               TableChange.AlterFields _,
               TableChange.Drop _,
               TableChange.Compact _,

@@ -6,6 +6,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableStatistics;
@@ -49,6 +50,13 @@ public sealed interface TableChange {
               old.join());
       case ExtendLayout old -> new ExtendLayout(old.name(), (Append) old.rows().withFiles(files));
       case ChangeRows old -> old.replacingFiles(files);
+      case ConvertFields old ->
+          new ConvertFields(
+              old.fields(),
+              old.dataVersion(),
+              old.contents().withFiles(files),
+              old.converted(),
+              old.layouts());
       case Drop _, DropLayout _, AlterFields _, Truncate _ -> this;
     };
   }
@@ -60,6 +68,7 @@ public sealed interface TableChange {
       case Replace replace -> Optional.of(replace.contents().layout());
       case Append append -> Optional.of(append.layout());
       case Rewrite rewrite -> Optional.of(rewrite.layout());
+      case ConvertFields convert -> Optional.of(convert.contents().layout());
       case ChangeRows change -> Optional.of(change.added().layout());
       case Drop _,
           Truncate _,
@@ -70,6 +79,13 @@ public sealed interface TableChange {
           AlterFields _ ->
           Optional.empty();
     };
+  }
+
+  /** What the change does to the fields of a table that stays the same table. */
+  default Optional<AlterFields> alteration() {
+    return this instanceof ConvertFields convert
+        ? Optional.of(convert.fields())
+        : this instanceof AlterFields alter ? Optional.of(alter) : Optional.empty();
   }
 
   /**
@@ -145,8 +161,8 @@ public sealed interface TableChange {
       implements TableChange {}
 
   /**
-   * Adds, drops or renames fields of a target that still has this layout version. It keeps its
-   * files.
+   * Adds, drops, renames or widens fields of a target that still has this layout version. It keeps
+   * its files.
    *
    * @param fields all of the target's fields from now on, each with its identity
    * @param cascade whether to drop the views that use a dropped field, which are otherwise an error
@@ -156,6 +172,38 @@ public sealed interface TableChange {
     @Override
     public List<DataFile> files() {
       return List.of();
+    }
+  }
+
+  /**
+   * Gives fields other types or other values, by replacing every file. The target's rows must not
+   * have changed.
+   *
+   * @param fields as if the files were kept, so an added field has its initial value
+   * @param converted the positions that those fields had
+   * @param layouts must still be all the second layouts that store one of them. They lose their
+   *     files.
+   */
+  record ConvertFields(
+      AlterFields fields,
+      long dataVersion,
+      TableContents contents,
+      List<Integer> converted,
+      List<RetypedLayout> layouts)
+      implements TableChange {
+    /** A second layout, and how it is declared from now on, in terms of the fields that it had. */
+    public record RetypedLayout(String name, List<Integer> fields, Layout before, Layout after) {}
+
+    /**
+     * Whether a layout holds values that the change converts. A stored join goes stale by itself.
+     */
+    public static boolean outdates(List<Integer> converted, SecondLayout layout) {
+      return !layout.isJoin() && layout.fields().stream().anyMatch(converted::contains);
+    }
+
+    @Override
+    public List<DataFile> files() {
+      return contents.files();
     }
   }
 

@@ -54,7 +54,7 @@ public record TableGoals(long columnsDroppedAt, long erasedThrough, boolean eras
   }
 
   public TableGoals after(TableChange change, Optional<Table> old, Table next) {
-    if (change instanceof TableChange.AlterFields && dropsColumn(old.orElseThrow(), next)) {
+    if (change.alteration().isPresent() && dropsColumn(old.orElseThrow(), next)) {
       return new TableGoals(next.dataVersion(), erasedThrough, erasing);
     }
     return change instanceof TableChange.Compact compact && compact.erases()

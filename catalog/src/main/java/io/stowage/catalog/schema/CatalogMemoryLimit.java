@@ -236,6 +236,7 @@ public final class CatalogMemoryLimit {
           TableChange.Replace _,
           TableChange.Append _,
           TableChange.Rewrite _,
+          TableChange.ConvertFields _,
           TableChange.BuildLayout _,
           TableChange.ExtendLayout _ ->
           false;

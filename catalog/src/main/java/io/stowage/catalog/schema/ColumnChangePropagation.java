@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Carries the renaming and dropping of a table's columns over to its views and its comments. */
 final class ColumnChangePropagation {
@@ -36,6 +37,9 @@ final class ColumnChangePropagation {
       newNames.put(
           old.get(i).name(),
           position < 0 ? Optional.empty() : Optional.of(change.fields().get(position).name()));
+      if (position >= 0 && !change.fields().get(position).type().equals(old.get(i).type())) {
+        requireUnused(old.get(i).name());
+      }
     }
     for (View view : names.viewsReading(table)) {
       Optional<String> lost =
@@ -49,11 +53,7 @@ final class ColumnChangePropagation {
       lost.ifPresent(_ -> brokenViews.add(view.name()));
     }
     Optional<String> needed =
-        names
-            .usesByOthersTemporaryViews(table)
-            .flatMap(input -> input.columns().stream())
-            .filter(View.InputColumn::used)
-            .flatMap(column -> column.presentName().stream())
+        usedByOtherSessions()
             .filter(column -> newName(column).isEmpty())
             .min(Comparator.naturalOrder());
     if (needed.isPresent() && !change.cascade()) {
@@ -76,6 +76,30 @@ final class ColumnChangePropagation {
     if (objects.definitions().has(key)) {
       objects.definitions().put(objects.definitions().of(key).withColumnsRenamed(this::newName));
     }
+  }
+
+  /** As in PostgreSQL, since the view's query might mean something else with another type. */
+  private void requireUnused(String column) {
+    for (View view : names.viewsReading(table)) {
+      if (view.usedColumnsOf(table).anyMatch(column::equals)) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cannot change the type of column \"%s\" of table \"%s\", because view \"%s\" uses it; drop the view, and create it again afterwards"
+                .formatted(column, table, view.name()));
+      }
+    }
+    if (usedByOtherSessions().anyMatch(column::equals)) {
+      throw NamespaceEditor.usedByAnotherSession(
+          "column \"%s\" of table \"%s\"".formatted(column, table));
+    }
+  }
+
+  private Stream<String> usedByOtherSessions() {
+    return names
+        .usesByOthersTemporaryViews(table)
+        .flatMap(input -> input.columns().stream())
+        .filter(View.InputColumn::used)
+        .flatMap(column -> column.presentName().stream());
   }
 
   private Optional<String> newName(String column) {

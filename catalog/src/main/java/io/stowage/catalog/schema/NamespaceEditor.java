@@ -48,9 +48,7 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
       requireUnclaimed(table, replace.entitledOwner());
     }
     Optional<ColumnChangePropagation> columns =
-        change instanceof TableChange.AlterFields alter
-            ? Optional.of(new ColumnChangePropagation(this, table, alter))
-            : Optional.empty();
+        change.alteration().map(alter -> new ColumnChangePropagation(this, table, alter));
     List<SecondLayout> droppable =
         change instanceof TableChange.DropLayout ? names.publishedLayoutsOf(table) : List.of();
     return () -> {

@@ -87,7 +87,7 @@ record UserQuotaChecker(
     long growth =
         switch (change) {
           case TableChange.Create _, TableChange.Append _ -> written;
-          case TableChange.Replace _ -> written - tables.bytes(table);
+          case TableChange.Replace _, TableChange.ConvertFields _ -> written - tables.bytes(table);
           case TableChange.BuildLayout build ->
               build.automatic() || build.replaces().isPresent() ? 0 : written;
           case TableChange.ChangeRows rows ->

@@ -69,6 +69,10 @@ public final class CommitConflictDetector {
               && table.dataVersion() == rewrite.dataVersion()
               && (!attempt.readsTarget() || stillHasAll());
       case TableChange.AlterFields alter -> table.layoutVersion() == alter.layoutVersion();
+      case TableChange.ConvertFields convert ->
+          table.layoutVersion() == convert.fields().layoutVersion()
+              && table.dataVersion() == convert.dataVersion()
+              && retypesAllLayouts(table, convert);
       case TableChange.ChangeRows rows ->
           pinnedTable().dataVersion() == table.dataVersion()
               && hasSameLayout(table)
@@ -140,6 +144,17 @@ public final class CommitConflictDetector {
 
   private boolean hasSameLayout(Table table) {
     return pinnedTable().layoutVersion() == table.layoutVersion();
+  }
+
+  private static boolean retypesAllLayouts(Table table, TableChange.ConvertFields convert) {
+    return table.secondLayouts().stream()
+        .filter(own -> TableChange.ConvertFields.outdates(convert.converted(), own))
+        .map(own -> List.of(own.name(), own.fields(), own.layout()))
+        .toList()
+        .equals(
+            convert.layouts().stream()
+                .map(it -> List.of(it.name(), it.fields(), it.before()))
+                .toList());
   }
 
   private Table pinnedTable() {

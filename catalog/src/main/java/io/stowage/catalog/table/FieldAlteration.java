@@ -4,8 +4,6 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.SecondLayout;
@@ -70,7 +68,7 @@ final class FieldAlteration {
         new Table(
             table.name(),
             fields,
-            remainingLayout(table.layout()),
+            table.layout().withOnly(this::isKept).renumbered(this::newPosition),
             version,
             version,
             table.uniqueKeys().stream().filter(this::areKept).map(this::renumbered).toList(),
@@ -80,20 +78,6 @@ final class FieldAlteration {
         altered,
         before.files(),
         Maps.filterKeys(before.layouts(), name -> altered.findSecondLayout(name).isPresent()));
-  }
-
-  private Layout remainingLayout(Layout layout) {
-    TablePartitioning partitioning =
-        layout.partitioning() instanceof TablePartitioning.Partitioned routed
-                && !areKept(routed.keys())
-            ? new TablePartitioning.Unpartitioned(
-                routed.scheme().isOpen() ? routed.partitions() : routed.cuts().partitions())
-            : layout.partitioning();
-    return new Layout(
-            partitioning,
-            layout.order().stream().takeWhile(key -> isKept(key.field())).toList(),
-            layout.subpartitioning().filter(by -> areKept(by.fields())))
-        .renumbered(this::newPosition);
   }
 
   private List<FieldStatistics> fieldStatistics() {

@@ -1,6 +1,7 @@
 package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.TableChange;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TableManifest;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public final class TableChangeApplier {
                   version);
           case TableChange.AlterFields alter ->
               new FieldAlteration(current.get(), alter.fields(), version).apply();
+          case TableChange.ConvertFields convert -> converted(current.get(), convert, version);
           case TableChange.Compact compact when compact.secondLayout().isPresent() ->
               SecondLayoutChanges.compacted(current.get(), compact.secondLayout().get(), compact);
           case TableChange.Compact compact ->
@@ -55,5 +57,23 @@ public final class TableChangeApplier {
               SecondLayoutChanges.dropped(current.get(), layout);
           case TableChange.Drop _ -> null;
         });
+  }
+
+  private static TableManifest converted(
+      TableManifest current, TableChange.ConvertFields convert, long version) {
+    TableManifest before = current;
+    for (TableChange.ConvertFields.RetypedLayout layout : convert.layouts()) {
+      SecondLayout retyped =
+          current.table().secondLayout(layout.name()).retyped(layout.after(), Optional.empty());
+      before = SecondLayoutChanges.emptied(before, retyped, version);
+    }
+    String name = current.table().name();
+    TableManifest after = TableManifestBuilder.of(name, convert.contents(), version, version);
+    TableManifestBuilder.require(
+        after.table().statistics().rows() == current.table().statistics().rows(),
+        name,
+        "converting it changed the number of its rows");
+    return SecondLayoutChanges.afterRewrite(
+        new FieldAlteration(before, convert.fields().fields(), version).apply(), after, version);
   }
 }

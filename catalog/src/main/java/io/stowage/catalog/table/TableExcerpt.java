@@ -53,6 +53,7 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
           TableChange.Replace _,
           TableChange.Truncate _,
           TableChange.Rewrite _,
+          TableChange.ConvertFields _,
           TableChange.BuildLayout _,
           TableChange.Drop _ ->
           false;

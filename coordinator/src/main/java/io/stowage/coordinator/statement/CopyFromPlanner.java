@@ -14,6 +14,7 @@ import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -60,13 +61,14 @@ record CopyFromPlanner(
   private List<Field> fieldsOf(CopyInputSpool spool) {
     List<Field> now = snapshot.inputFields(statement);
     List<Field> then = spool.columns();
-    if (!(statement instanceof SqlStatement.CopyIn copy)
-        || !copy.columns().isEmpty()
-        || then.isEmpty()) {
+    if (!(statement instanceof SqlStatement.CopyIn copy) || then.isEmpty()) {
       return now;
     }
-    if (now.size() < then.size()
-        || !IntStream.range(0, then.size()).allMatch(i -> isSame(then.get(i), now.get(i), i))) {
+    IntPredicate fits =
+        i ->
+            then.get(i).type().heldAs().equals(now.get(i).type().heldAs())
+                && (!copy.columns().isEmpty() || isSame(then.get(i), now.get(i), i));
+    if (now.size() < then.size() || !IntStream.range(0, then.size()).allMatch(fits)) {
       throw new StowageException(
           SqlState.SERIALIZATION_FAILURE,
           "the columns of table \"%s\" were changed during this COPY, so it stored nothing; check them, and send it again"

@@ -111,7 +111,7 @@ public final class StatementPlanner {
       case SqlStatement.DropTable drop ->
           PlannedStatement.withKnownResult(drop.writes(), AttemptResult.of(targets.drop(drop)));
       case SqlStatement.AlterColumns alter ->
-          new AlterColumnsPlanner(snapshot, alter).planStatement();
+          new AlterColumnsPlanner(catalog, snapshot, settings, alter).planStatement();
       case SqlStatement.SplitLargePartitions split ->
           new SplitLargePartitionsPlanner(catalog, snapshot, settings, split).planStatement();
       case SqlStatement.ReplaceSubpartition replace ->

@@ -26,15 +26,18 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.JoinedTables;
 import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.StoredJoin;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.sql.bind.LayoutRetyper;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,7 +59,12 @@ record StoredJoinStatementPlanner(
     }
     return JoinedTables.find(stored.table(), stored.definition().join(), partner)
         .filter(joined -> joined.positionsOf(stored.definition().fields()).isPresent())
-        .map(joined -> build(joined, stored.layout(), OptionalLong.of(stored.layout().version())))
+        .map(
+            joined ->
+                build(
+                    joined,
+                    withPresentTypes(stored.layout(), joined),
+                    OptionalLong.of(stored.layout().version())))
         .orElseThrow(
             () ->
                 new StowageException(
@@ -64,6 +72,17 @@ record StoredJoinStatementPlanner(
                     "layout \"%s\" of table \"%s\" needs a column or the table \"%s\" that no longer exists as it was; drop the layout"
                         .formatted(
                             stored.layout().name(), stored.table().name(), stored.partnerName())));
+  }
+
+  private SecondLayout withPresentTypes(SecondLayout layout, JoinedTables joined) {
+    List<Field> before = layout.join().orElseThrow().fields();
+    StoredJoin now = joined.storing(positionsOf(layout, joined));
+    return now.fields().equals(before)
+        ? layout
+        : layout.retyped(
+            new LayoutRetyper(before, now.fields(), Set.of(), snapshot.cluster())
+                .apply(layout.layout()),
+            Optional.of(now));
   }
 
   /**

@@ -216,7 +216,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
    * Without rows, a declared partitioning stays as it was declared, even if its bounds are still
    * open.
    */
-  private static TableChange.TableContents openIfEmpty(
+  static TableChange.TableContents openIfEmpty(
       TableChange.TableContents written, LogicalWrite write) {
     if (!written.files().isEmpty() || write.partitioning().isEmpty()) {
       return written;

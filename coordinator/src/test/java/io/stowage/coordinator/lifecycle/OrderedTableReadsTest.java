@@ -48,7 +48,9 @@ class OrderedTableReadsTest extends ExternalFilesTestBase {
     String table = "days";
     for (String change :
         List.of(
+            "ALTER TABLE days ALTER n TYPE bigint",
             "ALTER TABLE days DROP COLUMN id",
+            "ALTER TABLE days ALTER n TYPE int",
             "DELETE FROM days WHERE n < 3000 AND n % 2 = 0",
             "ALTER TABLE days ADD LAYOUT by_n PARTITIONED BY HASH (n)",
             "ALTER TABLE days COMPACT",

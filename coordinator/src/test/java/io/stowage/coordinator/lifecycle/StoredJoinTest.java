@@ -72,6 +72,8 @@ class StoredJoinTest extends InMemoryClusterTestBase {
         "TRUNCATE shipments; INSERT INTO shipments VALUES (5, 9, 'only')",
         "ALTER TABLE shipments RENAME TO old; CREATE TABLE shipments PARTITIONED BY HASH (id) AS SELECT * FROM old WHERE id > 9",
         "ALTER TABLE legs ADD COLUMN extra INTEGER; ALTER TABLE legs DROP COLUMN van",
+        "ALTER TABLE legs ALTER depot TYPE text",
+        "ALTER TABLE shipments ALTER price TYPE numeric(9, 1) USING price + 0.5",
         "ALTER TABLE shipments DROP COLUMN price; ALTER TABLE shipments ADD COLUMN price INTEGER DEFAULT 2",
         "ALTER TABLE legs RENAME cost TO x; ALTER TABLE legs RENAME shipment TO cost; ALTER TABLE legs RENAME x TO shipment",
         "CREATE OR REPLACE TABLE shipments PARTITIONED BY HASH (id) AS SELECT note, price + 1 AS price, id FROM shipments",

@@ -3,6 +3,7 @@ package io.stowage.model.layout;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
@@ -36,6 +37,18 @@ public record Layout(
             order.stream().map(SortField::field),
             subpartitioning.stream().flatMap(by -> by.fields().stream()))
         .flatMap(Function.identity());
+  }
+
+  /** What is left of it without the other fields. The kept ones stay at their positions. */
+  public Layout withOnly(IntPredicate isKept) {
+    return new Layout(
+        partitioning instanceof TablePartitioning.Partitioned routed
+                && !routed.keys().stream().allMatch(isKept::test)
+            ? new TablePartitioning.Unpartitioned(
+                routed.scheme().isOpen() ? routed.partitions() : routed.cuts().partitions())
+            : partitioning,
+        order.stream().takeWhile(key -> isKept.test(key.field())).toList(),
+        subpartitioning.filter(by -> by.fields().stream().allMatch(isKept::test)));
   }
 
   /** The same layout, where its key fields are at other positions. */

@@ -79,9 +79,10 @@ public record JoinedTables(Table table, Table partner, TableJoin join) {
         : position - ownFields;
   }
 
-  /** The positions of fields with these names and types, unless one of them no longer exists. */
+  /** The positions of fields with these names, unless one of them no longer exists. */
   public Optional<List<Integer>> positionsOf(List<Field> wanted) {
-    return Optional.of(wanted.stream().map(fields()::indexOf).toList())
+    List<String> names = fields().stream().map(Field::name).toList();
+    return Optional.of(wanted.stream().map(field -> names.indexOf(field.name())).toList())
         .filter(positions -> !positions.contains(-1));
   }
 

@@ -158,6 +158,22 @@ public record SecondLayout(
         join);
   }
 
+  /** The same layout for fields of other types. Its files, which have the old ones, must go. */
+  public SecondLayout retyped(Layout other, Optional<StoredJoin> otherJoin) {
+    return new SecondLayout(
+        name,
+        fields,
+        other,
+        version,
+        statistics,
+        List.of(),
+        remainderRows,
+        remainderFiles,
+        automatic,
+        List.of(),
+        otherJoin);
+  }
+
   SecondLayout withoutValuesInStatistics() {
     return new SecondLayout(
         name,

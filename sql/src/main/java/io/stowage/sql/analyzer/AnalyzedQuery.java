@@ -7,16 +7,20 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.PlanNormalizer;
+import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A statement's query after name resolution and decorrelation. Its plan still lacks the root
@@ -62,6 +66,37 @@ public final class AnalyzedQuery {
     StatementBindingContext context =
         new StatementBindingContext(environment, NameResolution.PUBLIC);
     return new AnalyzedQuery(context, BoundQuery.scan(table, context.ids));
+  }
+
+  /** All the rows of a table, each followed by what these expressions of a USING make of it. */
+  public static AnalyzedQuery of(
+      Table table, List<ExpressionSyntax> using, BindingEnvironment environment) {
+    StatementBindingContext context =
+        new StatementBindingContext(
+            environment,
+            using.stream()
+                .findAny()
+                .map(it -> it.token().resolution())
+                .orElse(NameResolution.PUBLIC));
+    BoundQuery rows = BoundQuery.scan(table, context.ids);
+    Optional<SqlToken> name =
+        using.stream()
+            .findAny()
+            .map(
+                it ->
+                    it.token()
+                        .synthetic(SqlToken.Kind.QUOTED_NAME, ObjectNames.localName(table.name())));
+    NameScope scope =
+        NameScope.outermost()
+            .nested(
+                FromClauseNamespace.of(name, rows.names(), rows.fields()),
+                ClauseContext.plain("USING"));
+    List<BoundExpression> fields =
+        Stream.concat(
+                rows.fields().stream(), new ExpressionBinder(context, scope).bind(using).stream())
+            .toList();
+    return new AnalyzedQuery(
+        context, new BoundQuery(rows.plan(), rows.names(), fields, List.of(), false));
   }
 
   /** All the rows of a view. */

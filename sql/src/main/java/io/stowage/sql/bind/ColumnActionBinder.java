@@ -1,18 +1,26 @@
 package io.stowage.sql.bind;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.ColumnAction;
+import io.stowage.sql.statement.ColumnDefinition;
 import io.stowage.sql.statement.UntypedConstant;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.FixedScaleColumns;
+import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -21,6 +29,8 @@ public final class ColumnActionBinder {
   private final Table table;
 
   private final List<Field> fields = new ArrayList<>();
+
+  private final Set<String> retyped = new HashSet<>();
 
   private ColumnActionBinder(Table table) {
     this.table = table;
@@ -31,7 +41,8 @@ public final class ColumnActionBinder {
 
   /**
    * The new fields, each with its identity, or empty if the actions change nothing. As in
-   * PostgreSQL, whatever drops something comes first, then ADD COLUMN, and then SET DEFAULT.
+   * PostgreSQL, whatever drops something comes first, then TYPE, then ADD COLUMN, and then SET
+   * DEFAULT.
    */
   public static Optional<List<Field>> bind(Table table, List<ColumnAction> actions) {
     ColumnActionBinder binder = new ColumnActionBinder(table);
@@ -45,14 +56,16 @@ public final class ColumnActionBinder {
           .column()
           .unsupported("a table without columns", "drop the table instead");
     }
-    return Optional.of(List.copyOf(binder.fields)).filter(after -> !after.equals(before));
+    return Optional.of(List.copyOf(binder.fields))
+        .filter(after -> !after.equals(before) || !binder.retyped.isEmpty());
   }
 
   private static int pass(ColumnAction action) {
     return switch (action) {
       case ColumnAction.DropColumn _, ColumnAction.DropNotNull _, ColumnAction.RenameColumn _ -> 0;
-      case ColumnAction.AddColumn _ -> 1;
-      case ColumnAction.SetDefault set -> set.value().isEmpty() ? 0 : 2;
+      case ColumnAction.SetType _ -> 1;
+      case ColumnAction.AddColumn _ -> 2;
+      case ColumnAction.SetDefault set -> set.value().isEmpty() ? 0 : 3;
     };
   }
 
@@ -67,6 +80,7 @@ public final class ColumnActionBinder {
           change(rename.column(), field -> field.withName(unusedName(rename.newName())));
       case ColumnAction.SetDefault set ->
           change(set.column(), field -> withDefault(field, set.value()));
+      case ColumnAction.SetType set -> change(set.column(), field -> withType(field, set));
       case ColumnAction.DropNotNull drop ->
           change(drop.column(), field -> field.withRules(field.rules().withRequired(false)));
     }
@@ -79,6 +93,39 @@ public final class ColumnActionBinder {
         field.withIdentity(
             Optional.of(FieldIdentity.added(table.layoutVersion(), fields.size(), initial))));
     Field.requireFewEnough(fields);
+  }
+
+  /** As in PostgreSQL, the DEFAULT is converted as in an assignment, and never by the USING. */
+  private Field withType(Field old, ColumnAction.SetType set) {
+    if (!retyped.add(old.name())) {
+      throw set.column().unsupported("changing the type of one column twice");
+    }
+    Field field =
+        new ColumnDefinition(old.name(), set.type(), old.rules().required(), Optional.empty())
+            .field()
+            .withIdentity(old.identity());
+    if (old.rules().fallback().equals(Value.NULL)) {
+      return field;
+    }
+    if (!TypeCoercion.isAssignable(old.type(), field.type())) {
+      throw set.column()
+          .error(
+              SqlState.DATATYPE_MISMATCH,
+              "the DEFAULT of column \"%s\" cannot be cast automatically to %s; DROP DEFAULT first"
+                  .formatted(old.name(), field.type()));
+    }
+    Literal fallback =
+        LiteralTyping.require(
+            TypeCoercion.assign(
+                BoundExpression.defaultOf(old).map(value -> FixedScaleColumns.read(value, old)),
+                field),
+            old.name());
+    return field.withRules(
+        field
+            .rules()
+            .withFallback(fallback.value())
+            .withZonedDefault(
+                old.rules().zonedDefault().filter(_ -> old.type().kind() == field.type().kind())));
   }
 
   private static Field withDefault(Field field, Optional<UntypedConstant> written) {

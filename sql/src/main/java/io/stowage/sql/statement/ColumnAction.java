@@ -1,6 +1,8 @@
 package io.stowage.sql.statement;
 
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.syntax.ExpressionSyntax;
 import java.util.Optional;
 
 /** One action of ALTER TABLE on a column. */
@@ -20,6 +22,10 @@ public sealed interface ColumnAction {
 
   /** ALTER COLUMN ... SET DEFAULT, or DROP DEFAULT if there is no value. */
   record SetDefault(SqlToken column, Optional<UntypedConstant> value) implements ColumnAction {}
+
+  /** ALTER COLUMN ... TYPE. Without a USING, each value is converted as in an assignment. */
+  record SetType(SqlToken column, ParsedTypeName type, Optional<ExpressionSyntax> using)
+      implements ColumnAction {}
 
   /** ALTER COLUMN ... DROP NOT NULL. */
   record DropNotNull(SqlToken column) implements ColumnAction {}

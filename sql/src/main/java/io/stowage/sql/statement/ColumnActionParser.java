@@ -1,7 +1,11 @@
 package io.stowage.sql.statement;
 
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.QueryBody;
+import io.stowage.sql.syntax.SelectItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +14,8 @@ import java.util.Set;
 /** Reads the actions of an ALTER TABLE that changes columns. */
 record ColumnActionParser(TokenCursor tokens) {
   private static final Set<String> VERBS = SqlToken.words("add drop alter rename");
+
+  private static final Set<String> SUBQUERY_STARTS = SqlToken.words("select values table");
 
   boolean isAtAction() {
     return tokens.peek().isOneOf(VERBS);
@@ -70,13 +76,39 @@ record ColumnActionParser(TokenCursor tokens) {
     if (tokens.accept("drop", "default")) {
       return new ColumnAction.SetDefault(column, Optional.empty());
     }
+    if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+      ParsedTypeName type = ParsedTypeName.parse(tokens);
+      if (tokens.accept("collate")) {
+        ParsedTypeName.skipCollation(tokens);
+      }
+      return new ColumnAction.SetType(
+          column, type, tokens.accept("using") ? Optional.of(using()) : Optional.empty());
+    }
     if (tokens.accept("drop", "not", "null")) {
       return new ColumnAction.DropNotNull(column);
     }
     throw tokens
         .peek()
         .unsupported(
-            "an ALTER COLUMN that would have to read or rewrite the rows",
-            "add a new column, fill it, and drop the old one");
+            "this form of ALTER COLUMN", "add a new column, fill it, and drop the old one");
+  }
+
+  /** The grammar of queries reads the expression, as that of {@code SELECT (expression)}. */
+  private ExpressionSyntax using() {
+    List<SqlToken> written = tokens.takeBalancedUntil(Set.of(","));
+    for (SqlToken token : written) {
+      if (token.isOneOf(SUBQUERY_STARTS)) {
+        throw token.unsupported("a subquery in USING");
+      }
+    }
+    SqlToken end = written.getLast();
+    List<SqlToken> query = new ArrayList<>(written.subList(0, written.size() - 1));
+    query.addAll(
+        0,
+        List.of(
+            end.synthetic(SqlToken.Kind.WORD, "select"), end.synthetic(SqlToken.Kind.SYMBOL, "(")));
+    query.addAll(List.of(end.synthetic(SqlToken.Kind.SYMBOL, ")"), end));
+    var select = (QueryBody.Select) new LazilyParsedQuery(query).syntax().body();
+    return ((SelectItem.OneColumn) select.items().getFirst()).value();
   }
 }

@@ -158,7 +158,11 @@ public sealed interface SqlStatement {
 
   /** ALTER TABLE [IF EXISTS] with actions on columns. */
   record AlterColumns(String text, String table, boolean ifExists, List<ColumnAction> actions)
-      implements SqlStatement {}
+      implements SqlStatement {
+    public boolean changesTypes() {
+      return actions.stream().anyMatch(ColumnAction.SetType.class::isInstance);
+    }
+  }
 
   /** ALTER TABLE ... SPLIT PARTITION, counting from 0. */
   record SplitPartition(String text, String table, int partition) implements SqlStatement {}
@@ -324,7 +328,7 @@ public sealed interface SqlStatement {
       case ChangeSchema _, Savepoint _ -> Set.of();
       case WriteToIceberg iceberg -> iceberg.write().reads();
       case SetLayout alter -> Set.of(alter.table());
-      case AlterColumns _ -> Set.of();
+      case AlterColumns alter -> alter.changesTypes() ? Set.of(alter.table()) : Set.of();
       case SplitLargePartitions alter -> Set.of(alter.table());
       case ReplaceSubpartition alter ->
           Sets.union(Set.of(alter.table()), alter.newRows().map(Insert::reads).orElse(Set.of()));

@@ -68,6 +68,16 @@ public final class DeclaredTypeCasts {
     return term.map(value -> convert(value, value.type().unmodified()));
   }
 
+  /** Whether every value of one type is, as it is held, the same value of the other. */
+  public static boolean keepsEveryValue(DataType from, DataType to) {
+    return from.equals(to)
+        || (from.heldAs().equals(to.heldAs())
+            && !PaddedText.isPadded(from)
+            && !PaddedText.isPadded(to)
+            && !to.isJson()
+            && holdsAllOf(to, from));
+  }
+
   /** The same value in the type that it is held as. */
   public static Expr asHeld(Expr value) {
     return relabeled(value, value.type().heldAs());

@@ -1,6 +1,5 @@
 package io.stowage.sql.typing;
 
-import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
@@ -30,7 +29,7 @@ public final class FixedScaleColumns {
   private FixedScaleColumns() {}
 
   /** The values of any table's column, as queries see them. */
-  public static Expr read(Column stored, Field field) {
+  public static Expr read(Expr stored, Field field) {
     OptionalInt places = field.rules().fewestPlaces();
     return places.isPresent()
         ? MathFunctionSignatures.trimScale(stored, places.getAsInt())

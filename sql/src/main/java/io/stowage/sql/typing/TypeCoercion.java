@@ -170,7 +170,7 @@ public final class TypeCoercion {
                 type.equals(DataType.REAL) && !a.type().equals(b.type()) ? DataType.DOUBLE : type);
   }
 
-  static boolean isNumber(DataType type) {
+  public static boolean isNumber(DataType type) {
     return type.isInteger() || type.kind() == Kind.DECIMAL || type.isFloatingPoint();
   }
 
@@ -262,7 +262,7 @@ public final class TypeCoercion {
         .toList();
   }
 
-  private static boolean isAssignable(DataType from, DataType to) {
+  public static boolean isAssignable(DataType from, DataType to) {
     return from.equals(to)
         || to.kind() == Kind.TEXT
         || (isNumber(from) && isNumber(to))

@@ -70,7 +70,14 @@ final class SimulationWorkload {
   void step(SimulatedSqlClient client) throws InterruptedException {
     switch (simulation.chance(0.2) ? 0 : simulation.anyOf(mix)) {
       case 0, 1 -> insert(client);
-      case 2, 3 -> client.write("ALTER TABLE entries SET " + simulation.anyOf(LAYOUTS));
+      case 2, 3 -> {
+        client.write("ALTER TABLE entries SET " + simulation.anyOf(LAYOUTS));
+        if (simulation.chance(0.3)) {
+          client.write(
+              "ALTER TABLE entries ALTER v TYPE "
+                  + simulation.anyOf(List.of("NUMERIC(20)", "BIGINT")));
+        }
+      }
       case 4 ->
           client.write(
               "ALTER TABLE %s SPLIT PARTITION 0"

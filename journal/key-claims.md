@@ -81,3 +81,5 @@ The protocol does not say. psqlODBC's batch is byte for byte a program that exec
 ## Checks
 Seed 1101 of the promise check (`--only resent,sessions`, 90 s, 16 faults) held, with 8 batches through JDBC, 73 through ODBC and 236 keyed queries. Writing its
 check of repeated queries showed that a coordinator which had been declared dead still sent rows that it had failed to keep. It now sends none.
+
+Seed 1102, with the default workloads (120 s, 19 faults), held too. So did simulations 1000 to 1079, and `bench faults --jobs 120 --faults 5`.

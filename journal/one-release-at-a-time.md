@@ -40,3 +40,13 @@ Views cannot be bound in the state machine, which has no binder and must give th
 
 The first run from version 4 failed. Every job that was in flight at the stop got 40003 for ever, as if its key could not be compared. Version 4 stored a session's time zone with the job, but a key
 counted as comparable only without one, and JDBC always sends one, here `Etc/UTC`. The recordings had missed it, since their client sends none. The stored zone is now compared with the repeat's.
+
+| Run | From | Outcome |
+|---|---|---|
+| `bench faults`, 1,972 jobs | Version 5 | Every promise held |
+| `bench faults`, with the same seed before and after the fix above | Version 4 | Broken, and then held with 1,105 jobs |
+| Promise check, seed 961, before it had the workload `resent` | Version 5 | Held |
+| Promise check, seed 962 | Version 5 | **Broken**, only by requests of `resent` that the old release had answered first: it keeps no rows of a keyed query, and keys only the first part of a batch. One such batch was in flight at the stop, and got 40003 from then on, as the manual says. No job was missing from the history. |
+| The same, with `--once-finalized resent`, so that those clients meet only the new release | Version 5 | Held |
+
+Going back was tried by hand with both old builds, after a table had been dropped under the new one. Both then had its rows.

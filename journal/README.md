@@ -164,44 +164,21 @@ The entries also use these terms:
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 [The promise check](promise-check.md) records the runs that look for more.
 
-### Closed, or stated as limits, by [publishing only forward](publishing-goes-forward.md)
-- [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md). Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
-- [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
-- [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
-- [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md). Broken promise: a COPY to a single file ends with "its output may exist" if the store's answer is lost just as the file appears, and a consumer takes it at once or its location may not read it.
-- [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md). Broken promise: a COPY to a single file is said to have failed, or after a takeover runs again, if the store refuses to publish it, a delayed request publishes it all the same just as it is given up, and a consumer takes it at once.
+### The 26 that were open at cbe1aa43
+[The known issues](../docs/known-issues.md) lists what is open today.
 
-### Closed by [claiming keys](key-claims.md)
-- [`outcome-old-key-drops-other-write`](bugs/outcome-old-key-drops-other-write.md). Lost data: if a coordinator of the release before version 5 has used a key, a transaction with other COPY rows under that key is told success and stores nothing, where it should get 22023.
-- [`outcome-late-key`](bugs/outcome-late-key.md). Wrong answer: a committed transaction gets a definite error when it is sent again, if its client waits for the answer to a failing statement before it sends the key.
-- [`outcome-error-undone-by-driver-then-published`](bugs/outcome-error-undone-by-driver-then-published.md). Wrong answer: a keyed transaction that is sent again fails with a definite error and is rolled back, and its first sending is published afterwards. It takes a client that sends ROLLBACK TO by itself before it reports the error, as psycopg's nested transaction() does.
-- [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md). Broken promise: a query that is sent again under its key gets 0A000, and not the rows of its first outcome.
-
-### Open, and partly fixed or without a known fix
-- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Wrong answer: columns that were made before cluster version 5 still round to a scale that nobody wrote, such a CHAR(n) is a VARCHAR(n), and such a jsonb, or one in an Iceberg table, is a TEXT.
-- [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md). Nothing could change the type of a column that version 4 had made.
-- [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md). Security: while every node of a local cluster is down, a local process that holds a coordinator's port can ask a client for its password, and clients with their default settings send it.
-- [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). A user who may only INSERT into a range table can find its bounds. It has no fix, and the manual states it as a limit.
-- [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md). Security: until a superuser revokes CREATE on public and on the database, a user who takes a name first and poses as a colleague gets what others then send to that name.
-- [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md). Security: a user who may only INSERT into a range table can find its bounds, which are keys of its rows.
-- [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md). Hang: while many users each run an endless job, so that a coordinator's spare places or a worker's spare threads are taken too, no other user's job runs, however small it is. One endless job that claims all memory likewise keeps every other large job waiting.
-- [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md). Broken promise: a share below 1e-16 that is neither rounded, summed nor compared with a constant, a NUMERIC without a scale that needs over 16 places, a high power from 1e22 on, a variance that is rounded to more than 38 digits, and a product of stored values whose digits are more than 38, if only in rows that the query leaves out, or that reaches 1e22 if both are NUMERICs without a scale or for a user who reads them only through a view, fail with 22003, where the release before rounded them.
-- [`sql-rare-types-differ`](bugs/sql-rare-types-differ.md). Broken promise: `x::numeric` fails with 22003 for a DOUBLE from 1e18 on, if it is computed or if its column also holds numbers below 1.
-- [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md). Broken promise: `run` does not order jobs that reach one Iceberg table through two locations that share a catalog, so a reader may miss the rows of an earlier writer. Name the table through one location.
-- [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md). Broken promise: another program that lists a folder without waiting for `_SUCCESS` can see a part of a COPY's files.
-- [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md). Broken promise: in a REST catalog that does not let Stowage register tables, a dead or paused coordinator's late commit of an Iceberg CREATE TABLE creates the table again, if it arrives after that was created and dropped.
-- [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md). Broken promise: a COPY to a single file ends with "its output may exist" if the store's answer is lost just as the file appears, and a consumer takes it at once or its location may not read it.
-- [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md). Broken promise: a COPY to a single file is said to have failed, or after a takeover runs again, if the store refuses to publish it, a delayed request publishes it all the same just as it is given up, and a consumer takes it at once.
-- [`job-moved-table-misses-comment`](bugs/job-moved-table-misses-comment.md). Broken promise: a statement about a table itself, such as COMMENT, GRANT or RENAME, is told that the table does not exist while that moves between two schemas of its search path.
-- [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md). Broken promise: a keyed message or batch of several writes that is sent once to a coordinator of the release before version 5, and once to one of this release, gets 22023 instead of its first outcome. It writes nothing. No fix is possible, since the older release records the key for the first write alone.
-
-### Open, for want of time
-- [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md). Broken promise: until the upgrade to cluster version 5 is finalized, system.jobs shows a write that was rolled back as done.
-- [`sql-old-view-lists-former-type`](bugs/sql-old-view-lists-former-type.md). Broken promise: a view of the release before version 5 with `date_trunc` of a DATE, or with a root, power or logarithm of a DECIMAL, is listed in the catalogs with its former type, while its rows come in the present one.
-- [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md). Broken promise: if an open transaction has updated, deleted from or altered a table, its COMMIT puts back the files that another session's `ALTER TABLE t COMPACT` has replaced meanwhile. Their deleted rows stay deleted, but are on disk again.
-- [`sql-rare-parameters-fail`](bugs/sql-rare-parameters-fail.md). Broken promise: asyncpg cannot prepare `read_csv($1)`, and in a JDBC transaction `power(n, ?)` of a DECIMAL fails with 0A000 once the statement has run five times, if an exponent gives its result another type.
-- [`sql-written-spaces-differ`](bugs/sql-written-spaces-differ.md). A written value that was longer than its VARCHAR(n) only by spaces failed.
-- [`sql-written-spaces-differ`](bugs/sql-written-spaces-differ.md). Broken promise: a written value that is longer than its VARCHAR(n) only by spaces fails with 22001, where PostgreSQL cuts them off.
+| Closed by | Bugs |
+|---|---|
+| [PostgreSQL's NUMERIC](numeric-arithmetic.md) | [`sql-last-digits-differ`](bugs/sql-last-digits-differ.md), [`sql-float-cut-gives-wrong-digits`](bugs/sql-float-cut-gives-wrong-digits.md), [`sql-trailing-zeros-differ`](bugs/sql-trailing-zeros-differ.md), [`sql-numeric-refusals-remain`](bugs/sql-numeric-refusals-remain.md), [`sql-rare-types-differ`](bugs/sql-rare-types-differ.md) |
+| [Real types](real-types.md) | [`sql-written-spaces-differ`](bugs/sql-written-spaces-differ.md) |
+| [The task scheduler](task-scheduler.md) | [`job-long-tasks-starve-other-users`](bugs/job-long-tasks-starve-other-users.md) |
+| [One release at a time](one-release-at-a-time.md) | [`outcome-message-key-across-releases`](bugs/outcome-message-key-across-releases.md), [`outcome-rolled-back-write-done-at-version-4`](bugs/outcome-rolled-back-write-done-at-version-4.md), [`sql-old-view-lists-former-type`](bugs/sql-old-view-lists-former-type.md) |
+| [Claiming keys](key-claims.md) | [`outcome-old-key-drops-other-write`](bugs/outcome-old-key-drops-other-write.md), [`outcome-late-key`](bugs/outcome-late-key.md), [`outcome-error-undone-by-driver-then-published`](bugs/outcome-error-undone-by-driver-then-published.md), [`outcome-keyed-query-has-no-rows`](bugs/outcome-keyed-query-has-no-rows.md) |
+| [Ids](object-ids.md) | [`job-moved-table-misses-comment`](bugs/job-moved-table-misses-comment.md) |
+| [A table's goals](table-goals.md) | [`outcome-commit-undoes-erasure-and-layout`](bugs/outcome-commit-undoes-erasure-and-layout.md) |
+| [Publishing only forward](publishing-goes-forward.md) | [`command-run-misses-iceberg-alias`](bugs/command-run-misses-iceberg-alias.md), [`external-withdrawn-file-published-again`](bugs/external-withdrawn-file-published-again.md), [`external-iceberg-create-after-drop`](bugs/external-iceberg-create-after-drop.md) |
+| [A closed cluster](closed-by-default.md), and [safer nodes](safe-defaults-of-nodes.md) | [`access-shared-name-taken-first`](bugs/access-shared-name-taken-first.md), [`access-loopback-password-asked-for`](bugs/access-loopback-password-asked-for.md) |
+| No fix is known, and the manual states each as a limit | [`external-folder-appears-file-by-file`](bugs/external-folder-appears-file-by-file.md), [`external-taken-file-in-doubt`](bugs/external-taken-file-in-doubt.md), [`access-writer-probes-bounds`](bugs/access-writer-probes-bounds.md), [`sql-old-and-iceberg-columns-round`](bugs/sql-old-and-iceberg-columns-round.md), [`sql-rare-parameters-fail`](bugs/sql-rare-parameters-fail.md) |
 
 ### The catalog's log
 - [`raft-candidate-never-stands-again`](bugs/raft-candidate-never-stands-again.md). A candidate that could not write its term never stood again.

@@ -30,3 +30,6 @@ somebody closes it, and deleting them would reopen [three fixed holes](bugs/acce
 ## The cost
 A statement of a user with a schema asks the catalog what its names mean, which is one read beside the one read and two writes of a small job, and is parsed a second time. Her session reads her record once.
 The session could guess the meanings and have the catalog verify them with the tables; that was not built.
+
+`stowage run` counts an unqualified name as a table in each schema of the path. With two schemas as the default, a file that read `a` before a later file created it no longer waited: the same
+statement seemed to overwrite `public.a`, which the reader had to see first. Such a reader now waits under both names.

@@ -187,9 +187,8 @@ public final class JobDependencyGraph {
             .filter(reader -> reader < all.getFirst() && !writingFiles.contains(fileOf(reader)))
             .filter(reader -> objects.queriedBy(reader).contains(object))
             .toList();
-    if (!early.isEmpty()) {
-      lastFiller(object)
-          .ifPresent(last -> early.forEach(job -> awaited.put(new Read(job, object), last)));
+    for (int reader : early) {
+      lastFiller(object, reader).ifPresent(last -> awaited.put(new Read(reader, object), last));
     }
   }
 
@@ -197,10 +196,10 @@ public final class JobDependencyGraph {
    * If the night begins by creating the object, the job after which it is complete. The file that
    * creates it may also edit it, but no reader waits for what else takes rows away.
    */
-  private Optional<Integer> lastFiller(String object) {
+  private Optional<Integer> lastFiller(String object, int reader) {
     List<Integer> all =
         writers.get(object).stream().dropWhile(job -> onlyDropsIfExists(job, object)).toList();
-    if (all.isEmpty() || !objects.creates(all.getFirst(), object)) {
+    if (all.isEmpty() || objects.createdFor(all.getFirst(), object).filter(made -> made.equals(object) || objects.queriesInPlaceOf(reader, object, made)).isEmpty()) {
       return Optional.empty();
     }
     int creator = all.getFirst();

@@ -103,14 +103,24 @@ final class ScriptObjectUse {
     return readingsOf(job).filter(statement -> changes(statement).contains(object)).toList();
   }
 
-  /** Whether the first thing that the job does to an object of this very name is to create it. */
-  boolean creates(int job, String object) {
+  /**
+   * If the first thing that the job does to an object is to create it, the name that it then gets.
+   * That is another if the object is in a later schema of the job's search path.
+   */
+  Optional<String> createdFor(int job, String object) {
     return jobs.get(job).stream()
-        .map(readings -> readings.underEachSchema().getFirst())
-        .filter(statement -> changes(statement).contains(object))
-        .map(StatementEffect::of)
-        .limit(1)
-        .anyMatch(StatementEffect::creates);
+        .map(Readings::underEachSchema)
+        .filter(all -> all.stream().anyMatch(statement -> changes(statement).contains(object)))
+        .findFirst()
+        .map(List::getFirst)
+        .filter(statement -> StatementEffect.of(statement).creates())
+        .flatMap(statement -> changes(statement).contains(object) ? Optional.of(object) : changes(statement).stream().filter(name -> ObjectNames.localName(name).equals(ObjectNames.localName(object))).findFirst());
+  }
+
+  /** Whether a job reads an object only for want of another, which is ahead on its search path. */
+  boolean queriesInPlaceOf(int job, String object, String ahead) {
+    Set<String> first = closure(viewInputs, jobs.get(job).stream().flatMap(each -> reads(each.underEachSchema().getFirst())).toList());
+    return first.contains(ahead) && !first.contains(object);
   }
 
   private Stream<String> reads(SqlStatement statement) {

@@ -200,6 +200,20 @@ final class JobDependencyGraphTest {
         .allSatisfy(step -> assertThat(step.prerequisites()).contains(reader));
   }
 
+  /** An ordinary user's path has two schemas. */
+  @Test
+  void filesInNoOrderAreSortedUnderAPathOfSeveralSchemasToo() {
+    String path = "SET search_path = \"$user\", public; ";
+    String producer = path + "CREATE OR REPLACE TABLE a AS SELECT 1; INSERT INTO a VALUES (2)";
+
+    assertThat(steps(NO_VIEWS, path + "CREATE TABLE b AS TABLE a", producer))
+        .extracting(step -> step.job().file())
+        .containsExactly("1.sql", "1.sql", "0.sql");
+    assertThat(steps(NO_VIEWS, path + "CREATE TABLE b AS TABLE a UNION TABLE public.a", producer))
+        .extracting(step -> step.job().file())
+        .containsExactly("0.sql", "1.sql", "1.sql");
+  }
+
   @Test
   void aJobThatOnlyAddsRowsNeedsItsEarlierReadersToo() {
     assertThat(steps(NO_VIEWS, SAVE + "INSERT INTO t VALUES (1)").getLast().prerequisites())

@@ -21,7 +21,8 @@ makes one only while `public` is closed. One GRANT brings the whole former behav
 **Scripts from the former manual** follow CREATE USER with `CREATE SCHEMA ann AUTHORIZATION ann`. That succeeds for the schema that she has just got. DROP USER takes it away while it is empty.
 
 **CREATE OR REPLACE** went to the first schema of the path. With a private schema there, a nightly job that replaces a shared table would have made a private one, and left every other reader with
-yesterday's rows and no error. It now replaces what the name means, or fails.
+yesterday's rows and no error. It now replaces what the name means, or fails. Views first followed that rule under every path, until `RandomNightsTest` showed that PostgreSQL, which has
+OR REPLACE for them, does otherwise. They now follow it only where the first schema is the private one.
 
 **Claimed names stay.** The plan was to delete the marks on names that ordinary users took, and the checks that keep a superuser from filling such a table. But an upgraded cluster stays open until
 somebody closes it, and deleting them would reopen [three fixed holes](bugs/access-superuser-fills-exchanged-table.md) there. One of them, a schema's owner exchanging a table, needs no open

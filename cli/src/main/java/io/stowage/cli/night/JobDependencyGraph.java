@@ -199,7 +199,11 @@ public final class JobDependencyGraph {
   private Optional<Integer> lastFiller(String object, int reader) {
     List<Integer> all =
         writers.get(object).stream().dropWhile(job -> onlyDropsIfExists(job, object)).toList();
-    if (all.isEmpty() || objects.createdFor(all.getFirst(), object).filter(made -> made.equals(object) || objects.queriesInPlaceOf(reader, object, made)).isEmpty()) {
+    if (all.isEmpty()
+        || objects
+            .createdFor(all.getFirst(), object)
+            .filter(made -> made.equals(object) || objects.queriesInPlaceOf(reader, object, made))
+            .isEmpty()) {
       return Optional.empty();
     }
     int creator = all.getFirst();

@@ -114,12 +114,25 @@ final class ScriptObjectUse {
         .findFirst()
         .map(List::getFirst)
         .filter(statement -> StatementEffect.of(statement).creates())
-        .flatMap(statement -> changes(statement).contains(object) ? Optional.of(object) : changes(statement).stream().filter(name -> ObjectNames.localName(name).equals(ObjectNames.localName(object))).findFirst());
+        .flatMap(
+            statement ->
+                changes(statement).contains(object)
+                    ? Optional.of(object)
+                    : changes(statement).stream()
+                        .filter(
+                            name ->
+                                ObjectNames.localName(name).equals(ObjectNames.localName(object)))
+                        .findFirst());
   }
 
   /** Whether a job reads an object only for want of another, which is ahead on its search path. */
   boolean queriesInPlaceOf(int job, String object, String ahead) {
-    Set<String> first = closure(viewInputs, jobs.get(job).stream().flatMap(each -> reads(each.underEachSchema().getFirst())).toList());
+    Set<String> first =
+        closure(
+            viewInputs,
+            jobs.get(job).stream()
+                .flatMap(each -> reads(each.underEachSchema().getFirst()))
+                .toList());
     return first.contains(ahead) && !first.contains(object);
   }
 

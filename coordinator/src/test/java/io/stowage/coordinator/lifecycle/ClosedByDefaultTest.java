@@ -98,6 +98,16 @@ class ClosedByDefaultTest {
   }
 
   @Test
+  void aSharedViewIsHiddenOnlyUnderAPathThatTheUserChose() {
+    admin.run("CREATE VIEW top AS SELECT 1 AS n; GRANT SELECT ON top TO ann");
+    String replace = "CREATE OR REPLACE VIEW top AS SELECT 2 AS n; TABLE top";
+
+    assertThat(ann.error(replace)).startsWith("42501");
+    assertThat(ann.run("SET search_path = ann, public; " + replace)).isEqualTo("2");
+    assertThat(admin.run("TABLE top")).isEqualTo("1");
+  }
+
+  @Test
   void aUsersSchemaGoesWithHerOnceItIsEmpty() {
     ann.run("CREATE TABLE t (k int)");
     assertThat(admin.error("DROP USER ann")).startsWith("2BP01");

@@ -79,6 +79,15 @@ public record NameResolution(
         : created(localName);
   }
 
+  /**
+   * As in PostgreSQL a view goes into the current schema, unless that is the user's private one.
+   */
+  public String replacedView(String localName) {
+    return search.path().indexOf(ObjectNames.OWN_SCHEMA) == 0
+        ? replaced(localName)
+        : created(localName);
+  }
+
   /** The catalog's name for an object that a statement creates. */
   public String created(String localName) {
     return ObjectNames.of(

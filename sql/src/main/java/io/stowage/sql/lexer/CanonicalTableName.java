@@ -19,16 +19,6 @@ public final class CanonicalTableName {
     return of(parts, NameResolution::existing);
   }
 
-  /** The name of something to be created. Without a schema, it goes into the current one. */
-  public static String ofNew(List<SqlToken> parts) {
-    return of(parts, NameResolution::created);
-  }
-
-  /** The name of something to be replaced if it exists, and otherwise created. */
-  public static String ofReplaced(List<SqlToken> parts) {
-    return of(parts, NameResolution::replaced);
-  }
-
   /** The parts as they were written, joined by dots. */
   public static String spelling(List<SqlToken> parts) {
     return parts.stream().map(SqlToken::value).collect(Collectors.joining("."));
@@ -42,7 +32,8 @@ public final class CanonicalTableName {
     return token.value();
   }
 
-  private static String of(
+  /** The name of anything, where {@code unqualified} says what one without a schema means. */
+  public static String of(
       List<SqlToken> parts, BiFunction<NameResolution, String, String> unqualified) {
     SqlToken first = parts.getFirst();
     if (parts.size() > 3) {

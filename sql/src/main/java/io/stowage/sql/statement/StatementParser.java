@@ -138,7 +138,11 @@ public final class StatementParser {
     IfExists ifExists = orReplace ? IfExists.REPLACE : IfExists.FAIL;
     boolean temporary = acceptTemporary();
     if (tokens.accept("view")) {
-      String view = TargetNameParser.created(tokens, temporary, orReplace);
+      String view =
+          TargetNameParser.created(
+              tokens,
+              temporary,
+              orReplace ? NameResolution::replacedView : NameResolution::created);
       List<SqlToken> columns = columns();
       tokens.expect("as");
       return new SqlStatement.CreateView(text, view, orReplace, columns, query());
@@ -151,7 +155,12 @@ public final class StatementParser {
     }
     String table =
         (temporary ? Optional.<String>empty() : icebergNames.target())
-            .orElseGet(() -> TargetNameParser.created(tokens, temporary, orReplace));
+            .orElseGet(
+                () ->
+                    TargetNameParser.created(
+                        tokens,
+                        temporary,
+                        orReplace ? NameResolution::replaced : NameResolution::created));
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
       List<ColumnDefinition> fields =

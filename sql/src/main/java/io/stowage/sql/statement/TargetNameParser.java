@@ -1,12 +1,14 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.CanonicalTableName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** Reads the name of a table, view or schema that a statement changes, and gives the catalog's. */
 final class TargetNameParser {
@@ -24,16 +26,16 @@ final class TargetNameParser {
     return writable(CanonicalTableName.of(parts), parts.getFirst());
   }
 
-  static String created(TokenCursor tokens, boolean temporary, boolean orReplace) {
+  static String created(
+      TokenCursor tokens,
+      boolean temporary,
+      BiFunction<NameResolution, String, String> unqualified) {
     List<SqlToken> parts = parts(tokens);
     SqlToken first = parts.getFirst();
     if (temporary && parts.size() == 1) {
       return ObjectNames.of(ObjectNames.TEMPORARY_SCHEMA, CanonicalTableName.part(first));
     }
-    String name =
-        writable(
-            orReplace ? CanonicalTableName.ofReplaced(parts) : CanonicalTableName.ofNew(parts),
-            first);
+    String name = writable(CanonicalTableName.of(parts, unqualified), first);
     if (temporary && !ObjectNames.isTemporary(name)) {
       throw first.error(
           SqlState.INVALID_TABLE_DEFINITION,

@@ -1,5 +1,6 @@
 package io.stowage.columns.number;
 
+import java.util.stream.IntStream;
 import io.stowage.columns.vector.UnscaledRegister;
 import java.math.BigDecimal;
 
@@ -21,6 +22,12 @@ final class NumericScales {
   private static final int GROUP_BITS = 16;
   private static final BigDecimal TENTH = new BigDecimal("0.1");
 
+  /** From 10^4 down, and a little too large, so that a multiple of a power of ten is not cut short. */
+  private static final double[] RECIPROCALS =
+      IntStream.range(-GROUP_DIGITS, UnscaledRegister.LONG_DIGITS)
+          .mapToDouble(n -> BigDecimal.ONE.movePointLeft(n).doubleValue() * (1 + 0x1p-50))
+          .toArray();
+
   private NumericScales() {}
 
   /**
@@ -41,19 +48,24 @@ final class NumericScales {
     if (magnitude == 0) {
       return 0;
     }
-    long[] powers = UnscaledDecimalArithmetic.POWERS.low();
     int digits = UnscaledRegister.digitsIn(magnitude);
     int exponent = digits - scale - 1;
-    int beyond = digits - Math.floorMod(exponent, GROUP_DIGITS) - 1;
-    long group = beyond >= 0 ? magnitude / powers[beyond] : magnitude * powers[-beyond];
-    return (Math.floorDiv(exponent, GROUP_DIGITS) << GROUP_BITS) + (int) group;
+    int position = exponent >> Integer.numberOfTrailingZeros(GROUP_DIGITS);
+    // So many digits come after the first group, or are missing from it if this is negative.
+    int beyond = scale + GROUP_DIGITS * position;
+    long group =
+        magnitude < 1L << 48
+            ? (long) (magnitude * RECIPROCALS[beyond + GROUP_DIGITS])
+            : magnitude / UnscaledRegister.powerOfTen(beyond);
+    return (position << GROUP_BITS) + (int) group;
   }
 
   /** For two {@linkplain #leadingGroup leading groups}, and the greater of the operands' scales. */
   static int ofQuotient(int dividend, int divisor, int operandScale) {
     int groups = (dividend >> GROUP_BITS) - (divisor >> GROUP_BITS);
-    boolean startsLower = (char) dividend <= (char) divisor;
-    return forExponent(GROUP_DIGITS * (startsLower ? groups - 1 : groups), operandScale);
+    // One group fewer, unless the dividend's first group is the greater.
+    int fewer = ((char) dividend - (char) divisor - 1) >>> 31;
+    return forExponent(GROUP_DIGITS * (groups - fewer), operandScale);
   }
 
   static int ofRoot(BigDecimal number) {
@@ -70,7 +82,7 @@ final class NumericScales {
 
   /** For a result whose first digit is thought to stand for ten to the power of the exponent. */
   static int forExponent(int exponent, int operandScale) {
-    return Math.clamp(Math.max(SIGNIFICANT_DIGITS - exponent, operandScale), 0, MOST_PLACES);
+    return Math.min(Math.max(SIGNIFICANT_DIGITS - exponent, operandScale), MOST_PLACES);
   }
 
   /** About the power of ten of the first digit of a positive number's natural logarithm. */

@@ -28,7 +28,7 @@ public final class UnscaledRegister {
   public static int digitsIn(long value) {
     // A digit takes about 4096 / 1233 bits.
     int least = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 / 4096;
-    return value >= TENS[least] ? least + 1 : least;
+    return least + (int) ((TENS[least] - 1 - value) >>> 63);
   }
 
   public UnscaledRegister load(long highBits, long lowBits) {

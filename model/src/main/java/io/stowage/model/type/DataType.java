@@ -7,6 +7,7 @@ package io.stowage.model.type;
  */
 public sealed interface DataType
     permits DataType.Simple, NumericType, CharacterType, RoundedTimeType {
+  /** The most digits of a DECIMAL in Parquet and Iceberg, which always fit 128 bits. */
   int MAX_PRECISION = 38;
 
   DataType BOOLEAN = new Simple(Kind.BOOLEAN);

@@ -31,16 +31,8 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
       while (result.next()) {
         StringJoiner row = new StringJoiner("|");
         for (int column = 1; column <= width; column++) {
-          // The driver has its own text for times and intervals.
-          Object value = result.getObject(column);
-          row.add(
-              result.getMetaData().getColumnType(column) == Types.NUMERIC
-                  ? QueryAnswer.cell(result.getString(column), true, false)
-                  : cell(
-                      value instanceof Number || value instanceof Boolean
-                          ? value
-                          : result.getString(column)));
-        }
+          row.add(cell(result, column));
+}
         rows.add(row.toString());
       }
       return new QueryAnswer.Rows(rows);
@@ -70,16 +62,14 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
     }
   }
 
-  private static String cell(@Nullable Object value) {
-    return switch (value) {
-      case null -> QueryAnswer.cell(null, false, false);
-      case Boolean truth -> QueryAnswer.cell(truth ? "t" : "f", false, false);
-      default ->
-          QueryAnswer.cell(
-              value.toString(),
-              value instanceof Number,
-              value instanceof Double || value instanceof Float);
-    };
+  /** The database's own text, since the driver's objects print times and long doubles otherwise. */
+  private static String cell(ResultSet result, int column) throws SQLException {
+    Object value = result.getObject(column);
+    if (value instanceof Boolean truth) {
+      return QueryAnswer.cell(truth ? "t" : "f", false, false);
+    }
+    return QueryAnswer.cell(
+        result.getString(column), value instanceof Number, value instanceof Double || value instanceof Float);
   }
 
   @Override

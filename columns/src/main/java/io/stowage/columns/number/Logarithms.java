@@ -24,6 +24,8 @@ final class Logarithms {
 
   private static final double LARGEST_QUICK_LN = 50;
 
+  private static final int SHORT_SERIES = 500;
+
   private static final int TABLE_STEPS = 64;
 
   /** By their bits, which are a power of two. */
@@ -155,6 +157,10 @@ final class Logarithms {
     BigInteger square = power.multiply(power).shiftRight(bits);
     BigInteger sum = BigInteger.ZERO;
     for (int n = 1; power.signum() != 0; n += 2) {
+      // A short series is not cancelled, since that would also spoil the initialization of this class.
+      if (n > SHORT_SERIES) {
+        RowSizeAndCancellationGuard.checkCancelled();
+      }
       sum = sum.add(power.divide(BigInteger.valueOf(n)));
       power = power.multiply(square).shiftRight(bits);
     }
@@ -163,7 +169,12 @@ final class Logarithms {
 
   private static Constants constants(int bits) {
     int kept = Integer.highestOneBit(bits) << 1;
-    Constants exact = CONSTANTS.computeIfAbsent(kept, Logarithms::computeConstants);
+    // No lock is held while they are computed, because the task may yield.
+    Constants exact = CONSTANTS.get(kept);
+    if (exact == null) {
+      exact = computeConstants(kept);
+      CONSTANTS.put(kept, exact);
+    }
     return new Constants(
         exact.lnOfTwo().shiftRight(kept - bits), exact.lnOfTen().shiftRight(kept - bits));
   }

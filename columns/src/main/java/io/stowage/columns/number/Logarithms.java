@@ -157,7 +157,8 @@ final class Logarithms {
     BigInteger square = power.multiply(power).shiftRight(bits);
     BigInteger sum = BigInteger.ZERO;
     for (int n = 1; power.signum() != 0; n += 2) {
-      // A short series is not cancelled, since that would also spoil the initialization of this class.
+      // A short series is not cancelled, since that would also spoil the initialization of this
+      // class.
       if (n > SHORT_SERIES) {
         RowSizeAndCancellationGuard.checkCancelled();
       }

@@ -58,7 +58,8 @@ public final class NumericArithmetic {
   }
 
   public static NumericVector divide(NumericVector a, NumericVector b) {
-    return ShortDivision.divide(a, b).orElseGet(() -> byRow(a, b, DecimalRegister::divide, NumericMath::divide));
+    return ShortDivision.divide(a, b)
+        .orElseGet(() -> byRow(a, b, DecimalRegister::divide, NumericMath::divide));
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.stowage.columns.number;
 
-import java.util.stream.IntStream;
 import io.stowage.columns.vector.UnscaledRegister;
 import java.math.BigDecimal;
+import java.util.stream.IntStream;
 
 /**
  * The scales that PostgreSQL 15 gives to results that cannot be exact. It aims at 16 significant
@@ -22,7 +22,9 @@ final class NumericScales {
   private static final int GROUP_BITS = 16;
   private static final BigDecimal TENTH = new BigDecimal("0.1");
 
-  /** From 10^4 down, and a little too large, so that a multiple of a power of ten is not cut short. */
+  /**
+   * From 10^4 down, and a little too large, so that a multiple of a power of ten is not cut short.
+   */
   private static final double[] RECIPROCALS =
       IntStream.range(-GROUP_DIGITS, UnscaledRegister.LONG_DIGITS)
           .mapToDouble(n -> BigDecimal.ONE.movePointLeft(n).doubleValue() * (1 + 0x1p-50))

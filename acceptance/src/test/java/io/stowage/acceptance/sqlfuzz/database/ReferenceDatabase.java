@@ -4,11 +4,9 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to PostgreSQL or DuckDB. Its tables are temporary, so other connections do not see
@@ -32,7 +30,7 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
         StringJoiner row = new StringJoiner("|");
         for (int column = 1; column <= width; column++) {
           row.add(cell(result, column));
-}
+        }
         rows.add(row.toString());
       }
       return new QueryAnswer.Rows(rows);
@@ -69,7 +67,9 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
       return QueryAnswer.cell(truth ? "t" : "f", false, false);
     }
     return QueryAnswer.cell(
-        result.getString(column), value instanceof Number, value instanceof Double || value instanceof Float);
+        result.getString(column),
+        value instanceof Number,
+        value instanceof Double || value instanceof Float);
   }
 
   @Override

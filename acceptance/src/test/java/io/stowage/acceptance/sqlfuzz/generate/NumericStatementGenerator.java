@@ -198,7 +198,12 @@ public record NumericStatementGenerator(RecordedChoices choices) {
             () ->
                 "%s(%s, %s)"
                     .formatted(choices.oneOf("coalesce", "nullif", "greatest", "least"), x, mixed)),
-        option(2, () -> "CASE WHEN %s THEN %s ELSE %s END".formatted(test(table, 1), x, mixed)));
+        // Were the condition constant, PostgreSQL would give a new column the type of one branch.
+        option(
+            2,
+            () ->
+                "CASE WHEN (%s) IS NOT DISTINCT FROM (%s.k >= 0) THEN %s ELSE %s END"
+                    .formatted(test(table, 1), table, x, mixed)));
   }
 
   private String test(String table, int depth) {

@@ -2,8 +2,9 @@ package io.stowage.columns.number;
 
 import static io.stowage.columns.vector.Int128Vector.widen;
 
+import java.math.BigDecimal;
+import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Int128Vector;
-import io.stowage.columns.vector.Int128VectorBuilder;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
@@ -108,10 +109,10 @@ final class UnscaledDecimalArithmetic {
   }
 
   private static Int128Vector powers() {
-    Int128VectorBuilder powers = new Int128VectorBuilder(DataType.MAX_PRECISION + 1);
+    NumericVectorBuilder powers = new NumericVectorBuilder(DataType.MAX_PRECISION + 1);
     for (int digits = 0; digits <= DataType.MAX_PRECISION; digits++) {
-      powers.append(BigInteger.TEN.pow(digits));
+      powers.append(BigDecimal.TEN.pow(digits));
     }
-    return widen(powers.build());
+    return widen(powers.build().unscaled());
   }
 }

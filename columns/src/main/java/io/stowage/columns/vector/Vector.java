@@ -45,12 +45,8 @@ public abstract sealed class Vector
     }
     int size = parts.stream().map(Vector::size).reduce(0, Math::addExact);
     return switch (parts.getFirst()) {
-      case LongVector _, Int128Vector _ ->
-          copy(
-              parts,
-              parts.stream().anyMatch(Int128Vector.class::isInstance)
-                  ? new Int128VectorBuilder(size)
-                  : new LongVectorBuilder(size));
+      case LongVector _ -> copy(parts, new LongVectorBuilder(size));
+      case Int128Vector _ -> throw new IllegalArgumentException("unscaled values are no column");
       case NumericVector _ -> copy(parts, new NumericVectorBuilder(size));
       case DoubleVector _ -> copy(parts, new DoubleVectorBuilder(size));
       case TextVector _ ->

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class VectorBuilder
     permits LongVectorBuilder,
         DoubleVectorBuilder,
-        Int128VectorBuilder,
         NumericVectorBuilder,
         TextVectorBuilder {
   static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;

@@ -43,6 +43,7 @@ The entries also use these terms:
 - [Iceberg's buckets and order](iceberg-buckets.md). Each bucket is an interval of a hash function, and every claim that a plan relies on is checked to the file's last row.
 
 ### Execution
+- [NUMERIC in vectors, keys and files](numeric-vectors.md). A vector has one scale until its rows differ, and the hash is the value modulo a prime.
 - [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
 - [Real types](real-types.md). A type may be held as another, and the binder adds a key where equal values differ in their bytes.
 - [Changing the type of a column](column-types.md). One job writes every row again, in the layout that the table had.

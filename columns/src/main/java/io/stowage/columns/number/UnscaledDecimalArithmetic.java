@@ -2,13 +2,12 @@ package io.stowage.columns.number;
 
 import static io.stowage.columns.vector.Int128Vector.widen;
 
-import java.math.BigDecimal;
-import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.Optional;
 
 /**

@@ -9,10 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects rows into a vector, growing as needed. Sources must be of the builder's type. */
 public abstract sealed class VectorBuilder
-    permits LongVectorBuilder,
-        DoubleVectorBuilder,
-        NumericVectorBuilder,
-        TextVectorBuilder {
+    permits LongVectorBuilder, DoubleVectorBuilder, NumericVectorBuilder, TextVectorBuilder {
   static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
   int size;

@@ -9,7 +9,7 @@ import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.HashMap;
@@ -32,14 +32,14 @@ import java.util.Set;
 record ExternalReadOptions(
     ExternalFileFormat format,
     List<String> columns,
-    Map<String, ParsedTypeName> types,
+    Map<String, DataType> types,
     Set<String> unrounded,
     Set<String> excluded,
     boolean hivePartitioning) {
   static ExternalReadOptions of(ExternalTableName call) {
     boolean isCsv = call.function().equals(ExternalTableName.READ_CSV);
     call.requireKnownOptions();
-    Map<String, ParsedTypeName> types = new LinkedHashMap<>();
+    Map<String, DataType> types = new LinkedHashMap<>();
     List<String> columns = namesIn(call, "columns", types);
     if (!types.keySet().containsAll(namesIn(call, "types", types))) {
       throw CsvReadOptions.invalid("types", "a type after each name");
@@ -49,7 +49,7 @@ record ExternalReadOptions(
         .allMatch(
             name ->
                 types.containsKey(name)
-                    && types.get(name).type().kind() == DataType.Kind.DECIMAL)) {
+                    && types.get(name).kind() == DataType.Kind.DECIMAL)) {
       throw CsvReadOptions.invalid("unrounded", "columns that are given a DECIMAL type");
     }
     return new ExternalReadOptions(
@@ -100,7 +100,7 @@ record ExternalReadOptions(
 
   /** Parses a list such as {@code id BIGINT, "Name"}, and adds the types in it to {@code types}. */
   private static List<String> namesIn(
-      ExternalTableName call, String option, Map<String, ParsedTypeName> types) {
+      ExternalTableName call, String option, Map<String, DataType> types) {
     if (call.option(option).isEmpty()) {
       return List.of();
     }
@@ -113,7 +113,7 @@ record ExternalReadOptions(
           throw name.error(SqlState.DUPLICATE_COLUMN, name + " is named twice");
         }
         if (!tokens.atEnd() && !tokens.peek().is(",")) {
-          types.put(name.value(), ParsedTypeName.parse(tokens));
+          types.put(name.value(), TypeNameParser.parse(tokens));
         }
       } while (tokens.accept(","));
       tokens.expectEnd();

@@ -22,7 +22,6 @@ import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.storage.external.HivePartitionColumns;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -180,12 +179,12 @@ final class ListedFilesTable implements ExternalTable {
   private void addColumn(String name, String stored) {
     Optional<DataType> inFiles = inferred(stored).flatMap(schema::typeOf);
     boolean isInferred = options.csv().isPresent() && !options.types().containsKey(name);
-    Optional<ParsedTypeName> declared = Optional.ofNullable(options.types().get(name));
+    Optional<DataType> declared = Optional.ofNullable(options.types().get(name));
     Optional<DataType> inFolders =
         folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
     DataType type =
         declared
-            .map(ParsedTypeName::type)
+            
             // A VARCHAR(n) is read as TEXT, which changes no value.
             .map(it -> it.unmodified().equals(CharacterType.VARCHAR) ? DataType.TEXT : it)
             .or(() -> inFiles)

@@ -76,6 +76,20 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void timesAndDocumentsAreKeptAndWhatIcebergLacksIsRefused() {
+    client.run(
+        "CREATE TABLE lake.db.t AS SELECT TIME '23:59:59.5' AS t, '[1,2]'::jsonb AS j, '2020-01-01'::timestamp(0) AS s");
+    client.run("INSERT INTO lake.db.t VALUES ('00:00', '[1.0,  2]', '2020-01-01 00:00:00.6')");
+
+    assertThat(lake.table("db.t").schema().findType("t")).hasToString("time");
+    assertThat(client.run("SELECT max(t), max(s), count(DISTINCT j) FROM lake.db.t"))
+        .isEqualTo("23:59:59.5|2020-01-01 00:00:01|1");
+    assertThat(client.error("INSERT INTO lake.db.t (t) VALUES ('24:00')")).startsWith("22008");
+    assertThat(client.error("CREATE TABLE lake.db.u AS SELECT INTERVAL '1 day' AS i"))
+        .startsWith("0A000");
+  }
+
+  @Test
   void aComputedColumnKeepsAllItsDigitsOrIsRefused() {
     String query =
         "SELECT i, i * 1.25 AS d, 1.0 / (i * i * i) AS q FROM generate_series(1, 100) g(i)";

@@ -57,7 +57,7 @@ public final class OutputColumnNames {
 
   private static Optional<String> ofKind(ExpressionSyntax value) {
     if (value instanceof ExpressionSyntax.Cast cast) {
-      return Optional.of(PgBaseType.of(cast.type().type()).internalName());
+      return Optional.of(PgBaseType.of(cast.type()).internalName());
     }
     if (value instanceof ExpressionSyntax.PgCast cast) {
       return Optional.of(cast.type().base().internalName());

@@ -4,7 +4,7 @@ import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ArrayContext;
@@ -265,7 +265,7 @@ record ExpressionAstBuilder(
               case PostfixCastContext cast ->
                   cast(tokens.at(cast.operator), of(cast.operand()), cast.type());
               case CollatedContext collated -> {
-                ParsedTypeName.skipCollation(tokens.cursor(collated.qualifiedName()));
+                TypeNameParser.skipCollation(tokens.cursor(collated.qualifiedName()));
                 yield of(collated.operand());
               }
               case SubscriptContext subscript ->
@@ -352,12 +352,12 @@ record ExpressionAstBuilder(
         SqlToken type = tokens.last(typed.type());
         // Only here is a CHAR without a length not a CHAR(1).
         yield type.is("char") || type.is("character")
-            ? new ExpressionSyntax.Cast(string, text, ParsedTypeName.of(CharacterType.BPCHAR))
+            ? new ExpressionSyntax.Cast(string, text, CharacterType.BPCHAR)
             : cast(string, text, typed.type());
       }
       case IntervalContext interval ->
           new ExpressionSyntax.Cast(
-              first, text(first, intervalText(interval)), ParsedTypeName.of(DataType.INTERVAL));
+              first, text(first, intervalText(interval)), DataType.INTERVAL);
       case ExistsContext exists -> new ExpressionSyntax.Exists(first, nested(exists.subquery()));
       case ScalarSubqueryContext scalar -> nested(scalar.subquery());
       case DefaultValueContext _ -> new ExpressionSyntax.Default(first);
@@ -469,9 +469,9 @@ record ExpressionAstBuilder(
         : new ExpressionSyntax.Cast(at, operand, type(type));
   }
 
-  private ParsedTypeName type(TypeContext written) {
+  private DataType type(TypeContext written) {
     TokenCursor cursor = tokens.cursor(written);
-    ParsedTypeName type = ParsedTypeName.parse(cursor);
+    DataType type = TypeNameParser.parse(cursor);
     cursor.expectEnd();
     return type;
   }

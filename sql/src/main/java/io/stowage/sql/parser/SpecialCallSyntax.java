@@ -3,7 +3,6 @@ package io.stowage.sql.parser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.RoundedTimeType;
-import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import java.util.ArrayList;
@@ -36,7 +35,7 @@ final class SpecialCallSyntax {
     return new ExpressionSyntax.Cast(
         name,
         call,
-        ParsedTypeName.of(new RoundedTimeType(kind, Integer.parseInt(places.get().value()))));
+        new RoundedTimeType(kind, Integer.parseInt(places.get().value())));
   }
 
   static ExpressionSyntax withNames(

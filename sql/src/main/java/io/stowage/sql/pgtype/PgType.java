@@ -5,7 +5,7 @@ import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.RoundedTimeType;
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.Optional;
@@ -51,13 +51,9 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
     return of(field.rules().fewestPlaces().isPresent() ? NumericType.PLAIN : field.type());
   }
 
-  public static PgType of(ParsedTypeName name) {
-    return of(name.type());
-  }
-
   /** Reads a type's name, which may be that of an array or of a type that only catalogs have. */
   public static PgType parse(TokenCursor tokens) {
-    PgType element = acceptCatalogType(tokens).orElseGet(() -> of(ParsedTypeName.parse(tokens)));
+    PgType element = acceptCatalogType(tokens).orElseGet(() -> of(TypeNameParser.parse(tokens)));
     return tokens.accept("[", "]") ? element.array() : element;
   }
 
@@ -128,14 +124,14 @@ public record PgType(PgBaseType base, boolean isArray, int modifier) {
   }
 
   /** The target of a cast to this type, which must not be an array. */
-  public ParsedTypeName castTarget() {
+  public DataType castTarget() {
     DataType type = dataType();
     if (type instanceof CharacterType text) {
       type = new CharacterType(text.padded(), characterLength());
     } else if (placesOfSeconds().isPresent()) {
       type = new RoundedTimeType(type.kind(), placesOfSeconds().getAsInt());
     }
-    return ParsedTypeName.of(type);
+    return type;
   }
 
   /** The p of a TIMESTAMP(p). */

@@ -1,6 +1,6 @@
 package io.stowage.sql.statement;
 
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import java.util.Optional;
@@ -24,7 +24,7 @@ public sealed interface ColumnAction {
   record SetDefault(SqlToken column, Optional<UntypedConstant> value) implements ColumnAction {}
 
   /** ALTER COLUMN ... TYPE. Without a USING, each value is converted as in an assignment. */
-  record SetType(SqlToken column, ParsedTypeName type, Optional<ExpressionSyntax> using)
+  record SetType(SqlToken column, DataType type, Optional<ExpressionSyntax> using)
       implements ColumnAction {}
 
   /** ALTER COLUMN ... DROP NOT NULL. */

@@ -1,6 +1,7 @@
 package io.stowage.sql.statement;
 
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.syntax.ExpressionSyntax;
@@ -77,9 +78,9 @@ record ColumnActionParser(TokenCursor tokens) {
       return new ColumnAction.SetDefault(column, Optional.empty());
     }
     if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
-      ParsedTypeName type = ParsedTypeName.parse(tokens);
+      DataType type = TypeNameParser.parse(tokens);
       if (tokens.accept("collate")) {
-        ParsedTypeName.skipCollation(tokens);
+        TypeNameParser.skipCollation(tokens);
       }
       return new ColumnAction.SetType(
           column, type, tokens.accept("using") ? Optional.of(using()) : Optional.empty());

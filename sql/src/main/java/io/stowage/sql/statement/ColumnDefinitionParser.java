@@ -1,6 +1,7 @@
 package io.stowage.sql.statement;
 
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.Optional;
@@ -21,7 +22,7 @@ final class ColumnDefinitionParser {
   static ColumnDefinition parse(TokenCursor tokens, Supplier<SqlToken> newName) {
     skipOrRefuseConstraint(tokens);
     String name = newName.get().value();
-    ParsedTypeName type = ParsedTypeName.parse(tokens);
+    DataType type = TypeNameParser.parse(tokens);
     boolean required = false;
     Optional<UntypedConstant> fallback = Optional.empty();
     while (true) {
@@ -31,7 +32,7 @@ final class ColumnDefinitionParser {
       } else if (tokens.accept("default")) {
         fallback = Optional.of(fallback(tokens));
       } else if (tokens.accept("collate")) {
-        ParsedTypeName.skipCollation(tokens);
+        TypeNameParser.skipCollation(tokens);
       } else if (!tokens.accept("null")) {
         return new ColumnDefinition(name, type, required, fallback);
       }

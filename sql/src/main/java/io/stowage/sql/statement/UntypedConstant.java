@@ -6,7 +6,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.typing.BoundExpression;
@@ -21,13 +21,13 @@ import java.util.Optional;
  * A value in a bound or a DEFAULT, whose column is not known yet; NULL has no text. {@code casts}
  * are the types written before and after it.
  */
-public record UntypedConstant(SqlToken token, Optional<String> text, List<ParsedTypeName> casts) {
+public record UntypedConstant(SqlToken token, Optional<String> text, List<DataType> casts) {
   static UntypedConstant parse(TokenCursor tokens) {
     SqlToken first = tokens.peek();
     if (tokens.accept("null")) {
       return new UntypedConstant(first, Optional.empty(), List.of());
     }
-    List<ParsedTypeName> casts = new ArrayList<>();
+    List<DataType> casts = new ArrayList<>();
     String text;
     if (first.is("-") || first.is("+")) {
       text = tokens.take().value() + tokens.take(SqlToken.Kind.NUMBER, "a number").value();
@@ -35,12 +35,12 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
       text = tokens.take().value();
     } else {
       if (first.isName()) {
-        casts.add(ParsedTypeName.parse(tokens));
+        casts.add(TypeNameParser.parse(tokens));
       }
       text = tokens.take(SqlToken.Kind.STRING, "a constant").value();
     }
     if (tokens.accept("::")) {
-      casts.add(ParsedTypeName.parse(tokens));
+      casts.add(TypeNameParser.parse(tokens));
     }
     return new UntypedConstant(first, Optional.of(text), List.copyOf(casts));
   }
@@ -79,10 +79,10 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
 
   /** The constant, if it is cast to or from a TIMESTAMPTZ on its way into the column. */
   private Optional<FieldConstraints.ZonedDefault> beforeZonedCast(DataType column) {
-    if (casts.size() > 1 && casts.getLast().type().equals(column)) {
+    if (casts.size() > 1 && casts.getLast().equals(column)) {
       return new UntypedConstant(token, text, List.of(casts.getFirst())).beforeZonedCast(column);
     }
-    if (casts.isEmpty() || isInstant(casts.getLast().type()) == isInstant(column)) {
+    if (casts.isEmpty() || isInstant(casts.getLast()) == isInstant(column)) {
       return Optional.empty();
     }
     Literal written = LiteralTyping.require(term().value(), "a DEFAULT");
@@ -104,7 +104,7 @@ public record UntypedConstant(SqlToken token, Optional<String> text, List<Parsed
     } else if (token.kind() == SqlToken.Kind.NUMBER || token.kind() == SqlToken.Kind.SYMBOL) {
       term = BoundExpression.of(LiteralTyping.number(text.orElseThrow().replaceFirst("^\\+", "")));
     }
-    for (ParsedTypeName type : casts) {
+    for (DataType type : casts) {
       term = TypeCoercion.cast(term, type);
     }
     return term;

@@ -1,6 +1,6 @@
 package io.stowage.sql.syntax;
 
-import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.pgtype.PgType;
 import java.util.List;
@@ -63,7 +63,7 @@ public sealed interface ExpressionSyntax {
   }
 
   /** A cast to a type that a column can have. */
-  record Cast(SqlToken token, ExpressionSyntax operand, ParsedTypeName type)
+  record Cast(SqlToken token, ExpressionSyntax operand, DataType type)
       implements ExpressionSyntax {}
 
   /** A cast to an array, or to a type that only PostgreSQL's catalogs have. */

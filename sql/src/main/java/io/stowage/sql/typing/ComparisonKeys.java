@@ -25,7 +25,7 @@ public final class ComparisonKeys {
   public static boolean isNeeded(BoundExpression term) {
     return term instanceof BoundExpression.Typed(Expr value, _)
         && (value.type().isJson()
-            || value.type().kind() == Kind.INTERVAL
+            || (value.type().kind() == Kind.INTERVAL && !isDifference(value))
             || value.type().equals(CharacterType.BPCHAR));
   }
 
@@ -88,6 +88,11 @@ public final class ComparisonKeys {
 
   static boolean apply(BoundExpression side) {
     return side.is(Kind.INTERVAL) || side.is(Kind.JSON) || side.is(Kind.JSONB);
+  }
+
+  /** A difference of timestamps has one form, since its time is always less than a day. */
+  private static boolean isDifference(Expr interval) {
+    return interval instanceof FunctionCall call && call.function() == ScalarFunction.INTERVAL_OF_DIFFERENCE;
   }
 
   private static Expr key(ScalarFunction function, DataType type, Expr value) {

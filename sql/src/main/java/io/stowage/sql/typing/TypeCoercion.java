@@ -11,7 +11,6 @@ import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
 import io.stowage.model.type.NumericType;
-import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.List;
 import java.util.Optional;
@@ -26,18 +25,17 @@ public final class TypeCoercion {
   private TypeCoercion() {}
 
   public static Expr explicit(BoundExpression term, DataType type) {
-    return cast(term, ParsedTypeName.of(type)).value();
+    return cast(term, type).value();
   }
 
   /** An explicit cast. */
-  public static BoundExpression cast(BoundExpression term, ParsedTypeName name) {
-    DataType type = name.type();
+  public static BoundExpression cast(BoundExpression term, DataType type) {
     if (term instanceof BoundExpression.Typed(Expr expr, _) && !isCastable(expr.type(), type)) {
       throw new StowageException(
           SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(expr.type(), type));
     }
     if (term.detail() == TypeDetail.SINGLE_BYTE && isNumber(type)) {
-      return cast(ScalarFunctionResolver.call("ascii", term), name);
+      return cast(ScalarFunctionResolver.call("ascii", term), type);
     }
     if (type.equals(NumericType.PLAIN)) {
       return FixedScaleColumns.markedIfRounded(

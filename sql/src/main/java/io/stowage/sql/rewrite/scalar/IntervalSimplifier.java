@@ -35,12 +35,22 @@ final class IntervalSimplifier {
     return switch (call.function()) {
       case ADD_INTERVAL -> partsOf(call.argument(1)).map(parts -> after(first, parts));
       case INTERVAL_EPOCH -> microsOf(first);
+      case INTERVAL_DAYS -> ofDifference(ScalarFunction.DIVIDE, first);
+      case INTERVAL_MICROS -> ofDifference(ScalarFunction.MODULO, first);
       case INTERVAL_KEY ->
           Optional.of(first).filter(it -> is(it, ScalarFunction.INTERVAL_OF_DIFFERENCE));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           first.type().equals(DataType.INTERVAL) ? comparison(call) : Optional.empty();
       default -> Optional.empty();
     };
+  }
+
+  /** The whole days of a difference of timestamps, or what is left beside them. */
+  private static Optional<Expr> ofDifference(ScalarFunction byDay, Expr interval) {
+    return Optional.of(interval)
+        .filter(it -> is(it, ScalarFunction.INTERVAL_OF_DIFFERENCE))
+        .flatMap(IntervalSimplifier::microsOf)
+        .map(micros -> call(byDay, DataType.BIGINT, micros, Literal.bigint(Interval.MICROS_PER_DAY)));
   }
 
   /** The sides are keys. */

@@ -8,8 +8,8 @@ import io.stowage.model.type.RoundedTimeType;
 import java.util.OptionalInt;
 import java.util.Set;
 
-/** A type as it was written. */
-public record ParsedTypeName(DataType type) {
+/** Reads the name of a type. */
+public final class TypeNameParser {
 
   private static final Set<String> INTERVAL_FIELDS =
       SqlToken.words("year month day hour minute second");
@@ -17,37 +17,35 @@ public record ParsedTypeName(DataType type) {
   private static final String KNOWN =
       "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, TEXT, VARCHAR, CHAR, BYTEA, UUID, JSON, JSONB, DATE, TIME, TIMESTAMP, TIMESTAMPTZ and INTERVAL";
 
-  public static ParsedTypeName of(DataType type) {
-    return new ParsedTypeName(type);
-  }
+  private TypeNameParser() {}
 
-  public static ParsedTypeName parse(TokenCursor tokens) {
+  public static DataType parse(TokenCursor tokens) {
     tokens.accept("pg_catalog", ".");
     SqlToken name = tokens.name();
     return switch (name.value()) {
-      case "boolean", "bool" -> of(DataType.BOOLEAN);
-      case "smallint", "int2" -> of(DataType.SMALLINT);
-      case "integer", "int", "int4" -> of(DataType.INTEGER);
-      case "bigint", "int8" -> of(DataType.BIGINT);
+      case "boolean", "bool" -> DataType.BOOLEAN;
+      case "smallint", "int2" -> DataType.SMALLINT;
+      case "integer", "int", "int4" -> DataType.INTEGER;
+      case "bigint", "int8" -> DataType.BIGINT;
       case "double", "float", "float8" -> real(tokens);
       case "decimal", "numeric", "dec" -> decimal(tokens);
-      case "text" -> of(DataType.TEXT);
+      case "text" -> DataType.TEXT;
       case "varchar" -> text(tokens, CharacterType.VARCHAR);
       case "bpchar" -> text(tokens, CharacterType.BPCHAR);
       case "char", "character" ->
           text(
               tokens,
               tokens.accept("varying") ? CharacterType.VARCHAR : CharacterType.character(1));
-      case "date" -> of(DataType.DATE);
+      case "date" -> DataType.DATE;
       case "time" -> withSeconds(tokens, DataType.TIME);
       case "timestamp" -> withSeconds(tokens, DataType.TIMESTAMP);
       case "timestamptz" -> withSeconds(tokens, DataType.TIMESTAMPTZ);
       case "interval" -> withSeconds(tokens, DataType.INTERVAL);
-      case "real", "float4" -> of(DataType.REAL);
-      case "uuid" -> of(DataType.UUID);
-      case "bytea" -> of(DataType.BYTEA);
-      case "json" -> of(DataType.JSON);
-      case "jsonb" -> of(DataType.JSONB);
+      case "real", "float4" -> DataType.REAL;
+      case "uuid" -> DataType.UUID;
+      case "bytea" -> DataType.BYTEA;
+      case "json" -> DataType.JSON;
+      case "jsonb" -> DataType.JSONB;
       case "timetz", "bit", "serial", "bigserial" ->
           throw name.unsupported("the type " + name.value(), KNOWN);
       default ->
@@ -65,18 +63,18 @@ public record ParsedTypeName(DataType type) {
     }
   }
 
-  private static ParsedTypeName real(TokenCursor tokens) {
+  private static DataType real(TokenCursor tokens) {
     if (!tokens.accept("precision") && tokens.accept("(")) {
       int bits = tokens.integer("a FLOAT's precision", 1, Double.PRECISION);
       tokens.expect(")");
-      return of(bits <= Float.PRECISION ? DataType.REAL : DataType.DOUBLE);
+      return bits <= Float.PRECISION ? DataType.REAL : DataType.DOUBLE;
     }
-    return of(DataType.DOUBLE);
+    return DataType.DOUBLE;
   }
 
-  private static ParsedTypeName decimal(TokenCursor tokens) {
+  private static DataType decimal(TokenCursor tokens) {
     if (!tokens.accept("(")) {
-      return of(NumericType.PLAIN);
+      return NumericType.PLAIN;
     }
     int most = NumericType.MAX_DECLARED_DIGITS;
     int precision = tokens.integer("a NUMERIC's precision", 1, most);
@@ -85,19 +83,19 @@ public record ParsedTypeName(DataType type) {
             ? (tokens.accept("-") ? -1 : 1) * tokens.integer("a NUMERIC's scale", 0, most)
             : 0;
     tokens.expect(")");
-    return of(NumericType.of(precision, scale));
+    return NumericType.of(precision, scale);
   }
 
-  private static ParsedTypeName text(TokenCursor tokens, CharacterType usual) {
+  private static DataType text(TokenCursor tokens, CharacterType usual) {
     if (!tokens.accept("(")) {
-      return of(usual);
+      return usual;
     }
     int length = tokens.integer("a length", 1, Integer.MAX_VALUE);
     tokens.expect(")");
-    return of(new CharacterType(usual.padded(), OptionalInt.of(length)));
+    return new CharacterType(usual.padded(), OptionalInt.of(length));
   }
 
-  private static ParsedTypeName withSeconds(TokenCursor tokens, DataType usual) {
+  private static DataType withSeconds(TokenCursor tokens, DataType usual) {
     if (usual.equals(DataType.INTERVAL) && tokens.peek().isOneOf(INTERVAL_FIELDS)) {
       throw tokens
           .peek()
@@ -121,6 +119,6 @@ public record ParsedTypeName(DataType type) {
       throw tokens.peek(-3).unsupported(usual + " WITH TIME ZONE", "use TIME or TIMESTAMPTZ");
     }
     tokens.accept("without", "time", "zone");
-    return of(places.isPresent() ? new RoundedTimeType(type.kind(), places.getAsInt()) : type);
+    return places.isPresent() ? new RoundedTimeType(type.kind(), places.getAsInt()) : type;
   }
 }

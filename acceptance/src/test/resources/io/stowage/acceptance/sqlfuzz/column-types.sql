@@ -13,6 +13,7 @@ ALTER TABLE staged ALTER id TYPE int USING rank() OVER ();
 ALTER TABLE staged ALTER id TYPE int USING (SELECT 1);
 ALTER TABLE staged ALTER id TYPE int USING nothing;
 ALTER TABLE staged ALTER id TYPE int USING;
+ALTER TABLE staged ALTER id TYPE int USING id +;
 ALTER TABLE staged ALTER nothing TYPE int;
 ALTER TABLE staged ALTER id TYPE bigint, ALTER id TYPE text;
 ALTER TABLE staged ADD fresh int, ALTER fresh TYPE bigint;

@@ -9,9 +9,9 @@ import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.lexer.TypeNameParser;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,9 +47,7 @@ record ExternalReadOptions(
     Set<String> unrounded = new HashSet<>(namesIn(call, "unrounded", new HashMap<>()));
     if (!unrounded.stream()
         .allMatch(
-            name ->
-                types.containsKey(name)
-                    && types.get(name).kind() == DataType.Kind.DECIMAL)) {
+            name -> types.containsKey(name) && types.get(name).kind() == DataType.Kind.DECIMAL)) {
       throw CsvReadOptions.invalid("unrounded", "columns that are given a DECIMAL type");
     }
     return new ExternalReadOptions(

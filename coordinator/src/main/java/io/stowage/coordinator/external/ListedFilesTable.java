@@ -184,7 +184,7 @@ final class ListedFilesTable implements ExternalTable {
         folderFields().stream().filter(it -> it.name().equals(stored)).map(Field::type).findFirst();
     DataType type =
         declared
-            
+
             // A VARCHAR(n) is read as TEXT, which changes no value.
             .map(it -> it.unmodified().equals(CharacterType.VARCHAR) ? DataType.TEXT : it)
             .or(() -> inFiles)

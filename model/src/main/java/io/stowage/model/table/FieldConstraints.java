@@ -13,7 +13,9 @@ import java.util.OptionalInt;
  * @param fewestPlaces present for a DECIMAL whose scale the user did not write. No value is rounded
  *     to that scale, and trailing zeros are shown only up to so many places.
  * @param zonedDefault present if it takes a time zone to convert the DEFAULT. Each write then does
- *     that in its own zone, and {@code fallback} is the result in the zone that declared it.
+ *     that in its own zone, and {@code fallback} is the result in the zone that declared it. Also
+ *     present if a change of type has rounded the DEFAULT, so that the next one starts from all its
+ *     digits.
  * @param rounded whether such a DECIMAL was made of a quotient or a root, so that what is computed
  *     from it may be rounded too. A DOUBLE with it is a NUMERIC in PostgreSQL, such as a variance.
  * @param neverRounds whether such a DECIMAL refuses even a quotient that it would have to round

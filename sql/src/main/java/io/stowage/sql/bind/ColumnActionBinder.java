@@ -3,6 +3,7 @@ package io.stowage.sql.bind;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.Value;
@@ -114,18 +115,32 @@ public final class ColumnActionBinder {
               "the DEFAULT of column \"%s\" cannot be cast automatically to %s; DROP DEFAULT first"
                   .formatted(old.name(), field.type()));
     }
-    Literal fallback =
-        LiteralTyping.require(
-            TypeCoercion.assign(
-                BoundExpression.defaultOf(old).map(value -> FixedScaleColumns.read(value, old)),
-                field),
-            old.name());
+    Literal before = unroundedDefault(old);
+    Value fallback =
+        LiteralTyping.require(TypeCoercion.assign(BoundExpression.of(before), field), old.name())
+            .value();
+    Optional<FieldConstraints.ZonedDefault> written = old.rules().zonedDefault();
+    if (written.isEmpty() && !fallback.equals(before.value())) {
+      written = Optional.of(new FieldConstraints.ZonedDefault(before.value(), before.type()));
+    }
     return field.withRules(
         field
             .rules()
-            .withFallback(fallback.value())
-            .withZonedDefault(
-                old.rules().zonedDefault().filter(_ -> old.type().kind() == field.type().kind())));
+            .withFallback(fallback)
+            .withZonedDefault(written.filter(_ -> old.type().kind() == field.type().kind())));
+  }
+
+  private static Literal unroundedDefault(Field field) {
+    return field
+        .rules()
+        .zonedDefault()
+        .filter(written -> written.type().kind() == field.type().kind())
+        .map(written -> new Literal(written.value(), written.type()))
+        .orElseGet(
+            () ->
+                LiteralTyping.require(
+                    FixedScaleColumns.read(BoundExpression.defaultOf(field).value(), field),
+                    field.name()));
   }
 
   private static Field withDefault(Field field, Optional<UntypedConstant> written) {

@@ -90,7 +90,7 @@ public record SqlToken(
   }
 
   private String place() {
-    if (kind == Kind.END) {
+    if (kind == Kind.END || start == source.length()) {
       return "at end of input";
     }
     // The quote that opens this token may be what marks the word before it as an option.

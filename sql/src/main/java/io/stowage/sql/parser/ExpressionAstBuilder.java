@@ -4,9 +4,9 @@ import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
-import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ArrayContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.AtTimeZoneContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.BetweenContext;
@@ -356,8 +356,7 @@ record ExpressionAstBuilder(
             : cast(string, text, typed.type());
       }
       case IntervalContext interval ->
-          new ExpressionSyntax.Cast(
-              first, text(first, intervalText(interval)), DataType.INTERVAL);
+          new ExpressionSyntax.Cast(first, text(first, intervalText(interval)), DataType.INTERVAL);
       case ExistsContext exists -> new ExpressionSyntax.Exists(first, nested(exists.subquery()));
       case ScalarSubqueryContext scalar -> nested(scalar.subquery());
       case DefaultValueContext _ -> new ExpressionSyntax.Default(first);

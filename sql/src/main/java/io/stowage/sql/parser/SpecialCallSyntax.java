@@ -33,9 +33,7 @@ final class SpecialCallSyntax {
       throw places.get().syntaxError("a precision from 0 to 6");
     }
     return new ExpressionSyntax.Cast(
-        name,
-        call,
-        new RoundedTimeType(kind, Integer.parseInt(places.get().value())));
+        name, call, new RoundedTimeType(kind, Integer.parseInt(places.get().value())));
   }
 
   static ExpressionSyntax withNames(

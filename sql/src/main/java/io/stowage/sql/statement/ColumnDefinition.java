@@ -1,8 +1,8 @@
 package io.stowage.sql.statement;
 
-import io.stowage.model.type.DataType;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.Optional;
 import java.util.OptionalInt;

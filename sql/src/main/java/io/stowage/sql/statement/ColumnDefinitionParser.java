@@ -1,9 +1,9 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.type.DataType;
-import io.stowage.sql.lexer.TypeNameParser;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.lexer.TypeNameParser;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;

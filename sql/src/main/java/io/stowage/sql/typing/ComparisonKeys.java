@@ -92,7 +92,8 @@ public final class ComparisonKeys {
 
   /** A difference of timestamps has one form, since its time is always less than a day. */
   private static boolean isDifference(Expr interval) {
-    return interval instanceof FunctionCall call && call.function() == ScalarFunction.INTERVAL_OF_DIFFERENCE;
+    return interval instanceof FunctionCall call
+        && call.function() == ScalarFunction.INTERVAL_OF_DIFFERENCE;
   }
 
   private static Expr key(ScalarFunction function, DataType type, Expr value) {

@@ -50,7 +50,9 @@ final class IntervalSimplifier {
     return Optional.of(interval)
         .filter(it -> is(it, ScalarFunction.INTERVAL_OF_DIFFERENCE))
         .flatMap(IntervalSimplifier::microsOf)
-        .map(micros -> call(byDay, DataType.BIGINT, micros, Literal.bigint(Interval.MICROS_PER_DAY)));
+        .map(
+            micros ->
+                call(byDay, DataType.BIGINT, micros, Literal.bigint(Interval.MICROS_PER_DAY)));
   }
 
   /** The sides are keys. */

@@ -45,6 +45,9 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
 
   @Override
   public OperatorOutputObserver of(Stage stage, Task task) {
+    // A run that was evicted has been checked by itself, and must not be compared with the next.
+    observers.removeIf(
+        earlier -> earlier.stage.attempt() == stage.attempt() && earlier.task.id() == task.id());
     Map<Integer, OperatorRowChecker> byNode = new HashMap<>();
     return (node, plan, batch) ->
         byNode

@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Evicts the first run of every eighth task after some of its operators' batches, as a full worker
- * would, and at the latest when it has output. The other observers see only the second run.
+ * would, and at the latest when it has output. The other observers see every run, since one with
+ * few batches and no output is not evicted after all.
  */
 final class EvictingObservers implements OperatorObserverFactory {
   private static final int TASKS_PER_EVICTION = 8;
@@ -31,11 +32,13 @@ final class EvictingObservers implements OperatorObserverFactory {
   public OperatorOutputObserver of(Stage stage, Task task) {
     List<Long> key = List.of(stage.attempt(), (long) task.id());
     SplittableRandom random = new SplittableRandom(key.hashCode());
+    OperatorOutputObserver other = others.of(stage, task);
     if (!started.add(key) || random.nextInt(TASKS_PER_EVICTION) > 0) {
-      return others.of(stage, task);
+      return other;
     }
     AtomicInteger left = new AtomicInteger(1 + random.nextInt(MOST_BATCHES));
-    return (node, _, _) -> {
+    return (node, plan, batch) -> {
+      other.observe(node, plan, batch);
       if (left.decrementAndGet() <= 0 || node == ROOT) {
         throw new TaskEvictedException();
       }

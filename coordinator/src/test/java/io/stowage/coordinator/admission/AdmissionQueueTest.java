@@ -54,6 +54,17 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void theJobsBeyondTheCapacityAreBounded() {
+    AdmissionQueue queue = AdmissionQueue.ofJobs(2, 1000, () -> nanos);
+    for (int user = 0; user < 200; user++) {
+      var _ = queue.enter("user" + user);
+      nanos += 3600_000_000_000L;
+      queue.resize(2, ClusterJobCounts.NONE);
+    }
+    assertThat(queue.runningJobs()).isEqualTo(2 + 128);
+  }
+
+  @Test
   void shortJobsStartAtOnceBesideLongOnes() {
     AdmissionQueue queue = AdmissionQueue.ofJobs(8, 100, () -> nanos);
     Stream.generate(() -> "a").limit(8).forEach(queue::enter);

@@ -205,6 +205,16 @@ class CoreAllocatorTest {
     assertThat(worker.timeOf(worker.task("ann", 100))).isLessThan(10_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherUsersJobPassesDozensThatHaveJustComeAndNeverEnd(boolean hang) {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    for (int job = 0; job < 44; job++) {
+      worker.job("ann", job < 12 ? 3 : 2, ENDLESS).forEach(task -> task.hangs = hang);
+    }
+    assertThat(worker.timeOf(worker.task("bob", 1))).isLessThan(30_000);
+  }
+
   @Test
   void fewerTasksStartWhileMemoryIsShort() {
     SimulatedWorker worker = new SimulatedWorker(1);

@@ -5,9 +5,12 @@ import threading
 from access import CREDENTIAL, Intruder, Revoked
 from borrowed import S3
 from client import PASSWORD, Client
+from crowded import Crowded
 from layouts import Deletes, Foreign, Pages, Reuse
 from meaning import Names, Values
+from private import Closed, Erased
 from resent import Resent
+from retyped import Types
 from service import Hostile, Placement, Stops, export_swap
 from together import Founded, Heirs, Lent, Moments
 from workloads import Columns, Days, Export, Heavy, Iceberg, Ledger, Ordered, Orders, Rights, Sequence, Sessions, Slow, Swap, churn, import_batch
@@ -18,7 +21,8 @@ class Workloads:
         self.shared, self.lake, self.ledger = shared, lake, Ledger(lake)
         self.all = [Orders(), Columns(), Days(), Slow(), Rights(), self.ledger, Swap(), Export(f'file://{lake}', 'folder'), Export(f'file://{lake}', 'file.parquet'), Resent()]
         only_when_named = [Heavy(), Ordered(), Iceberg(), Values(lake), Names(), Pages(), Reuse(), Foreign(lake), Deletes(lake), Revoked(), Intruder(lake),
-                           Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded()]
+                           Export('s3://b', 's3-folder'), Export('s3://b', 's3-file.parquet'), Stops(), Placement(), Hostile(), Moments(), Lent(), Heirs(), Founded(),
+                           Types(), Erased(), Closed(), Crowded()]
         self.all += [each for each in only_when_named if each.name in (only or [])]
         self.sessions = Sessions(lake) if 'sessions' in (only or []) else None
         self.churns, self.imports = ('churn' in (only or [])), ('imports' in (only or []))
@@ -27,14 +31,17 @@ class Workloads:
         self.bucket = S3() if any(each.name.startswith('s3-') for each in self.all) else None
         only = only + ['ledger'] if self.sessions or self.churns or self.imports else only
         self.active = [each for each in self.all if not only or each.name in only]
-        self.crowd = 3 if only else 1
+        self.crowd, self.plans_kept = 3 if only else 1, set()
         self.held_back, self.finalized = tuple(held_back), threading.Event()
 
     def set_up(self):
         admin, ann = Client(self.shared, 'setup', 'admin'), Client(self.shared, 'setup')
-        statements = [(admin, sql) for sql in ('GRANT CREATE ON SCHEMA public TO PUBLIC', 'GRANT CREATE ON DATABASE stowage TO PUBLIC',
-                                               f"CREATE USER ann PASSWORD '{PASSWORD}'", f"CREATE USER eve PASSWORD '{PASSWORD}'",
-                                               f"CREATE LOCATION lake 'file://{self.lake}'", 'GRANT ALL ON LOCATION lake TO ann')] + [(ann, 'CREATE SCHEMA yard')]
+        users = [f"CREATE USER ann PASSWORD '{PASSWORD}'", f"CREATE USER eve PASSWORD '{PASSWORD}'"]
+        if any(isinstance(workload, Closed) for workload in self.active):
+            users += Closed.ADMIN_SETUP
+        else:
+            users = ['GRANT CREATE ON SCHEMA public TO PUBLIC', 'GRANT CREATE ON DATABASE stowage TO PUBLIC', *users]
+        statements = [(admin, sql) for sql in (*users, f"CREATE LOCATION lake 'file://{self.lake}'", 'GRANT ALL ON LOCATION lake TO ann')] + [(ann, 'CREATE SCHEMA yard')]
         if self.bucket:
             options = f"endpoint 'http://127.0.0.1:{self.bucket.server.server_port}', access_key_id 'id', secret_access_key '{CREDENTIAL}'"
             statements += [(admin, f"CREATE LOCATION b 's3://b' WITH ({options})"), (admin, 'GRANT ALL ON LOCATION b TO ann')]
@@ -54,7 +61,7 @@ class Workloads:
 
     def start(self):
         for workload in self.active:
-            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'resent': 6 if self.crowd > 1 else 3, 'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3}.get(workload.name, 1)):
+            for n in range(4 * min(self.crowd, 2) if workload is self.ledger else {'resent': 6 if self.crowd > 1 else 3, 'iceberg': 2, 'revoked': 4, 's3-folder': 2, 's3-file.parquet': 2, 'moments': 2, 'lent': 3, 'founded': 3, 'crowded': 16}.get(workload.name, 1)):
                 self._repeat(Client(self.shared, f'{workload.name} writer {n}', getattr(workload, 'writer', 'ann'), getattr(workload, 'rude', .3)), workload.write_one, workload.pause / self.crowd)
             for n in range((2 if workload.name in ('orders', 'ledger') else 1) * self.crowd):
                 self._repeat(Client(self.shared, f'{workload.name} reader {n}', getattr(workload, 'reader', 'ann')), workload.read_one, .8 / self.crowd)
@@ -97,11 +104,24 @@ class Workloads:
             client = Client(self.shared, f'flood {number} {n}', rude=.1)
             self.shared.spawn(lambda c=client: (self.ledger.write_one(c, c.random.choice(['insert', 'copy', 'transaction', 'http'])), c.disconnect()))
 
+    def keep_plans_that_moved_rows(self, admin):
+        """Plans are gone when their coordinator restarts, and they show why a job over fitting layouts had an exchange."""
+        if any(isinstance(workload, Reuse) for workload in self.active):
+            for job, in admin.other("SELECT id FROM system.jobs WHERE exchanges > 0 AND sql_text LIKE '%/* in place */%'").get('rows', []):
+                if job not in self.plans_kept:
+                    self.plans_kept.add(job)
+                    admin.other(f'SELECT job_id, plan FROM system.plans WHERE job_id = {job}', plan=True)
+
     def await_merged_files(self):
         if any(isinstance(workload, Reuse) for workload in self.active):
             client = Client(self.shared, 'file counter')
             sql = "SELECT files, partitions FROM system.tables WHERE name = 'ra' AND files <= 10 * partitions"
             self.shared.history.add('merged', in_time='code' not in client.insist(lambda: {} if client.other(sql).get('rows') else {'code': ''}, 60))
+
+    def await_erasure(self, folder):
+        for workload in self.active:
+            if isinstance(workload, Erased):
+                self.shared.history.add('erasure', **workload.search(folder))
 
     def await_no_temporary_tables(self):
         client = Client(self.shared, 'temporary table counter', 'admin')

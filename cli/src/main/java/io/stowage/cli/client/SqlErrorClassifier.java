@@ -1,8 +1,10 @@
 package io.stowage.cli.client;
 
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Decides whether a client should retry after an SQL error, and describes the error to the user.
@@ -28,6 +30,14 @@ public final class SqlErrorClassifier {
    */
   public static String describe(SQLException error) {
     return messageOf(error) + " [" + error.getSQLState() + "]";
+  }
+
+  /** The server's fields of an error that this routine has raised; empty for any other. */
+  public static Optional<ServerErrorMessage> raisedBy(String routine, SQLException error) {
+    return error instanceof PSQLException reply
+        ? Optional.ofNullable(reply.getServerErrorMessage())
+            .filter(fields -> routine.equals(fields.getRoutine()))
+        : Optional.empty();
   }
 
   public static String messageOf(SQLException error) {

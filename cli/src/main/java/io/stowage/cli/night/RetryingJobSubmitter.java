@@ -6,6 +6,7 @@ import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.coordinator.request.KeyMismatchException;
+import io.stowage.coordinator.request.RowsNotKeptException;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
 import java.io.IOException;
@@ -21,9 +22,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.postgresql.PGConnection;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Submits jobs under their idempotency keys, and retries them, also through other coordinators,
@@ -31,14 +31,6 @@ import org.postgresql.PGConnection;
  */
 public final class RetryingJobSubmitter implements AutoCloseable {
   private static final long LONGEST_PAUSE_MILLIS = 5000;
-
-  /** What the cluster says to a query that has succeeded before, alone or in its transaction. */
-  private static final Pattern QUERY_HAS_RUN =
-      Pattern.compile(
-          "job \\d+( has run this query under the same key|, which has this key, has been committed)");
-
-  private static final Pattern KEY_IS_TAKEN =
-      Pattern.compile("job key \".*\" belongs to job (\\d+), which (.*)", Pattern.DOTALL);
 
   private final CoordinatorConnector coordinators;
 
@@ -188,8 +180,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       statement.execute(next.text());
       return Math.max(0, statement.getLargeUpdateCount());
     } catch (SQLException e) {
-      if ((next instanceof Select || next instanceof SqlStatement.Explain)
-          && QUERY_HAS_RUN.matcher(SqlErrorClassifier.messageOf(e)).lookingAt()) {
+      if (SqlErrorClassifier.raisedBy(RowsNotKeptException.ROUTINE, e).isPresent()) {
         return 0;
       }
       throw e;
@@ -197,16 +188,16 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   }
 
   /**
-   * A job's key stands for its words. The cluster also compares their spelling, and the tables that
-   * they meant, which later jobs of the night may have hidden. If nothing else differs, the job
-   * that has the key is this one, and this returns only if that is done.
+   * A job's key stands for its words. The cluster also compares their spelling. If nothing else
+   * differs, the job that has the key is this one, and this returns only if that is done.
    */
   private void requireDoneBefore(SQLException error) throws SQLException {
-    Matcher other = KEY_IS_TAKEN.matcher(SqlErrorClassifier.messageOf(error));
-    if (!other.matches() || other.group(2).contains(KeyMismatchException.OTHER_CONTEXT)) {
-      throw error;
-    }
-    String query = "SELECT state, error, error_code FROM system.jobs WHERE id = " + other.group(1);
+    long job =
+        SqlErrorClassifier.raisedBy(KeyMismatchException.SAME_CONTEXT_ROUTINE, error)
+            .map(ServerErrorMessage::getConstraint)
+            .map(Long::parseLong)
+            .orElseThrow(() -> error);
+    String query = "SELECT state, error, error_code FROM system.jobs WHERE id = " + job;
     try (Connection connection = coordinators.connect();
         Statement statement = connection.createStatement();
         ResultSet holder = statement.executeQuery(query)) {

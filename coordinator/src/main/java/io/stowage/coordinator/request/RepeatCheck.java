@@ -51,12 +51,12 @@ public record RepeatCheck(String key, KeyHolder holder) {
       differences.add(KeyMismatchException.OTHER_CONTEXT);
     }
     if (!differences.isEmpty()) {
-      throw mismatch(String.join(", and ", differences));
+      throw new KeyMismatchException(key, holder.job().id(), differences);
     }
   }
 
   public KeyMismatchException mismatch(String difference) {
-    return new KeyMismatchException(key, holder.job().id(), difference);
+    return new KeyMismatchException(key, holder.job().id(), List.of(difference));
   }
 
   public StowageException inDoubt() {

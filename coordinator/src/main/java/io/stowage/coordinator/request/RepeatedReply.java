@@ -4,8 +4,6 @@ import io.stowage.catalog.job.KeyHolder;
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -67,10 +65,7 @@ public final class RepeatedReply {
                       new Value.Text("Job %d is done. Its plan was not kept.".formatted(job))))));
     }
     if (isQuery(statement)) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "job %d has run this query under the same key, and its rows were not kept, since there is room only for small results; send it under a new key"
-              .formatted(job));
+      throw new RowsNotKeptException(job);
     }
     return new StatementReply.Done(CommandTag.of(statement, rows));
   }

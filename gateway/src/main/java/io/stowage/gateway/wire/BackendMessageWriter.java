@@ -1,5 +1,7 @@
 package io.stowage.gateway.wire;
 
+import io.stowage.coordinator.request.KeyMismatchException;
+import io.stowage.coordinator.request.RowsNotKeptException;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.pgtype.PgType;
@@ -181,6 +183,12 @@ public final class BackendMessageWriter {
       body.string("P" + positioned.position());
     } else if (error instanceof ResultChangedException) {
       body.string("R" + ResultChangedException.ROUTINE);
+    } else if (error instanceof RowsNotKeptException) {
+      body.string("R" + RowsNotKeptException.ROUTINE);
+    } else if (error instanceof KeyMismatchException mismatch && mismatch.hasSameContext()) {
+      body.string("R" + KeyMismatchException.SAME_CONTEXT_ROUTINE);
+      // Drivers show most fields to users, but not that of a constraint.
+      body.string("n" + mismatch.job());
     }
     send('E', body.letter('\0'));
     flush();

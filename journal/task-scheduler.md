@@ -32,6 +32,9 @@ A suspended task keeps its memory, some of which no reservation counts. So the t
 | **Places for short jobs, in which a task that turns out long runs only on idle cores** | Its loss is frozen at about a quarter of a second, so evicting it is cheap. A long job evicts only after 20 s without a free place, and never the task that has run longest. |
 
 `CoreAllocatorTest` simulates 16 jobs at a time, with tasks from 20 ms to 20 s. Evictions waste 4.2% of one core, and 0.1% of four.
+**A weakness that a review found.** Every new job counts as short, so one that comes right behind 44 endless jobs of its own user waits 45 s while each is tried. Evicting without a new second of patience cut that only to 30 s,
+and raised the waste to 6.2%, so it was not kept. Queries of system tables go ahead of such jobs. The cure is admission by predicted work.
+
 Memory is taken back only by eviction, and by refusing a reservation that grows. No suspended operator is asked to spill; [splits](splits.md) will make tasks too short for that to matter, if we guess right.
 
 ## The order

@@ -27,7 +27,7 @@ drop, under which running jobs keep their pins, and temporary tables a workspace
   The catalog numbers workspaces, so a late duplicate of that command cannot reopen a closed one.
 - **COMMIT is a job.** The job history already makes a command safe to send twice, and gives it a key.
 - **A key never names a private write**, or a repeat would be told "done" for rows that were rolled back. Refusing keys in transactions would
-  have broken every keyed job from psycopg2, which sends BEGIN by itself. Those were first published at once, which [cut their transactions in two](bugs/outcome-keyed-transaction-split.md). Now the key [names the whole transaction](../docs/schemas-and-transactions.md#job-keys).
+  have broken every keyed job from psycopg2, which sends BEGIN by itself. Those were first published at once, which [cut their transactions in two](bugs/outcome-keyed-transaction-split.md). Now the key [names the whole transaction](../docs/job-keys.md).
 
 ## What went wrong
 - At first a keyed transaction that failed before its COMMIT recorded nothing under its key. An earlier sending, still running on a paused

@@ -7,6 +7,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.exchange.PartialDownloadCache;
@@ -68,7 +69,7 @@ final class WorkerAttemptState implements CloseableResource {
           if (!user.equals(NO_USER)) {
             partitioningShare = new JobShare(user, number, true);
           }
-          return new JobShare(user, number, false);
+          return new JobShare(user, number, number >= ExecutionEngine.FIRST_UNLISTED_ATTEMPT);
         });
   }
 

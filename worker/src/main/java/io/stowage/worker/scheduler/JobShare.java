@@ -22,8 +22,8 @@ public final class JobShare {
   int level;
 
   /**
-   * Of two jobs that are otherwise equal, one whose work other workers are waiting for goes first,
-   * and then that with the lower {@code attempt}.
+   * Of two jobs that are otherwise equal, an awaited one goes first (partitioning for other
+   * workers, or a query of system tables), and then that with the lower {@code attempt}.
    */
   public JobShare(String user, long attempt, boolean isAwaited) {
     this.isAwaited = isAwaited;

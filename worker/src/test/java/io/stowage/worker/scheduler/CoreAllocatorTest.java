@@ -149,6 +149,15 @@ class CoreAllocatorTest {
   }
 
   @Test
+  void anAwaitedJobPassesManyEndlessOnesThatCameJustBefore() {
+    SimulatedWorker worker = new SimulatedWorker(1);
+    IntStream.range(0, 44).forEach(_ -> worker.task("ann", ENDLESS));
+    SimulatedTask awaited = new SimulatedTask(new JobShare("ann", Long.MAX_VALUE, true), 100);
+    worker.allocator.submitted(awaited);
+    assertThat(worker.timeOf(awaited)).isLessThan(2000);
+  }
+
+  @Test
   void aJobOfSomeSecondsEndsAlthoughEndlessOnesHoldEveryPlace() {
     SimulatedWorker worker = new SimulatedWorker(1);
     IntStream.range(0, 4).forEach(user -> worker.task("ann" + user, ENDLESS));

@@ -66,3 +66,16 @@ INSERT INTO small VALUES (1, 1000000000000, 0.000000000012, 0.000000123456), (2,
 SELECT whole / k AS c, a * a AS d, b * b AS e, 1e40 + k AS f, k * -1e-50 AS g, coalesce(k, 1e40) AS h, sum(a / k) OVER () AS i FROM small ORDER BY k;
 SELECT sum((a::float8 / 7)::numeric) AS c, sum(a * a) AS d, avg(b * b) AS e, variance(a) FROM small;
 SELECT k FROM small UNION ALL SELECT 1e40 ORDER BY 1;
+
+-- USING shows the side that needs no cast, or else the left one.
+CREATE TABLE sides AS SELECT 2 AS whole, 2::numeric(9,2) AS cents, 2::numeric(9,1) AS tenths, 2.000 AS plain;
+SELECT c FROM (SELECT cents AS c FROM sides) a JOIN (SELECT plain AS c FROM sides) b USING (c);
+SELECT c FROM (SELECT cents AS c FROM sides) a LEFT JOIN (SELECT plain AS c FROM sides) b USING (c);
+SELECT c FROM (SELECT whole AS c FROM sides) a JOIN (SELECT cents AS c FROM sides) b USING (c);
+SELECT c FROM (SELECT whole AS c FROM sides) a JOIN (SELECT plain AS c FROM sides) b USING (c);
+SELECT c FROM (SELECT tenths AS c FROM sides) a JOIN (SELECT cents AS c FROM sides) b USING (c);
+SELECT c FROM (SELECT 2::numeric(9,2) AS c FROM pg_am LIMIT 1) a JOIN (SELECT 2.000 AS c) b USING (c);
+SELECT c FROM (SELECT 2 AS c FROM pg_am LIMIT 1) a JOIN (SELECT 2::numeric(9,2) AS c) b USING (c);
+CREATE TABLE merged AS SELECT c FROM (SELECT tenths AS c FROM sides) a JOIN (SELECT cents AS c FROM sides) b USING (c);
+UPDATE merged SET c = c / 3;
+SELECT * FROM merged;

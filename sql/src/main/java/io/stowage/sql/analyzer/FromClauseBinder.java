@@ -253,6 +253,8 @@ record FromClauseBinder(StatementBindingContext context, NameScope outer) {
         side ->
             !(either instanceof BoundExpression.Typed(Expr value, TypeDetail detail))
                 || (side.of(pair).value().is(value.type().kind())
+                    && (!either.is(DataType.Kind.DECIMAL)
+                        || side.of(pair).value().value().type().equals(value.type()))
                     && (!either.is(DataType.Kind.TEXT)
                         || (side.of(pair).value().detail().equals(detail)
                             && side.of(pair).value().value().type().equals(value.type()))));

@@ -26,6 +26,21 @@ None of these was timed. The choice rests on how rarely a table is joined on a d
 **An INTERVAL is a string of 10 or 18 bytes** that begins with its span. Its span needs 74 bits and its months and days 64 more, so it fits no 128-bit form. Because the
 span comes first, MIN, MAX, GREATEST, range partitions and the last key of an ORDER BY work on the value itself. A difference of timestamps has the short form.
 
+## What it costs
+Medians of five runs in ms, on 12 million rows with timestamps `a` and `b`. The two builds ran in turns on a heavily loaded machine, and an earlier
+round differed by up to 60%, so only the last row is beyond the noise. The new build has other changes too.
+
+| Query | As three expressions | As a type |
+|---|---|---|
+| `b - a > '1 day'` | 208 | 251 |
+| `sum(extract(epoch FROM b - a))` | 201 | 214 |
+| `sum(extract(hour FROM b - a))` | 268 | 212 |
+| `max(b - a)` of 1,000 groups | 356 | 366 |
+| `avg(b - a)` of 1,000 groups | 296 | 413 |
+| `GROUP BY b - a` | 475 | 1,220 |
+
+The key of that GROUP BY is now a string of bytes, where it was a BIGINT. A rule that groups by the microseconds and makes the INTERVAL afterwards is not written.
+
 ## What went wrong on the way
 - The first plan was to keep the fast paths in the binder, so that `b - a > '1 hour'` never built an interval. That breaks `GROUP BY b - a HAVING b - a > '1 hour'`,
   since the key is no longer a part of the condition. They are rules of the simplifier instead (`IntervalSimplifier`).

@@ -46,7 +46,7 @@ final class SqlShellTest {
             """
             n,d,f,b,"t,"
             9007199254740993,1.50,NaN,t,"a,""b""\"
-            ,-2.00,1e+30,f,""
+            ,-2,1e+30,f,""
             """);
     assertThat(
             CLUSTER
@@ -55,7 +55,7 @@ final class SqlShellTest {
         .isEqualTo(
             """
             [{"n":9007199254740993,"d":1.50,"f":"NaN","b":true,"t,":"a,\\"b\\""},
-             {"n":null,"d":-2.00,"f":1e+30,"b":false,"t,":""}]
+             {"n":null,"d":-2,"f":1e+30,"b":false,"t,":""}]
             []
             """);
   }

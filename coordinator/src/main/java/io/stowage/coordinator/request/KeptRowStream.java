@@ -25,6 +25,7 @@ public final class KeptRowStream implements ResultRowStream {
   private static final long MOST_PLAIN_BYTES = 32 << 20;
 
   private final List<Field> fields;
+  private final boolean endsKey;
   private final Queue<KeptResult.Page> pages = new ConcurrentLinkedQueue<>();
 
   /** The rest of a result that was too large, and the page that showed it. */
@@ -33,13 +34,25 @@ public final class KeptRowStream implements ResultRowStream {
   private volatile @Nullable EncodedResultRows firstOfRest;
   private volatile boolean isClosed;
 
-  public KeptRowStream(List<Field> fields) {
+  /** {@code endsKey} says that the key has its outcome as soon as all the rows are kept. */
+  private KeptRowStream(List<Field> fields, boolean endsKey) {
     this.fields = fields;
+    this.endsKey = endsKey;
+  }
+
+  /** For a query that has its key to itself. */
+  public static KeptRowStream ofJob(List<Field> fields) {
+    return new KeptRowStream(fields, true);
+  }
+
+  /** For a query in a keyed transaction, which may still be rolled back. */
+  public static KeptRowStream inTransaction(List<Field> fields) {
+    return new KeptRowStream(fields, false);
   }
 
   /** The reply to a repeated query. */
   public static StatementReply replyTo(SqlStatement statement, KeptResult result) {
-    var rows = new KeptRowStream(result.fields());
+    var rows = ofJob(result.fields());
     rows.pages.addAll(result.pages());
     return replyTo(statement, rows);
   }
@@ -106,6 +119,11 @@ public final class KeptRowStream implements ResultRowStream {
     KeptResult.Page page = pages.poll();
     EncodedResultRows large = firstOfRest;
     ResultRowStream more = rest;
+    if (isClosed && endsKey && more == null) {
+      throw new StowageException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the query had ended under its key when its result was cancelled; send it again under that key for its rows");
+    }
     if (isClosed) {
       // The rest knows why its statement was cancelled.
       Optional.ofNullable(more).ifPresent(ResultRowStream::next);

@@ -67,7 +67,7 @@ final class TransactionRun implements TransactionSending {
   }
 
   private StatementReply keep(StatementRequest query, ResultRowStream rows) {
-    var kept = new KeptRowStream(rows.fields());
+    var kept = KeptRowStream.inTransaction(rows.fields());
     kept.readAhead(rows, room);
     kept.resultOf(query)
         .ifPresentOrElse(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ParameterOrigin;
+import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.statement.SqlStatement;
@@ -110,6 +111,18 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
     client.session().close();
     unread.rows().close();
     assertThat(other.run("TRUNCATE t; " + KEY + "SELECT count(*) FROM t")).isEqualTo("1000");
+  }
+
+  @Test
+  void aCancelAfterAQuerysKeyIsDoneGivesNoDefiniteError() {
+    var unread = (StatementReply.Rows) keyedReply("SELECT count(*) FROM t");
+    client.session().cancel();
+    assertThat(other.run(KEY + "SELECT count(*) FROM t")).isEqualTo("1000");
+    try (var rows = unread.rows()) {
+      assertThat(rows.next()).isPresent();
+    } catch (StowageException e) {
+      assertThat(client.session().settle(e).state().code()).isEqualTo("40003");
+    }
   }
 
   @Test
